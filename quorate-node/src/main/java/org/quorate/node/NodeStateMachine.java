@@ -111,6 +111,7 @@ public final class NodeStateMachine implements MessageHandler {
         () -> {
           isStarted = true;
           dht.start();
+          owner.start();
           shards.start();
         });
   }

@@ -2,6 +2,7 @@ package org.quorate.node.owner;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -35,9 +36,9 @@ final class OverdueLockMonitor {
 
   /**
    * A newer version or a handoff can remove a lock, and its owner may be the only node that knows
-   * the ID. It still asks for this long afterwards, so that the ID gets a receipt.
+   * the ID. It therefore asks until it gets an answer, unless it waits for more attempts than this.
    */
-  private static final long MIN_WAIT_MILLIS = 15_000;
+  private static final int MAX_ATTEMPT_COUNT = 16_384;
 
   private final OwnerContext context;
   private final JobWindow queries;
@@ -114,7 +115,7 @@ final class OverdueLockMonitor {
     private final long attemptId;
     private final List<ByteString> keys = new ArrayList<>(2);
     private final long startMillis = context.peer().getMonotonicMillis();
-    private long lastHeldMillis = startMillis;
+
     private Timer timer = Timer.NONE;
     private @Nullable ByteString senderKey;
     private List<ByteString> backups = ImmutableList.of();
@@ -125,24 +126,13 @@ final class OverdueLockMonitor {
       this.attemptId = attemptId;
     }
 
-    /** Returns whether the attempt recently had an undecided lock in one of the active shards. */
-    private boolean isWaiting() {
-      long nowMillis = context.peer().getMonotonicMillis();
-      for (ByteString key : keys) {
-        LiveRow row = context.rows().getRow(key);
-        Lock lock = row.getLock(attemptId);
-        if (lock != null
-            && lock.getCommitTimestamp() == 0
-            && context.roles().findActiveRole(row.getPosition()) != null) {
-          lastHeldMillis = nowMillis;
-        }
-      }
-      if (nowMillis - lastHeldMillis < MIN_WAIT_MILLIS) {
-        return true;
-      }
-      // The next activation watches its locks anew.
-      removeAttempt(attemptId);
-      return false;
+    /** Returns whether the attempt has an undecided lock on {@code key} in an active shard. */
+    private boolean holdsLock(ByteString key) {
+      LiveRow row = context.rows().getRow(key);
+      Lock lock = row.getLock(attemptId);
+      return lock != null
+          && lock.getCommitTimestamp() == 0
+          && context.roles().findActiveRole(row.getPosition()) != null;
     }
 
     private void submitQuery() {
@@ -151,7 +141,10 @@ final class OverdueLockMonitor {
     }
 
     private Timer startQuery() {
-      if (!isWaiting()) {
+      if (holdingsByAttempt.size() > MAX_ATTEMPT_COUNT && !Iterables.any(keys, this::holdsLock)) {
+        context.peer().countEvent("overdue_attempts_dropped");
+        // The next activation watches its locks anew.
+        removeAttempt(attemptId);
         return Timer.NONE;
       }
       context.peer().countEvent("overdue_lock_queries");
@@ -161,13 +154,7 @@ final class OverdueLockMonitor {
               .setAttemptId(attemptId)
               .setOverdue(true)
               .build();
-      OutcomeQuery query =
-          new OutcomeQuery(context.peer(), request, onOutcome) {
-            @Override
-            protected void handleTimeout() {
-              isWaiting();
-            }
-          };
+      OutcomeQuery query = new OutcomeQuery(context.peer(), request, onOutcome);
       List<ByteString> asked = backups.subList(0, Math.min(backups.size(), ASKED_BACKUP_COUNT));
       query.startThrough(Lists.transform(asked, Peer::decode));
       return query::close;

@@ -61,6 +61,11 @@ public final class RecordOwner implements LockService.Listener {
     context.roles().addListener(this::handleRoleChange);
   }
 
+  /** Watches the stored locks, whose IDs need a receipt even if this node has been replaced. */
+  public void start() {
+    context.rows().getPendingRows(0, Shards.POSITION_LIMIT).forEach(this::watchUndecidedLocks);
+  }
+
   /** Handles {@code message} and returns true if it is a request to an owner. */
   public boolean handleMessage(Peer sender, Message message) {
     boolean isReply = message.getRequestId() != 0;
@@ -279,6 +284,15 @@ public final class RecordOwner implements LockService.Listener {
     if (context.roles().findActiveRole(row.getPosition()) == null) {
       return;
     }
+    watchUndecidedLocks(row);
+    repairer.scheduleFold(row);
+    if (Keys.isReceiptKey(row.getKey())) {
+      decisions.adoptRow(row);
+    }
+    releaseRow(row);
+  }
+
+  private void watchUndecidedLocks(LiveRow row) {
     for (Lock lock : row.getLocks()) {
       if (lock.getCommitTimestamp() == 0) {
         boolean isDecided = context.recentDecisions().containsKey(lock.getAttemptId());
@@ -286,11 +300,6 @@ public final class RecordOwner implements LockService.Listener {
             row.getKey(), lock, isDecided ? 0 : OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS / 2);
       }
     }
-    repairer.scheduleFold(row);
-    if (Keys.isReceiptKey(row.getKey())) {
-      decisions.adoptRow(row);
-    }
-    releaseRow(row);
   }
 
   /** Held reads go first, so that a stream of locks cannot starve them. */

@@ -13,6 +13,7 @@ import static org.quorate.testkit.scenario.Messages.matchVote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,8 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** The decision owners write the receipts of orphans in time, on slow links and under faults. */
 class UnpromptedAbortScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
+  private static final Predicate<Envelope> OUTCOME_REQUEST =
+      matchMessage(Message::hasOutcomeRequest);
 
   private final List<Call> orphans = new ArrayList<>();
   private SimulatedClient observer;
@@ -88,52 +91,79 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     assertAllAborted();
   }
 
-  @Test
-  void settlesOrphanWhoseOnlyLockIsSuperseded() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void settlesOrphanWhoseOnlyLockIsSuperseded(int unreachableSeconds) {
     startShardedCluster(createSettings(Variant.TWO_ROUNDS));
-    observer = addClient();
-    SimulatedClient client = addClient();
     SimulatedClient rival = addClient();
-    dropMessages(matchSenders(client).and(matchRecipients(nodeA).negate()));
-    List<Envelope> queries = watchMessages(matchMessage(Message::hasOutcomeRequest));
-    orphans.add(startCommit(client, createRemoteId(client), createCheckedPut("9")));
-    awaitLocks(KEY, 1, nodeA);
-    client.crash();
+    List<Envelope> queries = watchMessages(OUTCOME_REQUEST);
+    startOrphanOnOneOwner();
 
     assertCommitted(startCommit(rival, createCheckedPut("8")));
     awaitLocks(KEY, 0, nodeA);
     assertThat(queries).isEmpty();
+    MessageRule outage = dropMessages(OUTCOME_REQUEST);
+    runSeconds(unreachableSeconds);
+    outage.remove();
     runSeconds(SETTLE_BOUND.toSeconds() - 1);
 
     assertAllAborted();
   }
 
-  @Test
-  void settlesOrphanKnownOnlyToReplacedOwner() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 120})
+  void settlesOrphanKnownOnlyToReplacedOwner(int unreachableSeconds) {
     startShardedCluster(createSettings(Variant.TWO_ROUNDS));
-    observer = addClient();
-    SimulatedClient client = addClient();
-    dropMessages(matchSenders(client).and(matchRecipients(nodeA).negate()));
-    orphans.add(startCommit(client, createRemoteId(client), createCheckedPut("9")));
-    awaitLocks(KEY, 1, nodeA);
-    client.crash();
+    startOrphanOnOneOwner();
     Route route = getRoute();
-    dropMessages(matchMessage(Message::hasStageRequest).and(matchRecipients(nodeA)));
     MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
-    MessageRule queries = dropMessages(matchMessage(Message::hasOutcomeRequest));
-    runSeconds(60);
-    assertThat(cluster.getOwners(KEY)).doesNotContain(nodeA);
+    MessageRule outage = dropMessages(OUTCOME_REQUEST);
+    awaitReplacementOfOwner();
 
     // The node learns that it was replaced before it reaches the decision owners.
     partition.remove();
     waitUntil(
         () ->
             NodeState.getPhase(nodeA, route.getShard(), route.getEpoch()) != RolePhase.ROLE_ACTIVE);
-    runSeconds(3);
-    queries.remove();
+    runSeconds(unreachableSeconds);
+    outage.remove();
     runSeconds(10);
 
     assertAllAborted();
+  }
+
+  @Test
+  void settlesOrphanKnownOnlyToOwnerThatWasReplacedWhileStopped() {
+    startShardedCluster(createSettings(Variant.TWO_ROUNDS));
+    List<Envelope> grants = watchMessages(matchVote(Vote.Kind.GRANTED));
+    startOrphanOnOneOwner();
+    waitUntil(() -> !grants.isEmpty());
+    nodeA.crash();
+    awaitReplacementOfOwner();
+    assertThat(observer.startPeekOutcome(orphans.get(0).id()).awaitResult())
+        .isEqualTo(Outcome.UNKNOWN);
+
+    nodeA.start();
+    runSeconds(SETTLE_BOUND.toSeconds() - 1);
+
+    assertAllAborted();
+  }
+
+  /** Leaves a lock on {@code nodeA} alone, for an ID whose decision record is in another shard. */
+  private void startOrphanOnOneOwner() {
+    observer = addClient();
+    SimulatedClient client = addClient();
+    dropMessages(matchSenders(client).and(matchRecipients(nodeA).negate()));
+    orphans.add(startCommit(client, createRemoteId(client), createCheckedPut("9")));
+    awaitLocks(KEY, 1, nodeA);
+    client.crash();
+  }
+
+  /** Waits until {@code nodeA} is replaced, and keeps it from being appointed again. */
+  private void awaitReplacementOfOwner() {
+    dropMessages(matchMessage(Message::hasStageRequest).and(matchRecipients(nodeA)));
+    runSeconds(60);
+    assertThat(cluster.getOwners(KEY)).doesNotContain(nodeA);
   }
 
   private void startOrphans() {

@@ -29,6 +29,7 @@ public final class SimulatedHost {
   private final IdentityHashMap<InetSocketAddress, Long> natExpiryMillis = new IdentityHashMap<>(0);
 
   private InetSocketAddress address;
+  private int startCount;
   private boolean outboundOnly;
   private long maxUplinkBytesPerSecond = Long.MAX_VALUE;
   private long clockOffsetMillis;
@@ -117,12 +118,18 @@ public final class SimulatedHost {
     natExpiryMillis.clear();
   }
 
+  /** Returns how many processes have started on the host. */
+  public int getStartCount() {
+    return startCount;
+  }
+
   @Nullable SimulatedEndpoint getEndpoint() {
     return endpoint;
   }
 
   void setEndpoint(SimulatedEndpoint endpoint) {
     this.endpoint = endpoint;
+    startCount++;
   }
 
   void recordOutboundDatagram(SimulatedHost recipient) {

@@ -49,7 +49,7 @@ final class ProgressCheck {
    * Watches, without prompting a recovery, until no lock is left and every unknown ID in {@code
    * acknowledgedIds} has a receipt. Then resolves the others, which must never have committed.
    *
-   * @param acknowledgedIds the IDs that a quorum has granted a lock to
+   * @param acknowledgedIds see {@link LockGrantObserver#getAcknowledgedIds}
    */
   void checkSettlement(Set<ByteString> acknowledgedIds) {
     long deadlineMillis = cluster.getQueue().getMillis() + SETTLE_BOUND.toMillis();

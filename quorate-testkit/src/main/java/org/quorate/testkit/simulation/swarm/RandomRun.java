@@ -74,8 +74,8 @@ public final class RandomRun {
   private void runPhases() {
     FaultInjector faults = new FaultInjector(cluster, plan, counters);
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
-    LockQuorumObserver lockQuorums = new LockQuorumObserver();
-    cluster.getNetwork().addObserver(lockQuorums);
+    LockGrantObserver lockGrants = new LockGrantObserver();
+    cluster.getNetwork().addObserver(lockGrants);
     cluster.addNodes(plan.nodeCount());
     if (plan.settlesFirst()) {
       cluster.waitUntilSettled();
@@ -94,7 +94,7 @@ public final class RandomRun {
 
     cluster.logEvent("progress check starts");
     ProgressCheck progress = new ProgressCheck(cluster, workload, counters);
-    progress.checkSettlement(lockQuorums.getAcknowledgedIds());
+    progress.checkSettlement(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()));
     cluster.waitUntilSettled();
 
     if (plan.hasShortRetention()) {

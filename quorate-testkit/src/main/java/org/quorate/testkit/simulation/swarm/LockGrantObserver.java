@@ -1,10 +1,13 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.Keys;
@@ -13,14 +16,22 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Votes;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.invariant.QuorumCounter;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
-/** Collects the IDs that a quorum has granted a lock to, which owners must settle unprompted. */
-final class LockQuorumObserver implements MessageObserver {
+/** Collects the IDs that the owners must settle unprompted, from the locks that they grant. */
+final class LockGrantObserver implements MessageObserver {
   private record LockId(long attemptId, ByteString key) {}
 
+  private record NodeProcess(SimulatedHost host, int startCount) {
+    NodeProcess(SimulatedHost host) {
+      this(host, host.getStartCount());
+    }
+  }
+
+  private final SetMultimap<NodeProcess, Long> attemptsByGranter = HashMultimap.create();
   private final QuorumCounter<LockId> grants = new QuorumCounter<>();
   private final Map<Long, ByteString> idsByAttempt = new HashMap<>();
   private final Set<Long> attemptsWithReceiptLock = new HashSet<>();
@@ -35,7 +46,7 @@ final class LockQuorumObserver implements MessageObserver {
       case LOCK_REQUEST ->
           idsByAttempt.put(
               message.getLockRequest().getAttemptId(), message.getLockRequest().getTransactionId());
-      case VOTES -> recordVotes(message.getVotes());
+      case VOTES -> recordVotes(new NodeProcess(sender), message.getVotes());
       case ATTEMPT_OUTCOME -> {
         if (sender.isOutboundOnly()
             && !Records.isCommit(message.getAttemptOutcome().getDecision())) {
@@ -46,22 +57,30 @@ final class LockQuorumObserver implements MessageObserver {
     }
   }
 
-  Set<ByteString> getAcknowledgedIds() {
+  /**
+   * Returns the IDs whose receipt a quorum has locked, and those with an unreleased lock from a
+   * quorum or from the current process of one of {@code runningNodes}.
+   */
+  Set<ByteString> getAcknowledgedIds(List<SimulatedNode> runningNodes) {
+    Set<Long> granted = new HashSet<>(attemptsWithRecordLock);
+    runningNodes.forEach(
+        node -> granted.addAll(attemptsByGranter.get(new NodeProcess(node.getHost()))));
     Set<Long> attempts =
-        Sets.union(
-            attemptsWithReceiptLock, Sets.difference(attemptsWithRecordLock, releasedAttempts));
+        Sets.union(attemptsWithReceiptLock, Sets.difference(granted, releasedAttempts));
     return Set.copyOf(Maps.filterKeys(idsByAttempt, attempts::contains).values());
   }
 
-  private void recordVotes(Votes votes) {
+  private void recordVotes(NodeProcess sender, Votes votes) {
     long attemptId = votes.getAttemptId();
     for (Vote vote : votes.getVotesList()) {
       if (vote.getKind() == Vote.Kind.SUPERSEDED) {
         releasedAttempts.add(attemptId);
-      } else if (vote.getKind() == Vote.Kind.GRANTED
-          && grants.addVote(new LockId(attemptId, vote.getKey()), vote.getVoter())) {
-        (Keys.isReceiptKey(vote.getKey()) ? attemptsWithReceiptLock : attemptsWithRecordLock)
-            .add(attemptId);
+      } else if (vote.getKind() == Vote.Kind.GRANTED) {
+        attemptsByGranter.put(sender, attemptId);
+        if (grants.addVote(new LockId(attemptId, vote.getKey()), vote.getVoter())) {
+          (Keys.isReceiptKey(vote.getKey()) ? attemptsWithReceiptLock : attemptsWithRecordLock)
+              .add(attemptId);
+        }
       }
     }
   }
