@@ -67,7 +67,7 @@ final class CopyManager {
             .setShard(id.shard())
             .setIncarnation(context.lineage().getIncarnation());
     if (context.availability().isDiskStalled()
-        || context.roles().isReplacedByRevival(id.source())
+        || context.roles().getFences().isReplacedByRevival(id.source())
         || (own == null && context.availability().isDraining())) {
       reply.setRefused(true);
     } else if (copies.containsKey(id) || (hasCapacity(own) && discardEarlierGenerations(request))) {
@@ -137,7 +137,7 @@ final class CopyManager {
       return true;
     }
     for (Role role : roles) {
-      if (context.roles().isReplacedByRevival(role.id)) {
+      if (context.roles().getFences().isReplacedByRevival(role.id)) {
         context.roles().retireRole(role);
       }
     }

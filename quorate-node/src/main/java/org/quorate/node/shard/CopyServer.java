@@ -37,7 +37,7 @@ final class CopyServer {
     if (isRepeat(message)) {
       return;
     }
-    Role role = context.roles().findSourceRole(request.getRole());
+    Role role = context.roles().getFences().findSourceRole(request.getRole());
     RangeReply.Builder reply = RangeReply.newBuilder();
     if (role == null) {
       reply.setRefused(true);
@@ -70,7 +70,7 @@ final class CopyServer {
     if (isRepeat(message) || context.store().isBacklogged()) {
       return;
     }
-    Role role = context.roles().findSourceRole(request.getRole());
+    Role role = context.roles().getFences().findSourceRole(request.getRole());
     ChangeLog log = context.rows().getChangeLog();
     if (role == null || !log.covers(request.getCursor())) {
       sendReply(

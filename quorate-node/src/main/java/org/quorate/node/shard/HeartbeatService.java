@@ -12,6 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Heartbeat;
@@ -40,6 +41,7 @@ final class HeartbeatService {
   private final ShardContext context;
   private final RoleTable roles;
   private final RoleResumer resumer;
+  private final CoalescedTask announcement;
 
   /** For each successor of a sealed role, the indexes of the owners known to be active. */
   private final Map<RoleId, BitSet> activeSuccessorOwners = new HashMap<>();
@@ -48,27 +50,21 @@ final class HeartbeatService {
   private long broadcastMillis = Long.MIN_VALUE / 2;
   private long broadcastSequence;
   private boolean wasDraining;
-  private boolean isAnnouncementScheduled;
 
   HeartbeatService(ShardContext context, RoleResumer resumer) {
     this.context = context;
     this.roles = context.roles();
     this.resumer = resumer;
+    this.announcement =
+        new CoalescedTask(
+            context.peer().environment().scheduler(),
+            0,
+            () -> sendHeartbeats(/* isBroadcast= */ true, /* isTick= */ false));
   }
 
   /** Tells the co-owners soon, after a role has changed. */
   void announceRoles() {
-    if (!isAnnouncementScheduled) {
-      isAnnouncementScheduled = true;
-      context
-          .peer()
-          .schedule(
-              0,
-              () -> {
-                isAnnouncementScheduled = false;
-                sendHeartbeats(/* isBroadcast= */ true, /* isTick= */ false);
-              });
-    }
+    announcement.scheduleIf(true);
   }
 
   void handleTick() {
@@ -106,7 +102,7 @@ final class HeartbeatService {
       if (role != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
         retireUnlessHeld(role);
       }
-      for (Route revived : roles.findRevivedRoutes(entry.getRole())) {
+      for (Route revived : roles.getFences().findRevivedRoutes(entry.getRole())) {
         context.peer().send(sender, Message.newBuilder().setRevivedRoute(revived));
       }
       recordSuccessorPhase(sender, heartbeat, entry);
@@ -299,7 +295,7 @@ final class HeartbeatService {
   }
 
   private void retireUnlessHeld(Role role) {
-    if (!roles.isHeldForRevival(role, context.availability().isDraining())) {
+    if (!roles.getFences().isHeldForRevival(role, context.availability().isDraining())) {
       roles.retireRole(role);
     }
   }

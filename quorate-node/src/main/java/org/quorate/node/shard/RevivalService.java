@@ -88,7 +88,7 @@ final class RevivalService {
       copies.closeEarlierCopies(route);
       context.readMarks().restoreMarks();
       for (Role role : roles.findOverlappingRoles(route.getShard())) {
-        roles.fenceRole(role, Fence.newBuilder().setRoute(route).build());
+        roles.getFences().fenceRole(role, Fence.newBuilder().setRoute(route).build());
       }
     }
     return result;
@@ -97,7 +97,9 @@ final class RevivalService {
   private Result confirmMerge(Route route) {
     for (Role role : roles.findOverlappingRoles(route.getShard())) {
       if (Iterables.any(role.state.getFencesList(), fence -> fence.getRoute().equals(route))) {
-        roles.fenceRole(role, Fence.newBuilder().setRoute(route).setMerged(true).build());
+        roles
+            .getFences()
+            .fenceRole(role, Fence.newBuilder().setRoute(route).setMerged(true).build());
       }
     }
     context.peer().routes().addRoute(route);

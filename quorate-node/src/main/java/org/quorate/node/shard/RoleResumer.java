@@ -86,7 +86,7 @@ final class RoleResumer {
   private void resumeIfNeeded(Role role) {
     if (role.isActing
         || role.isFenced()
-        || context.roles().isReplacedByRevival(role.id)
+        || context.roles().getFences().isReplacedByRevival(role.id)
         || !context.lineage().isTrusted(getNamedIncarnation(role))) {
       return;
     }

@@ -33,7 +33,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       for (Configuration successor : role.state.getSuccessors().getConfigurationsList()) {
         description.addAdjacentRoutes(successor.getRoute());
       }
-      if (role.isFenced() && !context.roles().isReplacedByRevival(role.id)) {
+      if (role.isFenced() && !context.roles().getFences().isReplacedByRevival(role.id)) {
         status.addWarnings(
             "A revival has stopped "
                 + role

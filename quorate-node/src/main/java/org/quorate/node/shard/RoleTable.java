@@ -1,6 +1,5 @@
 package org.quorate.node.shard;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
@@ -14,13 +13,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -43,13 +40,11 @@ public final class RoleTable {
 
   private static final long FIRST_EPOCH = 1;
 
-  /** How long a fenced role outlasts its last use, unless the revived shard gains owners first. */
-  private static final long FENCE_HOLD_MILLIS = 600_000;
-
   private final PeerContext context;
   private final NodeStore store;
   private final StartLineage lineage;
   private final Peer self;
+  private final RevivalFences fences;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
 
   private final List<Consumer<Role>> listeners = new ArrayList<>();
@@ -63,6 +58,7 @@ public final class RoleTable {
     this.store = store;
     this.lineage = lineage;
     this.self = self;
+    this.fences = new RevivalFences(context, this);
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
       addRoutes(state.getConfiguration(), state.getSuccessors());
       if (state.getRetired()) {
@@ -95,6 +91,10 @@ public final class RoleTable {
 
   public Peer getSelf() {
     return self;
+  }
+
+  RevivalFences getFences() {
+    return fences;
   }
 
   /** Returns the roles that are not retired. */
@@ -133,79 +133,10 @@ public final class RoleTable {
         Iterables.filter(roles, role -> Shards.overlaps(role.getShard(), shard)));
   }
 
-  /** Returns the role that holds the state of {@code id} or is fenced for it, or null. */
-  @Nullable Role findSourceRole(RoleId id) {
-    Role own = findRole(id);
-    if (own != null) {
-      return own.holdsState() ? own : null;
-    }
-    for (Role role : roles) {
-      for (Fence fence : role.state.getFencesList()) {
-        if (fence.getRoute().getShard() == id.getShard()
-            && fence.getRoute().getEpoch() == id.getEpoch()) {
-          role.fencedMillis = context.getMonotonicMillis();
-          return role;
-        }
-      }
-    }
-    return null;
-  }
-
   /** Returns the epoch of the best known route of {@code position}, or 0. */
   long getKnownEpoch(long position) {
     ShardRoute route = context.routes().findRoute(position);
     return route == null ? 0 : route.getEpoch();
-  }
-
-  /** Returns the known routes of later generations at the two ends of the shard of {@code id}. */
-  List<Route> findRevivedRoutes(RoleId id) {
-    checkArgument(Shards.isValid(id.getShard()), "invalid shard %s", id.getShard());
-    List<Route> revived = new ArrayList<>(0);
-    for (long position :
-        new long[] {Shards.getStart(id.getShard()), Shards.getEnd(id.getShard()) - 1}) {
-      ShardRoute route = context.routes().findRoute(position);
-      if (route != null
-          && Epochs.getGeneration(route.getEpoch()) > Epochs.getGeneration(id.getEpoch())
-          && !revived.contains(route.wire())) {
-        revived.add(route.wire());
-      }
-    }
-    return revived;
-  }
-
-  /** Returns whether a revival has replaced the whole shard of {@code id}. */
-  boolean isReplacedByRevival(RoleId id) {
-    List<Route> revived = findRevivedRoutes(id);
-    return revived.size() == 2
-        || Iterables.any(revived, route -> Shards.containsShard(route.getShard(), id.getShard()));
-  }
-
-  /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
-  void fenceRole(Role role, Fence fence) {
-    RoleState.Builder state = role.state.toBuilder().clearFences().addFences(fence);
-    for (Fence other : role.state.getFencesList()) {
-      if (!Shards.overlaps(other.getRoute().getShard(), fence.getRoute().getShard())) {
-        state.addFences(other);
-      }
-    }
-    updateState(role, state);
-    role.fencedMillis = context.getMonotonicMillis();
-    setActing(role, role.isActing && !role.isFenced());
-  }
-
-  /**
-   * Returns whether a revival may still need the rows of {@code role}: it is unfinished, or has not
-   * yet been active at a majority of more owners than its first one.
-   */
-  boolean isHeldForRevival(Role role, boolean isDraining) {
-    for (Fence fence : role.state.getFencesList()) {
-      Route revived = fence.getRoute();
-      long knownEpoch = getKnownEpoch(Shards.getStart(revived.getShard()));
-      if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)) {
-        return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
-      }
-    }
-    return false;
   }
 
   /**
@@ -337,7 +268,7 @@ public final class RoleTable {
     int index = Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self);
     if (index < 0
         || getPhase(id) != RolePhase.ROLE_ABSENT
-        || isReplacedByRevival(id)
+        || fences.isReplacedByRevival(id)
         || !lineage.contains(configuration.getIncarnations(index))) {
       return null;
     }

@@ -54,17 +54,19 @@ public final class PinnedRows {
   private long highestRecordTimestamp;
   private long writtenBound;
   private final CoalescedTask expiry;
-  private boolean isSweepScheduled;
+  private final CoalescedTask sweep;
 
   PinnedRows(Environment environment, NodeStore store, RowStore rows) {
     this.environment = environment;
     this.expiry =
         new CoalescedTask(environment.scheduler(), EXPIRY_INTERVAL_MILLIS, this::expirePins);
+    this.sweep =
+        new CoalescedTask(environment.scheduler(), SWEEP_INTERVAL_MILLIS, this::sweepCopies);
     this.store = store;
     this.rows = rows;
     writtenBound = store.getNumber(BOUND_KEY);
     highestRecordTimestamp = writtenBound;
-    scheduleSweep();
+    sweep.scheduleIf(true);
   }
 
   /** Returns an upper bound of the timestamps of all records in the store. */
@@ -96,9 +98,7 @@ public final class PinnedRows {
 
   /** Removes a pin and, soon, its copies. */
   public void removePin(long pinId) {
-    if (leasesByPinId.remove(pinId) != null) {
-      scheduleSweep();
-    }
+    sweep.scheduleIf(leasesByPinId.remove(pinId) != null);
   }
 
   /** Returns the first rows of [{@code start}, {@code end}) as of {@code pin}, by position. */
@@ -224,22 +224,13 @@ public final class PinnedRows {
 
   private void expirePins() {
     long nowMillis = environment.getMonotonicMillis();
-    if (leasesByPinId.values().removeIf(lease -> lease.expiryMillis() < nowMillis)) {
-      scheduleSweep();
-    }
+    sweep.scheduleIf(leasesByPinId.values().removeIf(lease -> lease.expiryMillis() < nowMillis));
     scheduleExpiry();
-  }
-
-  private void scheduleSweep() {
-    if (!isSweepScheduled) {
-      isSweepScheduled = true;
-      environment.scheduler().schedule(SWEEP_INTERVAL_MILLIS, this::sweepCopies);
-    }
   }
 
   /** Deletes one page of the copies that lie between the images of live pins. */
   private void sweepCopies() {
-    isSweepScheduled = false;
+
     NavigableSet<Long> boundaries = new TreeSet<>(ImmutableList.of(Long.MAX_VALUE));
     getPins().forEach(pin -> boundaries.add(pin.imageId()));
     List<ByteString> keys = new ArrayList<>();
@@ -255,9 +246,7 @@ public final class PinnedRows {
     if (!store.isBacklogged()) {
       keys.forEach(store::delete);
     }
-    if (!keys.isEmpty()) {
-      scheduleSweep();
-    }
+    sweep.scheduleIf(!keys.isEmpty());
   }
 
   private static final class PageBudget {

@@ -12,7 +12,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 
 /** Asks the decision owners for an attempt's outcome until one of them knows it. */
-public class OutcomeQuery extends QuorumCall<AttemptOutcome> {
+public final class OutcomeQuery extends QuorumCall<AttemptOutcome> {
   /** The owners answer only after their recovery, and a node has few round-trip samples. */
   private static final long MIN_FALLBACK_DELAY_MILLIS = 2_000;
 
@@ -32,7 +32,7 @@ public class OutcomeQuery extends QuorumCall<AttemptOutcome> {
    * Asks {@code likelyOwners} at once, and starts the query only if they do not answer. In a large
    * network, that spares a node the lookup of a route that it would use once.
    */
-  public final void startThrough(List<Peer> likelyOwners) {
+  public void startThrough(List<Peer> likelyOwners) {
     if (likelyOwners.isEmpty()) {
       start();
       return;
@@ -54,13 +54,13 @@ public class OutcomeQuery extends QuorumCall<AttemptOutcome> {
   }
 
   @Override
-  protected final Message.Builder buildRequest(List<Target<AttemptOutcome>> owned) {
+  protected Message.Builder buildRequest(List<Target<AttemptOutcome>> owned) {
     return Message.newBuilder()
         .setOutcomeRequest(request.toBuilder().setEpoch(owned.get(0).getEpoch()));
   }
 
   @Override
-  protected final void handleReply(Peer sender, Message reply) {
+  protected void handleReply(Peer sender, Message reply) {
     AttemptOutcome outcome = reply.getAttemptOutcome();
     checkArgument(
         outcome.getAttemptId() == request.getAttemptId(),

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Timer;
@@ -77,9 +75,7 @@ public abstract class QuorumCall<T> {
   protected final PeerContext context;
   private final Map<ByteString, Target<T>> targets = new LinkedHashMap<>();
   private final Set<Peer> sampledPeers = new HashSet<>();
-
-  /** For the public key of each owner that has sent a rejection: whether it was sustained. */
-  private final Map<ByteString, Boolean> rejectionsByOwner = new HashMap<>();
+  private final RejectionTally rejections = new RejectionTally();
 
   private int sheddingRank = SheddingRanks.EXEMPT;
   private long requestId;
@@ -279,11 +275,11 @@ public abstract class QuorumCall<T> {
   }
 
   private void addRejection(Peer sender, boolean isSustained) {
-    rejectionsByOwner.put(sender.publicKey(), isSustained);
+    rejections.addRejection(sender, isSustained);
     for (Target<T> target : targets.values()) {
       if (!isShed
           && !target.tally.hasQuorum()
-          && isRejected(target, /* requiresSustained= */ true)) {
+          && rejections.isRejected(target, /* requiresSustained= */ true)) {
         context.countEvent("calls_shed");
         context.requester().recordOverload();
         isShed = true;
@@ -295,21 +291,6 @@ public abstract class QuorumCall<T> {
         return;
       }
     }
-  }
-
-  /** Returns whether a majority of the owners of {@code target} has sent only rejections. */
-  private boolean isRejected(Target<T> target, boolean requiresSustained) {
-    List<Peer> owners = target.getOwners();
-    int rejectionCount = 0;
-    for (int index = 0; index < owners.size(); index++) {
-      Boolean rejection = rejectionsByOwner.get(owners.get(index).publicKey());
-      if (rejection != null
-          && (rejection || !requiresSustained)
-          && target.tally.getReply(target.getEpoch(), index) == null) {
-        rejectionCount++;
-      }
-    }
-    return rejectionCount >= Shards.getQuorumSize(owners.size());
   }
 
   private void sendRerouted() {
@@ -327,7 +308,7 @@ public abstract class QuorumCall<T> {
     boolean hasReply = target.tally.countReplies(reply -> true) > 0;
     return sendCount > (hasReply ? 2 : 1)
         && !target.tally.hasQuorum(reply -> true)
-        && !isRejected(target, /* requiresSustained= */ false);
+        && !rejections.isRejected(target, /* requiresSustained= */ false);
   }
 
   private void sendRequests(boolean onlyRerouted) {
