@@ -84,13 +84,17 @@ final class ProgressCheck {
   void checkCommits() {
     TransactionGenerator generator = workload.getGenerator();
     for (List<String> keys : Lists.partition(generator.getAllKeys(), FINAL_TRANSACTION_KEY_COUNT)) {
+      long shedCount = client.countShedCalls();
       TransactionResult result =
           client
               .startTransaction(client.createTransactionId(), generator.createOverwrite(keys))
               .awaitResult();
       if (!(result instanceof TransactionResult.Committed)) {
+        boolean isShed =
+            result instanceof TransactionResult.Refused && client.countShedCalls() > shedCount;
         throw new SimulationFailure(
-            "not_committed", "a transaction on " + keys + " gave " + result);
+            isShed ? SimulationFailure.OVERLOADED : "not_committed",
+            "a transaction on " + keys + " gave " + result);
       }
     }
   }

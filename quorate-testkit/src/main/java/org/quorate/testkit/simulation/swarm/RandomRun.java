@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation.swarm;
 
-import com.google.common.collect.ImmutableSet;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Random;
@@ -17,9 +16,6 @@ public final class RandomRun {
   private static final long MAX_EVENT_COUNT = 20_000_000;
   private static final Duration WORKLOAD_END_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-  private static final ImmutableSet<String> REFUSAL_FAILURE_KINDS =
-      ImmutableSet.of("unavailable", "not_committed");
 
   /** A node that receives no request for this long refuses nothing. */
   private static final Duration SHEDDING_RELEASE = Duration.ofSeconds(3);
@@ -107,21 +103,17 @@ public final class RandomRun {
 
   /** Repeats {@code check} once if it failed on a call that a node refused as overloaded. */
   private void runRepeatingAfterOverload(Runnable check) {
-    long shedCount = countShedCalls();
+
     try {
       check.run();
     } catch (SimulationFailure failure) {
-      if (!REFUSAL_FAILURE_KINDS.contains(failure.getKind()) || countShedCalls() == shedCount) {
+      if (!failure.getKind().equals(SimulationFailure.OVERLOADED)) {
         throw failure;
       }
       counters.increment("progress_check_repeated");
       cluster.runFor(SHEDDING_RELEASE);
       check.run();
     }
-  }
-
-  private long countShedCalls() {
-    return cluster.sumCounters().getOrDefault("calls_shed", 0L);
   }
 
   private void checkHistory() {
