@@ -128,7 +128,7 @@ final class AttemptTracker {
     }
     postponeRecovery(attempt);
     if (attempt.recovery == Timer.NONE && !context.store().isBacklogged()) {
-      attempt.recovery = recoveries.submitJob(() -> startProposer(role, attempt));
+      attempt.recovery = recoveries.submitJob(attempt.position, () -> startProposer(role, attempt));
     }
   }
 

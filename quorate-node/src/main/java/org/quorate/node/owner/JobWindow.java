@@ -1,22 +1,38 @@
 package org.quorate.node.owner;
 
-import java.util.ArrayList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Timer;
 
 /**
  * Limits how many background calls of one kind run at a time. Each call retransmits, so without a
  * limit a backlog of them delays every reply, which starts more of them and never ends.
+ *
+ * <p>The shards that have waiting jobs get equal chances, so that the backlog of an unavailable
+ * shard does not delay the others.
  */
 final class JobWindow {
+  /** Restarting a call resets its backoff, so it yields this rarely to jobs of its own shard. */
+  private static final long MIN_SAME_SHARD_TURN_MILLIS = 10_000;
+
+  // The queues of jobs whose route is unknown. A first turn normally finds the route.
+  private static final long FIRST_TURN_QUEUE = -1;
+  private static final long UNROUTABLE_QUEUE = -2;
+
   private final PeerContext context;
   private final int maxRunningCount;
   private final long turnMillis;
-  private final List<Job> waitingJobs = new ArrayList<>();
+  private final ListMultimap<Long, Job> waitingJobs =
+      MultimapBuilder.linkedHashKeys().arrayListValues().build();
   private int runningCount;
   private final CoalescedTask dispatch;
 
@@ -36,12 +52,13 @@ final class JobWindow {
   /**
    * Runs {@code starter} in a later task, once there is room.
    *
+   * @param position the position of the key that the call goes to
    * @param starter starts the call and returns a handle that stops it
    * @return a handle that ends the job; cancel it when the call has finished, too
    */
-  Timer submitJob(Supplier<Timer> starter) {
-    Job job = new Job(starter);
-    waitingJobs.add(job);
+  Timer submitJob(long position, Supplier<Timer> starter) {
+    Job job = new Job(position, starter);
+    waitingJobs.put(job.findQueue(FIRST_TURN_QUEUE), job);
     scheduleDispatch();
     return job;
   }
@@ -53,21 +70,26 @@ final class JobWindow {
   /** Co-owners have the same backlog, so in arrival order they would all contend for one job. */
   private void dispatchJobs() {
     while (!waitingJobs.isEmpty() && runningCount < maxRunningCount) {
-      int lastIndex = waitingJobs.size() - 1;
-      Collections.swap(
-          waitingJobs, context.environment().random().nextInt(lastIndex + 1), lastIndex);
-      waitingJobs.remove(lastIndex).startCall();
+      Random random = context.environment().random();
+      Set<Long> queues = waitingJobs.keySet();
+      List<Job> jobs = waitingJobs.get(Iterables.get(queues, random.nextInt(queues.size())));
+      int lastIndex = jobs.size() - 1;
+      Collections.swap(jobs, random.nextInt(lastIndex + 1), lastIndex);
+      jobs.remove(lastIndex).startCall();
     }
   }
 
   private final class Job implements Timer {
+    private final long position;
     private final Supplier<Timer> starter;
+    private long startMillis;
     private Timer call = Timer.NONE;
     private Timer turnTimer = Timer.NONE;
     private boolean isRunning;
     private boolean isCancelled;
 
-    Job(Supplier<Timer> starter) {
+    Job(long position, Supplier<Timer> starter) {
+      this.position = position;
       this.starter = starter;
     }
 
@@ -77,11 +99,17 @@ final class JobWindow {
       stopCall();
     }
 
+    long findQueue(long queueWithoutRoute) {
+      ShardRoute route = context.routes().findRoute(position);
+      return route == null ? queueWithoutRoute : route.getShard();
+    }
+
     void startCall() {
       if (isCancelled) {
         return;
       }
       isRunning = true;
+      startMillis = context.getMonotonicMillis();
       runningCount++;
       turnTimer = context.schedule(turnMillis, this::endTurn);
       call = starter.get();
@@ -91,11 +119,13 @@ final class JobWindow {
     }
 
     private void endTurn() {
-      if (waitingJobs.isEmpty()) {
+      long queue = findQueue(UNROUTABLE_QUEUE);
+      boolean isRecent = context.getMonotonicMillis() - startMillis < MIN_SAME_SHARD_TURN_MILLIS;
+      if (waitingJobs.size() == (isRecent ? waitingJobs.get(queue).size() : 0)) {
         turnTimer = context.schedule(turnMillis, this::endTurn);
       } else {
         context.countEvent("background_calls_preempted");
-        waitingJobs.add(this);
+        waitingJobs.put(queue, this);
         stopCall();
       }
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.OutcomeQuery;
 import org.quorate.protocol.runtime.Timer;
@@ -39,6 +40,9 @@ final class OverdueLockMonitor {
    * the ID. It therefore asks until it gets an answer, unless it waits for more attempts than this.
    */
   private static final int MAX_ATTEMPT_COUNT = 16_384;
+
+  /** How often an overdue attempt is checked for a remaining lock. */
+  private static final long LOCK_CHECK_MILLIS = 15_000;
 
   private final OwnerContext context;
   private final JobWindow queries;
@@ -101,12 +105,8 @@ final class OverdueLockMonitor {
       return ImmutableList.of();
     }
     holding.timer.cancel();
-    ByteString senderKey = holding.senderKey;
-    if (senderKey != null && holding.isOverdue) {
-      context.peer().schedule(OVERDUE_CHARGE_MILLIS, () -> chargedSenders.remove(senderKey));
-    } else if (senderKey != null) {
-      chargedSenders.remove(senderKey);
-    }
+    holding.lockCheckTimer.cancel();
+    holding.releaseCharge();
     return holding.keys;
   }
 
@@ -117,6 +117,7 @@ final class OverdueLockMonitor {
     private final long startMillis = context.peer().getMonotonicMillis();
 
     private Timer timer = Timer.NONE;
+    private Timer lockCheckTimer = Timer.NONE;
     private @Nullable ByteString senderKey;
     private List<ByteString> backups = ImmutableList.of();
     private boolean isOverdue;
@@ -135,18 +136,37 @@ final class OverdueLockMonitor {
           && context.roles().findActiveRole(row.getPosition()) != null;
     }
 
-    private void submitQuery() {
-      isOverdue = true;
-      timer = queries.submitJob(this::startQuery);
+    private void releaseCharge() {
+      ByteString chargedKey = senderKey;
+      senderKey = null;
+      if (chargedKey != null && isOverdue) {
+        context.peer().schedule(OVERDUE_CHARGE_MILLIS, () -> chargedSenders.remove(chargedKey));
+      } else if (chargedKey != null) {
+        chargedSenders.remove(chargedKey);
+      }
     }
 
-    private Timer startQuery() {
-      if (holdingsByAttempt.size() > MAX_ATTEMPT_COUNT && !Iterables.any(keys, this::holdsLock)) {
+    private void submitQuery() {
+      isOverdue = true;
+      long position = Keys.computePosition(Keys.getReceiptKey(transactionId));
+      timer = queries.submitJob(position, this::startQuery);
+      lockCheckTimer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
+    }
+
+    private void checkLocks() {
+      lockCheckTimer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
+      if (Iterables.any(keys, this::holdsLock)) {
+        return;
+      }
+      releaseCharge();
+      if (holdingsByAttempt.size() > MAX_ATTEMPT_COUNT) {
         context.peer().countEvent("overdue_attempts_dropped");
         // The next activation watches its locks anew.
         removeAttempt(attemptId);
-        return Timer.NONE;
       }
+    }
+
+    private Timer startQuery() {
       context.peer().countEvent("overdue_lock_queries");
       OutcomeRequest request =
           OutcomeRequest.newBuilder()
@@ -156,6 +176,8 @@ final class OverdueLockMonitor {
               .build();
       OutcomeQuery query = new OutcomeQuery(context.peer(), request, onOutcome);
       List<ByteString> asked = backups.subList(0, Math.min(backups.size(), ASKED_BACKUP_COUNT));
+      // The backups may be gone, so a later turn goes by the route at once.
+      backups = ImmutableList.of();
       query.startThrough(Lists.transform(asked, Peer::decode));
       return query::close;
     }

@@ -75,17 +75,19 @@ final class ReceiptTimers {
   /** Ranks rotate with each abandoned attempt, so that a faulty owner is not always the first. */
   private void scheduleTurn(Role role, ByteString receiptKey, long delayMillis) {
     LiveRow row = context.rows().getRow(receiptKey);
+    long position = row.getPosition();
     int rank =
         LongMath.mod(
-            row.getPosition() + role.getOwnerIndex() - row.getRegisters().size(),
-            role.getOwners().size());
+            position + role.getOwnerIndex() - row.getRegisters().size(), role.getOwners().size());
     replaceTimer(
         receiptKey,
         context
             .peer()
             .schedule(
                 delayMillis + rank * RANK_DELAY_MILLIS,
-                () -> replaceTimer(receiptKey, resolvers.submitJob(() -> takeTurn(receiptKey)))));
+                () ->
+                    replaceTimer(
+                        receiptKey, resolvers.submitJob(position, () -> takeTurn(receiptKey)))));
   }
 
   private Timer takeTurn(ByteString receiptKey) {

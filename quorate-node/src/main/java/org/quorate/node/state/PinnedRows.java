@@ -230,7 +230,6 @@ public final class PinnedRows {
 
   /** Deletes one page of the copies that lie between the images of live pins. */
   private void sweepCopies() {
-
     NavigableSet<Long> boundaries = new TreeSet<>(ImmutableList.of(Long.MAX_VALUE));
     getPins().forEach(pin -> boundaries.add(pin.imageId()));
     List<ByteString> keys = new ArrayList<>();

@@ -87,7 +87,7 @@ abstract class ShardedScenario extends Scenario {
     verifyRecords(Map.of(KEY, createValue(2, "7"), otherKey, createValue(2, "13")));
   }
 
-  private static boolean isInShard(ByteString key, long shard) {
+  static boolean isInShard(ByteString key, long shard) {
     return Shards.containsPosition(shard, Keys.computePosition(key));
   }
 }
