@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
@@ -91,7 +92,9 @@ final class ProgressCheck {
               .awaitResult();
       if (!(result instanceof TransactionResult.Committed)) {
         boolean isShed =
-            result instanceof TransactionResult.Refused && client.countShedCalls() > shedCount;
+            result instanceof TransactionResult.Refused refused
+                && refused.reason() == RefusalReason.UNAVAILABLE
+                && client.countShedCalls() > shedCount;
         throw new SimulationFailure(
             isShed ? SimulationFailure.OVERLOADED : "not_committed",
             "a transaction on " + keys + " gave " + result);

@@ -1,6 +1,7 @@
 package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -19,6 +20,9 @@ public final class RandomRun {
 
   /** A node that receives no request for this long refuses nothing. */
   private static final Duration SHEDDING_RELEASE = Duration.ofSeconds(3);
+
+  /** Under continued load, the owners may refuse calls for this long after an overload. */
+  private static final Duration MAX_SHEDDING = Duration.ofSeconds(25);
 
   private final long seed;
   private final RunPlan plan;
@@ -101,13 +105,15 @@ public final class RandomRun {
     runRepeatingAfterOverload(progress::auditRecords);
   }
 
-  /** Repeats {@code check} once if it failed on a call that a node refused as overloaded. */
+  /** Repeats {@code check} once if it was refused as overloaded soon after the faults. */
   private void runRepeatingAfterOverload(Runnable check) {
-
     try {
       check.run();
     } catch (SimulationFailure failure) {
-      if (!failure.getKind().equals(SimulationFailure.OVERLOADED)) {
+      Duration sinceFaults =
+          Duration.of(cluster.getQueue().getMicros() - outageEndMicros, ChronoUnit.MICROS);
+      if (!failure.getKind().equals(SimulationFailure.OVERLOADED)
+          || sinceFaults.compareTo(MAX_SHEDDING) > 0) {
         throw failure;
       }
       counters.increment("progress_check_repeated");
