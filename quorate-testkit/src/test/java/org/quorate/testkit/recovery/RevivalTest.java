@@ -21,6 +21,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -70,7 +71,8 @@ class RevivalTest {
     cluster.dropMessages(
         envelope ->
             envelope.message().hasRangeRequest()
-                && envelope.message().getRangeRequest().getRole().getEpoch() >> 32 == 0);
+                && Epochs.getGeneration(envelope.message().getRangeRequest().getRole().getEpoch())
+                    == 0);
     List<MessageRule> rules = new ArrayList<>();
     for (SimulatedNode survivor : survivors) {
       String key = "only/" + survivor;
@@ -86,6 +88,7 @@ class RevivalTest {
       cluster.writeRecords(Map.of(key, "saved"));
     }
     loseNodes(owners.subList(0, 4));
+    assertThat(rules).allMatch(rule -> rule.getMatchCount() > 0);
     rules.forEach(MessageRule::remove);
     // Without co-owners, the new owner answers from what it has merged.
     MessageRule staging =
@@ -291,7 +294,9 @@ class RevivalTest {
     lost.forEach(SimulatedNode::crash);
     client.crash();
     cluster.runFor(Duration.ofMinutes(1));
-    assertThat(cluster.getOwners(key)).allMatch(node -> node.getStatus().getLockCount() > 0);
+    assertThat(cluster.getOwners(key))
+        .hasSize(7)
+        .allMatch(node -> node.getStatus().getLockCount() > 0);
 
     reviveAllShards();
 

@@ -16,13 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.quorate.api.RefusalReason;
-import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -123,7 +120,7 @@ class AdmissionScenarioTest extends Scenario {
 
     for (int index = 0; index < 3; index++) {
       VersionedValue record = requireNonNull(reader.readSnapshot(List.of(KEY)).get(KEY));
-      assertThat(record.getVersion() + parseStock(record)).isEqualTo(32);
+      assertThat(record.getVersion() + parseNumber(record)).isEqualTo(32);
     }
 
     assertThat(calls).filteredOn(call -> call.result().isDone()).hasSizeLessThan(15);
@@ -148,10 +145,7 @@ class AdmissionScenarioTest extends Scenario {
     cluster.runFor(MAX_ROUND_TRIP.multipliedBy(10));
 
     assertThat(calls).allMatch(call -> call.result().isDone());
-    assertThat(countCommits(calls)).isEqualTo(3);
-    calls.stream()
-        .filter(call -> !(call.awaitResult() instanceof TransactionResult.Committed))
-        .forEach(call -> assertRefused(call, RefusalReason.ABORTED));
+    assertCommitsAndRefusals(calls, 3, RefusalReason.ABORTED);
     verifyRecord(5, "0");
   }
 
@@ -159,10 +153,6 @@ class AdmissionScenarioTest extends Scenario {
   private void startSteadyCluster(Variant variant) {
     LinkModel links = LinkModel.createUniform(Duration.ofMillis(9), MAX_ROUND_TRIP.dividedBy(2));
     startCluster(7, createSettings(variant).withLinks(links));
-  }
-
-  private List<SimulatedClient> addClients(int clientCount) {
-    return Stream.generate(this::addClient).limit(clientCount).toList();
   }
 
   /**
@@ -202,7 +192,7 @@ class AdmissionScenarioTest extends Scenario {
             transaction.read(
                 List.of(KEY),
                 records -> {
-                  long stock = parseStock(requireNonNull(records.get(KEY)));
+                  long stock = parseNumber(requireNonNull(records.get(KEY)));
                   if (stock == 0) {
                     transaction.cancel();
                   } else {
@@ -210,14 +200,5 @@ class AdmissionScenarioTest extends Scenario {
                   }
                 },
                 () -> {}));
-  }
-
-  private static Call startTransaction(SimulatedClient client, TransactionBody body) {
-    TransactionId id = client.createTransactionId();
-    return new Call(client, id, client.startTransaction(id, body));
-  }
-
-  private static long parseStock(VersionedValue record) {
-    return Long.parseLong(requireNonNull(record.getString()));
   }
 }

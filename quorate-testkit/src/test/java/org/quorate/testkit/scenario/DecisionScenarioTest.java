@@ -22,7 +22,6 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +38,6 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
-import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** Coordinators that stop, give up or are delayed, and how their locks end (R8). */
 class DecisionScenarioTest extends Scenario {
@@ -204,9 +202,7 @@ class DecisionScenarioTest extends Scenario {
               }
             });
       }
-      SimulatedHost host = awaitMessage(RECOVERY.and(PREPARE)).sender();
-      SimulatedNode recoverer =
-          Iterables.find(cluster.getNodes(), node -> node.getHost().equals(host));
+      SimulatedNode recoverer = findNode(awaitMessage(RECOVERY.and(PREPARE)).sender());
       recoverer.crash();
       votes.remove();
       waitUntil(() -> victims.stream().noneMatch(SimulatedClient::isRunning));
@@ -217,9 +213,7 @@ class DecisionScenarioTest extends Scenario {
     load.stopAndVerify();
   }
 
-  /**
-   * Starts a call that reaches {@code stage} on a bare majority, and whose client hears no more.
-   */
+  /** Starts a call that reaches {@code stage} on a bare majority and receives no replies. */
   private Call startStalledCall(Stage stage) {
     SimulatedClient client = addClient();
     dropMessages(COMMIT_PROTOCOL.and(matchRecipients(nodeC)).or(ANNOUNCEMENT).or(RECOVERY));

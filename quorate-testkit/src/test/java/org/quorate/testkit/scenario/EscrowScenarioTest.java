@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -83,7 +82,9 @@ class EscrowScenarioTest extends Scenario {
     runSeconds(2);
 
     assertThat(lockRequests).isEmpty();
-    assertThat(cluster.getOwners("sold")).allMatch(owner -> countStoredLocks(owner, "sold") == 0);
+    assertThat(cluster.getOwners("sold"))
+        .hasSize(7)
+        .allMatch(owner -> countStoredLocks(owner, "sold") == 0);
     pending.abandon();
     calls.forEach(Scenario::assertCommitted);
     verifyRecords(Map.of(KEY, createValue(6, "5"), "sold", createValue(5, "5")));
@@ -135,14 +136,15 @@ class EscrowScenarioTest extends Scenario {
     MessageRule votes = holdMessages(VOTES.and(matchTransaction(id).or(matchRecipients(client))));
     MessageRule recovery = holdMessages(RECOVERY.and(matchTransaction(id)));
     Call call = startCommit(client, id, createFullPurchase());
-    waitUntil(() -> cluster.getOwners(KEY).stream().allMatch(o -> countStoredLocks(o, KEY) == 1));
+    waitUntil(
+        () -> cluster.getOwners(KEY).stream().allMatch(owner -> countStoredLocks(owner, KEY) == 1));
     return new PendingUpdate(call, votes, recovery);
   }
 
   /** Starts calls of distinct ages, oldest first, and waits until the owners have queued them. */
   private List<Call> startWaiters(int callCount, TransactionRequest request) {
     List<Call> calls = new ArrayList<>();
-    for (SimulatedClient client : Stream.generate(this::addClient).limit(callCount).toList()) {
+    for (SimulatedClient client : addClients(callCount)) {
       calls.add(startCommit(client, request));
       // This exceeds the error of network time, which defines the age of a transaction.
       cluster.runFor(MAX_ROUND_TRIP);

@@ -46,5 +46,6 @@ class FloodScenarioTest extends Scenario {
     assertCommitted(served);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(cluster.getNodes()).allMatch(node -> node.getStatus().getLockCount() == 0);
+    verifyRecord(2, "9");
   }
 }

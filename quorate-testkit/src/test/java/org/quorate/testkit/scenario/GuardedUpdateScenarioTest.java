@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +36,6 @@ import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -64,7 +62,7 @@ class GuardedUpdateScenarioTest extends Scenario {
     startCluster(3, variant);
     writeRecords(Map.of(KEY, "2"));
     List<SimulatedNode> nodes = cluster.getNodes();
-    List<SimulatedClient> clients = Stream.generate(this::addClient).limit(3).toList();
+    List<SimulatedClient> clients = addClients(3);
     List<MessageRule> secondLocks = new ArrayList<>();
     List<Call> calls = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
@@ -130,7 +128,7 @@ class GuardedUpdateScenarioTest extends Scenario {
   void mixesGuardedUpdatesWithVersionCheckedWrites(Variant variant) {
     startCluster(7, variant);
     writeRecords(Map.of("reserve", "10"));
-    List<SimulatedClient> clients = Stream.generate(this::addClient).limit(25).toList();
+    List<SimulatedClient> clients = addClients(25);
     List<Call> calls = new ArrayList<>();
     // The first transfer's locks arrive after updates that its read did not see.
     MessageRule heldLocks = holdMessages(LOCK_REQUEST.and(matchSenders(clients.get(0))));
@@ -141,11 +139,8 @@ class GuardedUpdateScenarioTest extends Scenario {
       TransactionId id = client.createTransactionId();
       calls.add(
           index % 5 == 0
-              ? new Call(
-                  client,
-                  id,
-                  client.startTransaction(
-                      id, TransferLoad.createTransfer("reserve", KEY, read -> {})))
+              ? startTransaction(
+                  client, id, TransferLoad.createTransfer("reserve", KEY, read -> {}))
               : startCommit(client, id, createAdd(2)));
       awaitMatches(heldLocks, 1);
       cluster.runFor(Duration.ofMillis(10));
@@ -256,16 +251,12 @@ class GuardedUpdateScenarioTest extends Scenario {
   }
 
   private List<Call> startConcurrently(List<TransactionRequest> requests) {
-    List<SimulatedClient> clients =
-        Stream.generate(this::addClient).limit(requests.size()).toList();
+    List<SimulatedClient> clients = addClients(requests.size());
     return Streams.zip(clients.stream(), requests.stream(), Scenario::startCommit).toList();
   }
 
   private static void assertCommitsAndGuardRefusals(List<Call> calls, int commitCount) {
-    assertThat(countCommits(calls)).isEqualTo(commitCount);
-    calls.stream()
-        .filter(call -> !(call.awaitResult() instanceof TransactionResult.Committed))
-        .forEach(call -> assertRefused(call, RefusalReason.GUARD));
+    assertCommitsAndRefusals(calls, commitCount, RefusalReason.GUARD);
   }
 
   private static TransactionRequest createAdd(long delta) {

@@ -1,8 +1,10 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
-import static org.quorate.testkit.simulation.network.MessageFilters.matchSender;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,7 @@ import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.transport.TransportCounters;
 
 /** Values that travel to or from one owner only. */
 final class LargeValueScenarioTest extends Scenario {
@@ -52,7 +56,7 @@ final class LargeValueScenarioTest extends Scenario {
 
     assertCommitted(startCommit(client, request.build()));
 
-    assertThat(client.getCounters().getCounts().get("bytes_sent"))
+    assertThat(client.getCounters().getCounts().get(TransportCounters.BYTES_SENT))
         .isLessThan(2L * Limits.MAX_TRANSACTION_BYTES);
     verifyRecords(Maps.transformValues(values, value -> createValue(1, value)));
   }
@@ -68,11 +72,13 @@ final class LargeValueScenarioTest extends Scenario {
 
     Map<String, VersionedValue> snapshot = client.readSnapshot(keys);
 
+    // On a failure, isEqualTo would print every value.
     assertThat(snapshot.equals(Maps.transformValues(values, value -> createValue(1, value))))
         .isTrue();
-    assertThat(client.getCounters().getCounts().get("bytes_received"))
+    assertThat(client.getCounters().getCounts().get(TransportCounters.BYTES_RECEIVED))
         .isLessThan(2L * Limits.MAX_RECORD_COUNT * Limits.MAX_VALUE_BYTES);
-    assertThat(client.getCounters().getCounts()).doesNotContainKey("messages_overflow");
+    assertThat(client.getCounters().getCounts())
+        .doesNotContainKey(TransportCounters.MESSAGES_OVERFLOW);
   }
 
   @Test
@@ -89,7 +95,7 @@ final class LargeValueScenarioTest extends Scenario {
     startCluster(7, Variant.ONE_ROUND_BACKUPS);
     Call call = startCommit(createBlindPut(LARGE_VALUE));
 
-    findNode(awaitMessage(matchKind(BodyCase.VALUE_REQUEST))).crash();
+    findNode(awaitMessage(matchKind(BodyCase.VALUE_REQUEST)).recipient()).crash();
 
     assertCommitted(call);
     verifyRecord(2, LARGE_VALUE);
@@ -122,8 +128,7 @@ final class LargeValueScenarioTest extends Scenario {
     SimulatedClient client = addClient();
     PendingResult<?> read = client.startSnapshot(List.of(KEY));
 
-    findNode(awaitMessage(matchSender(client.getHost()).and(LargeValueScenarioTest::isDownload)))
-        .crash();
+    findNode(awaitMessage(matchDownloads(client)).recipient()).crash();
 
     assertThat(read.awaitResult()).isEqualTo(Optional.of(Map.of(KEY, createValue(2, LARGE_VALUE))));
   }
@@ -133,8 +138,7 @@ final class LargeValueScenarioTest extends Scenario {
     startCluster(3, Variant.ONE_ROUND_BACKUPS);
     writeRecords(Map.of(KEY, LARGE_VALUE, "other", "old"));
     SimulatedClient client = addClient();
-    MessageRule heldDownloads =
-        holdMessages(matchSender(client.getHost()).and(LargeValueScenarioTest::isDownload));
+    MessageRule heldDownloads = holdMessages(matchDownloads(client));
     PendingResult<?> read = client.startSnapshot(List.of(KEY, "other"));
     awaitMatches(heldDownloads, 1);
     writeRecords(Map.of(KEY, LARGE_VALUE + "new", "other", "new"));
@@ -188,17 +192,14 @@ final class LargeValueScenarioTest extends Scenario {
             LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(150)).withLoss(0.02));
   }
 
-  private SimulatedNode findNode(Envelope envelope) {
-    return cluster.getNodes().stream()
-        .filter(node -> node.getHost().equals(envelope.recipient()))
-        .findAny()
-        .orElseThrow();
-  }
-
-  private static boolean isDownload(Envelope envelope) {
-    return envelope.message().hasReadRequest()
-        && envelope.message().getReadRequest().getTimestamp() == 0
-        && !envelope.message().getReadRequest().getOmitValues();
+  private static Predicate<Envelope> matchDownloads(SimulatedClient client) {
+    return READ_REQUEST
+        .and(matchSenders(client))
+        .and(
+            matchMessage(
+                message ->
+                    message.getReadRequest().getTimestamp() == 0
+                        && !message.getReadRequest().getOmitValues()));
   }
 
   private static Map<String, String> createValues(int keyCount, int valueBytes) {

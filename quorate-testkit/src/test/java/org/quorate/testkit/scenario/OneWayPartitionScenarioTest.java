@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.Outcome;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A minority of the decision owners can send to the other nodes but receives nothing from them. */
 class OneWayPartitionScenarioTest extends Scenario {
@@ -27,11 +28,14 @@ class OneWayPartitionScenarioTest extends Scenario {
     client.crash();
     runSeconds(faultSeconds);
 
-    dropMessages(
-        FROM_NODE.and(
-            matchRecipients(cluster.getNodes().subList(firstNodeIndex, firstNodeIndex + 3))));
+    MessageRule partition =
+        dropMessages(
+            FROM_NODE.and(
+                matchRecipients(cluster.getNodes().subList(firstNodeIndex, firstNodeIndex + 3))));
     runSeconds(SETTLE_BOUND.toSeconds() - faultSeconds);
 
     assertThat(observer.startPeekOutcome(orphan.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
+    assertThat(partition.getMatchCount()).isPositive();
+    verifyRecord(1, "10");
   }
 }

@@ -1,12 +1,13 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -75,10 +76,7 @@ class OverloadScenarioTest extends Scenario {
     SimulatedClient bulkClient = addClient();
     bulkClient.execute(() -> bulkClient.getSession().getCoordinator().exemptFromShedding());
     SimulatedClient client = addClient();
-    MessageRule locks =
-        holdMessages(
-            envelope ->
-                envelope.sender() == client.getHost() && envelope.message().hasLockRequest());
+    MessageRule locks = holdMessages(LOCK_REQUEST.and(matchSenders(client)));
     Call admitted = startCommit(client, createBlindPut("9"));
     awaitMatches(locks, 1);
     startSustainedOverload();
@@ -136,7 +134,7 @@ class OverloadScenarioTest extends Scenario {
 
   private void startLoadedCluster(Variant variant) {
     startCluster(3, variant);
-    Stream.generate(this::addClient).limit(4).forEach(loadClients::add);
+    loadClients.addAll(addClients(4));
     runLoad(1_000);
   }
 

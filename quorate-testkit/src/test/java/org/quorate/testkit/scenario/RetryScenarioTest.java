@@ -67,7 +67,7 @@ class RetryScenarioTest extends Scenario {
   @ForEachVariant
   void appliesIdOnceWhenFiveClientsSendItConcurrently(Variant variant) {
     startCluster(3, variant);
-    List<SimulatedClient> clients = Stream.generate(this::addClient).limit(5).toList();
+    List<SimulatedClient> clients = addClients(5);
     TransactionId id = clients.get(0).createTransactionId();
     MessageRule locks = holdMessages(LOCK_REQUEST);
     List<Call> calls =

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getPhase;
@@ -23,6 +24,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
@@ -120,6 +122,10 @@ abstract class Scenario {
     return new VersionedValue(version, ByteString.copyFromUtf8(value));
   }
 
+  static long parseNumber(VersionedValue record) {
+    return Long.parseLong(requireNonNull(record.getString()));
+  }
+
   /** Returns a client that has the network time and all routes. */
   final SimulatedClient addClient() {
     SimulatedClient client = cluster.addClient();
@@ -129,6 +135,14 @@ abstract class Scenario {
         () -> client.getSession().fetchAllRoutes(20_000, fetched -> hasRoutes[0] = fetched));
     cluster.waitUntil(() -> hasRoutes[0], SETTLE_BOUND);
     return client;
+  }
+
+  final List<SimulatedClient> addClients(int clientCount) {
+    return Stream.generate(this::addClient).limit(clientCount).toList();
+  }
+
+  final SimulatedNode findNode(SimulatedHost host) {
+    return Iterables.find(cluster.getNodes(), node -> node.getHost().equals(host));
   }
 
   final Call startCommit(TransactionRequest request) {
@@ -141,6 +155,14 @@ abstract class Scenario {
 
   static Call startCommit(SimulatedClient client, TransactionId id, TransactionRequest request) {
     return new Call(client, id, client.startCommit(id, request));
+  }
+
+  static Call startTransaction(SimulatedClient client, TransactionBody body) {
+    return startTransaction(client, client.createTransactionId(), body);
+  }
+
+  static Call startTransaction(SimulatedClient client, TransactionId id, TransactionBody body) {
+    return new Call(client, id, client.startTransaction(id, body));
   }
 
   final MessageRule dropMessages(Predicate<Envelope> predicate) {
@@ -270,6 +292,14 @@ abstract class Scenario {
         .isInstanceOfSatisfying(
             TransactionResult.Refused.class,
             refused -> assertThat(refused.reason()).as(refused.detail()).isEqualTo(reason));
+  }
+
+  /** Asserts that {@code commitCount} calls commit and the rest are refused for {@code reason}. */
+  static void assertCommitsAndRefusals(List<Call> calls, int commitCount, RefusalReason reason) {
+    assertThat(countCommits(calls)).isEqualTo(commitCount);
+    calls.stream()
+        .filter(call -> !(call.awaitResult() instanceof TransactionResult.Committed))
+        .forEach(call -> assertRefused(call, reason));
   }
 
   static long countCommits(Collection<Call> calls) {

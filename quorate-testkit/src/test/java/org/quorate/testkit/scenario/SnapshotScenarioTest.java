@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
-import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
@@ -56,12 +55,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     SimulatedClient rival = addClient();
     MessageRule rivalLocks = holdMessages(LOCK_REQUEST.and(matchSenders(rival)));
     List<Map<String, VersionedValue>> reads = new ArrayList<>();
-    TransactionId id = createRemoteId(rival);
     Call rivalCall =
-        new Call(
-            rival,
-            id,
-            rival.startTransaction(id, TransferLoad.createTransfer(KEY, otherKey, reads::add)));
+        startTransaction(
+            rival, createRemoteId(rival), TransferLoad.createTransfer(KEY, otherKey, reads::add));
     awaitMatches(rivalLocks, 1);
     Call transfer = startTransfer(addClient());
     MessageRule outcomes =

@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.quorate.api.TransactionId;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message.BodyCase;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -78,6 +77,8 @@ final class TrafficScenarioTest extends Scenario {
 
     assertCommitted(startReadAndWrite(client));
 
+    assertThat(delegates).as("owners that lost a delegation").isNotEmpty();
+    assertThat(acceptors).as("owners whose accept was lost").isNotEmpty();
     assertThat(proposals).isEmpty();
     verifyRecord(2, "9");
   }
@@ -86,7 +87,7 @@ final class TrafficScenarioTest extends Scenario {
   void releasesAllLocksOfVanishedCoordinatorWithAcceptsAmongFiveOwners() {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
     List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(FROM_NODE).and(TO_NODE));
-    List<Envelope> questions =
+    List<Envelope> recoveryRequests =
         watchMessages(REGISTER_REQUEST.or(matchKind(BodyCase.OUTCOME_REQUEST)));
 
     startReadAndWrite(client);
@@ -95,7 +96,7 @@ final class TrafficScenarioTest extends Scenario {
     runSeconds(5);
 
     assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(5);
-    assertThat(questions).isEmpty();
+    assertThat(recoveryRequests).isEmpty();
     assertThat(cluster.countLocks()).isZero();
     verifyRecord(2, "9");
   }
@@ -119,14 +120,10 @@ final class TrafficScenarioTest extends Scenario {
   }
 
   private static Call startReadAndWrite(SimulatedClient client) {
-    TransactionId id = client.createTransactionId();
-    return new Call(
+    return startTransaction(
         client,
-        id,
-        client.startTransaction(
-            id,
-            transaction ->
-                transaction.read(
-                    List.of(KEY), records -> transaction.commit(createBlindPut("9")), () -> {})));
+        transaction ->
+            transaction.read(
+                List.of(KEY), records -> transaction.commit(createBlindPut("9")), () -> {}));
   }
 }

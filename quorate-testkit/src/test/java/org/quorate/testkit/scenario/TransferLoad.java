@@ -1,7 +1,7 @@
 package org.quorate.testkit.scenario;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Scenario.parseNumber;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -57,15 +56,15 @@ final class TransferLoad {
               onRead.accept(records);
               transaction.commit(
                   TransactionRequest.newBuilder()
-                      .put(source, Long.toString(parseBalance(records.get(source)) - 1))
-                      .put(target, Long.toString(parseBalance(records.get(target)) + 1))
+                      .put(source, Long.toString(parseNumber(records.get(source)) - 1))
+                      .put(target, Long.toString(parseNumber(records.get(target)) + 1))
                       .build());
             },
             () -> {});
   }
 
   static long sumBalances(Map<String, VersionedValue> records) {
-    return records.values().stream().mapToLong(TransferLoad::parseBalance).sum();
+    return records.values().stream().mapToLong(Scenario::parseNumber).sum();
   }
 
   List<String> getAccounts() {
@@ -73,8 +72,7 @@ final class TransferLoad {
   }
 
   List<SimulatedClient> startWriters(int clientCount) {
-    List<SimulatedClient> clients =
-        Stream.generate(scenario::addClient).limit(clientCount).toList();
+    List<SimulatedClient> clients = scenario.addClients(clientCount);
     clients.forEach(this::startTransfer);
     return clients;
   }
@@ -158,9 +156,5 @@ final class TransferLoad {
 
   private void assertConserved(Map<String, VersionedValue> records) {
     assertThat(sumBalances(records)).isEqualTo((long) INITIAL_BALANCE * accounts.size());
-  }
-
-  private static long parseBalance(VersionedValue record) {
-    return Long.parseLong(requireNonNull(record.getString()));
   }
 }
