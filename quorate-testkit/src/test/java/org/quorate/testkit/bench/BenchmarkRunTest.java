@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
@@ -25,18 +25,18 @@ import org.quorate.testkit.workload.Share;
 class BenchmarkRunTest {
   @Test
   void oneSeedGivesOneReport() throws IOException {
-    JsonNode report = runProfile("standard", 0.003, false, 20, operation -> operation);
+    JsonNode report = runProfile("standard", 0.003, false, 20);
 
     assertPassed(report);
     assertThat(report.path("offered_per_second").asDouble()).isCloseTo(9, within(2.5));
     assertThat(report.path("vanished_fraction").asDouble()).isCloseTo(0.33, within(0.12));
-    assertThat(report.path("unsettled_count").asInt()).isZero();
-    assertThat(runProfile("standard", 0.003, false, 20, operation -> operation)).isEqualTo(report);
+    assertThat(report.required("unsettled_count").asInt()).isZero();
+    assertThat(runProfile("standard", 0.003, false, 20)).isEqualTo(report);
   }
 
   @Test
   void injectsEveryFaultOfTheHarshProfile() throws IOException {
-    JsonNode report = runProfile("harsh", 0.003, false, 15, operation -> operation);
+    JsonNode report = runProfile("harsh", 0.003, false, 15);
 
     assertPassed(report);
     assertThat(report.path("faults").fieldNames())
@@ -55,7 +55,7 @@ class BenchmarkRunTest {
 
   @Test
   void countsGuardRefusalsAsAnswered() throws IOException {
-    JsonNode report = runProfile("standard", 0.003, true, 30, operation -> operation);
+    JsonNode report = runProfile("standard", 0.003, true, 30);
 
     assertPassed(report);
     assertThat(report.path("guard_refused_fraction").asDouble()).isBetween(0.005, 0.12);
@@ -72,8 +72,8 @@ class BenchmarkRunTest {
         """;
     String file = Files.writeString(directory.resolve("sale.toml"), profile).toString();
 
-    JsonNode guarded = runProfile(file, 0.001, true, 10, operation -> operation);
-    JsonNode checked = runProfile(file, 0.001, false, 10, operation -> operation);
+    JsonNode guarded = runProfile(file, 0.001, true, 10);
+    JsonNode checked = runProfile(file, 0.001, false, 10);
 
     assertPassed(guarded);
     assertThat(guarded.at("/sale/sold_count").asInt()).isEqualTo(50);
@@ -119,7 +119,7 @@ class BenchmarkRunTest {
         """;
     Path file = Files.writeString(directory.resolve("churn.toml"), profile);
 
-    JsonNode report = runProfile(file.toString(), 1, false, 400, operation -> operation);
+    JsonNode report = runProfile(file.toString(), 1, false, 400);
 
     assertPassed(report);
     assertThat(report.path("original_nodes_replaced").asInt()).isEqualTo(10);
@@ -148,11 +148,16 @@ class BenchmarkRunTest {
   }
 
   private static void assertPassed(JsonNode report) {
-    assertThat(report.path("violations")).isEmpty();
-    assertThat(report.path("errors")).isEmpty();
-    assertThat(report.path("unchecked").fieldNames())
+    assertThat(report.required("violations")).isEmpty();
+    assertThat(report.required("errors")).isEmpty();
+    assertThat(report.required("unchecked").fieldNames())
         .toIterable()
         .doesNotContain("conserved_sum", "unaudited_record", "lock_count");
+  }
+
+  private static JsonNode runProfile(String name, double scale, boolean guarded, long seconds)
+      throws IOException {
+    return runProfile(name, scale, guarded, seconds, UnaryOperator.identity());
   }
 
   private static JsonNode runProfile(
@@ -160,7 +165,7 @@ class BenchmarkRunTest {
       double scale,
       boolean guarded,
       long seconds,
-      Function<Operation, Operation> tamper)
+      UnaryOperator<Operation> historyMutation)
       throws IOException {
     Profile profile = Profiles.loadProfile(name).applyScale(scale);
     var settings =
@@ -173,7 +178,7 @@ class BenchmarkRunTest {
               settings,
               ShareOptions.WHOLE_RUN,
               testbed,
-              operation -> history.accept(tamper.apply(operation)));
+              operation -> history.accept(historyMutation.apply(operation)));
       return history.createReport(run.runPhases(OptionalLong.empty()));
     }
   }

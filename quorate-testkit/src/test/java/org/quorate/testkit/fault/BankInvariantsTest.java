@@ -84,7 +84,7 @@ class BankInvariantsTest {
   }
 
   @Test
-  void findsFallingVersion() {
+  void findsDecreasingVersion() {
     readRecords(after);
     readRecords(before);
     assertThat(log.getViolations()).hasSize(4).allMatch(text -> text.contains("fell from"));

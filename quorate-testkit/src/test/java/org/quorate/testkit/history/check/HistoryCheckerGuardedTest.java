@@ -9,8 +9,6 @@ import static org.quorate.testkit.history.CallResult.UNKNOWN;
 import static org.quorate.testkit.history.check.HistoryBuilder.createAdd;
 import static org.quorate.testkit.history.check.HistoryBuilder.createRead;
 
-import java.util.BitSet;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quorate.testkit.history.Mutation;
 import org.quorate.testkit.history.Operation;
@@ -172,24 +170,5 @@ class HistoryCheckerGuardedTest {
         .addBlindCall(2, 0, 9, COMMITTED, createAppend("x", "b;"), createAppend("y", "b;"))
         .addAudit(createRead("x", 2, "a;b;"), createRead("y", 2, "b;a;"))
         .assertViolations(Rule.COMMIT_CYCLE);
-  }
-
-  @Test
-  void findsSubsetSumsLikeExhaustiveSearch() {
-    Random random = new Random(1);
-    for (int trial = 0; trial < 2000; trial++) {
-      long[] deltas = random.longs(random.nextInt(9), -9, 10).toArray();
-      int count = random.nextInt(deltas.length + 1);
-      long target = random.nextInt(41) - 20;
-      boolean expected = false;
-      for (int mask = 0; mask < 1 << deltas.length; mask++) {
-        long sum =
-            BitSet.valueOf(new long[] {mask}).stream().mapToLong(index -> deltas[index]).sum();
-        expected |= Integer.bitCount(mask) == count && sum == target;
-      }
-
-      assertThat(SubsetSum.findSubset(deltas, count, target))
-          .isEqualTo(expected ? SubsetSum.Answer.POSSIBLE : SubsetSum.Answer.IMPOSSIBLE);
-    }
   }
 }

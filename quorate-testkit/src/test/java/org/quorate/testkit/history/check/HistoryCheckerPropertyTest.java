@@ -29,7 +29,7 @@ class HistoryCheckerPropertyTest {
   private static final int MAX_CLOCK_OFFSET_MICROS = 400_000;
 
   @Provide
-  Arbitrary<Settings> anySettings() {
+  Arbitrary<Settings> provideSettings() {
     return Combinators.combine(
             Arbitraries.of(Workload.class).list().ofMinSize(1).ofMaxSize(3),
             Arbitraries.of(2, 3, 8, 30),
@@ -39,13 +39,14 @@ class HistoryCheckerPropertyTest {
   }
 
   @Provide
-  Arbitrary<Settings> resolvedSettings() {
-    return anySettings()
+  Arbitrary<Settings> provideResolvedSettings() {
+    return provideSettings()
         .map(any -> new Settings(any.workloads(), any.keyCount(), any.transactionCount(), true));
   }
 
   @Property(tries = 1000, seed = "1")
-  void acceptsValidHistoryInAnyOrder(@ForAll("anySettings") Settings settings, @ForAll long seed) {
+  void acceptsValidHistoryInAnyOrder(
+      @ForAll("provideSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
     Collections.shuffle(history, new Random(seed));
 
@@ -57,7 +58,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "2")
   void acceptsClockOffsetsWithinTolerance(
-      @ForAll("anySettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideSettings") Settings settings, @ForAll long seed) {
     int[] offsets = new Random(seed).ints(8, 0, MAX_CLOCK_OFFSET_MICROS + 1).toArray();
     HistoryChecker checker = new HistoryChecker(Duration.ofMillis(MAX_CLOCK_OFFSET_MICROS / 1000));
 
@@ -79,7 +80,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "4")
   void rejectsCommitReportedAsRefused(
-      @ForAll("resolvedSettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideResolvedSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
     Operation.Call call = selectOnlyCall(history, seed, result -> result == CallResult.COMMITTED);
 
@@ -90,7 +91,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "5")
   void rejectsRefusalReportedAsCommitted(
-      @ForAll("resolvedSettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideResolvedSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
     Operation.Call call = selectOnlyCall(history, seed, CallResult::isRefused);
 
@@ -105,7 +106,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "6")
   void rejectsCommitThatNobodySubmitted(
-      @ForAll("resolvedSettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideResolvedSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
 
     history.remove(selectOnlyCall(history, seed, result -> result == CallResult.COMMITTED));
@@ -115,7 +116,9 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "7")
   void rejectsChangedAuditVersion(
-      @ForAll("resolvedSettings") Settings settings, @ForAll long seed, @ForAll boolean higher) {
+      @ForAll("provideResolvedSettings") Settings settings,
+      @ForAll long seed,
+      @ForAll boolean higher) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
 
     mutateAudit(
@@ -127,7 +130,7 @@ class HistoryCheckerPropertyTest {
   }
 
   @Property(tries = 300, seed = "8")
-  void rejectsChangedAuditValue(@ForAll("anySettings") Settings settings, @ForAll long seed) {
+  void rejectsChangedAuditValue(@ForAll("provideSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
 
     mutateAudit(
@@ -138,7 +141,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 300, seed = "9")
   void rejectsSnapshotReplayedAfterItsRecordsChanged(
-      @ForAll("anySettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
     List<Operation.Audit> audits = getOperations(history, Operation.Audit.class);
     List<Read> finalReads = audits.stream().flatMap(audit -> audit.reads().stream()).toList();
@@ -189,7 +192,7 @@ class HistoryCheckerPropertyTest {
 
   @Property(tries = 50, seed = "12")
   void reportsTheSameForOperationsFromSeveralThreads(
-      @ForAll("anySettings") Settings settings, @ForAll long seed) {
+      @ForAll("provideSettings") Settings settings, @ForAll long seed) {
     List<Operation> history = HistoryGenerator.generateHistory(settings, seed);
     HistoryChecker checker = new HistoryChecker();
     history.parallelStream().forEach(checker);
