@@ -1,12 +1,11 @@
 package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.cli.CommandResult.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,8 +17,6 @@ class CheckCommandTest {
   private static final String ID = "01900000-0000-7000-8000-000000000001";
 
   @TempDir private Path directory;
-  private final StringWriter output = new StringWriter();
-  private final StringWriter errors = new StringWriter();
   private String commitFile;
   private String staleReadFile;
 
@@ -46,16 +43,12 @@ class CheckCommandTest {
     return Files.writeString(directory.resolve(name), HEADER + entries).toString();
   }
 
-  private int runCommand(String... arguments) {
-    return QuorateCommand.executeCommand(
-        new PrintWriter(output), new PrintWriter(errors), arguments);
-  }
-
   @Test
   void reportsViolationAcrossFilesAsJson() throws IOException {
-    assertThat(runCommand("check", "--json", commitFile, staleReadFile)).isEqualTo(ExitCodes.ERROR);
+    CommandResult result = runCommand("check", "--json", commitFile, staleReadFile);
 
-    JsonNode report = new JsonMapper().readTree(output.toString());
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.ERROR);
+    JsonNode report = new JsonMapper().readTree(result.output());
     assertThat(report.at("/violation_count").asLong()).isEqualTo(1);
     assertThat(report.at("/violations/0/promise").asText()).isEqualTo("forward_only");
     assertThat(report.at("/violations/0/keys/0").asText()).isEqualTo("x");
@@ -65,10 +58,11 @@ class CheckCommandTest {
 
   @Test
   void acceptsSameFilesWithinClockTolerance() {
-    assertThat(runCommand("check", "--clock-tolerance", "2ms", commitFile, staleReadFile))
-        .isEqualTo(ExitCodes.SUCCESS);
+    CommandResult result =
+        runCommand("check", "--clock-tolerance", "2ms", commitFile, staleReadFile);
 
-    assertThat(output.toString())
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.SUCCESS);
+    assertThat(result.output())
         .contains("1 transactions, 1 committed, 2 record reads, 0 violations");
   }
 
@@ -76,15 +70,19 @@ class CheckCommandTest {
   void namesLineOfMalformedFile() throws IOException {
     String file = writeFile("truncated.jsonl", "{\"type\":\"ca");
 
-    assertThat(runCommand("check", file)).isEqualTo(ExitCodes.USAGE);
-    assertThat(errors.toString()).startsWith("quorate: " + file + ":2: ");
+    CommandResult result = runCommand("check", file);
+
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(result.errors()).startsWith("quorate: " + file + ":2: ");
   }
 
   @Test
   void namesMissingFile() {
     String file = directory.resolve("missing.jsonl").toString();
 
-    assertThat(runCommand("check", file)).isEqualTo(ExitCodes.USAGE);
-    assertThat(errors.toString()).contains(file + " is not a readable file");
+    CommandResult result = runCommand("check", file);
+
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(result.errors()).contains(file + " is not a readable file");
   }
 }

@@ -30,37 +30,26 @@ import org.quorate.client.Codec;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
-import org.quorate.client.status.NetworkStatus;
-import org.quorate.node.NodeConfig;
-import org.quorate.node.QuorateNode;
+import org.quorate.testcluster.TestCluster;
 
 /** The Java client against three embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientEndToEndTest {
-  private static final List<QuorateNode> nodes = new ArrayList<>();
+  private static TestCluster cluster;
   private static Invite invite;
   private static QuorateClient client;
 
   @BeforeAll
   @Timeout(120)
-  static void startNetwork(@TempDir Path directory) throws Exception {
-    invite =
-        QuorateNode.createNetwork(
-            createConfig(directory, 0).build(),
-            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
-    for (int index = 0; index < 3; index++) {
-      nodes.add(QuorateNode.start(createConfig(directory, index).setInvite(invite).build()));
-    }
-    client = QuorateClient.connect(invite);
-    while (!hasThreeActiveOwners(client.getNetworkStatus())) {
-      Thread.sleep(200);
-    }
+  static void startCluster() throws IOException {
+    cluster = TestCluster.start(3);
+    invite = cluster.getInvite();
+    client = cluster.connectClient();
   }
 
   @AfterAll
-  static void stopNetwork() {
-    nodes.forEach(QuorateNode::close);
-    client.close();
+  static void closeCluster() throws IOException {
+    cluster.close();
   }
 
   @Test
@@ -129,7 +118,7 @@ class ClientEndToEndTest {
   void unwindsFunctionBeforeItSeesPartOfAnotherTransaction() {
     AtomicInteger executionCount = new AtomicInteger();
     List<List<Long>> seenVersions = new ArrayList<>();
-    TransactionRequest rival =
+    TransactionRequest concurrentRequest =
         TransactionRequest.newBuilder().put("left", "1").put("right", "1").build();
 
     TransactionResult result =
@@ -138,7 +127,7 @@ class ClientEndToEndTest {
             transaction -> {
               long leftVersion = transaction.get("left").getVersion();
               if (executionCount.incrementAndGet() == 1) {
-                commitRequest(rival);
+                commitRequest(concurrentRequest);
               }
               seenVersions.add(List.of(leftVersion, transaction.get("right").getVersion()));
             });
@@ -218,17 +207,6 @@ class ClientEndToEndTest {
     try (QuorateClient other = QuorateClient.connect(invite, options)) {
       assertThat(other.locate("absent").owners()).hasSize(3);
     }
-  }
-
-  private static boolean hasThreeActiveOwners(NetworkStatus status) {
-    return status.isAtTarget()
-        && status.shards().stream().allMatch(shard -> shard.activeOwnerCount() == 3);
-  }
-
-  private static NodeConfig.Builder createConfig(Path directory, int index) {
-    return NodeConfig.newBuilder()
-        .setDataDirectory(directory.resolve("node-" + index))
-        .setListenAddress("127.0.0.1:0");
   }
 
   private static void incrementValue(Transaction transaction, String key) {

@@ -95,13 +95,15 @@ class ImportExportTest {
   void keepsPreviousFileAndSaysWhatIsDoneWhenNetworkIsDown() throws IOException {
     String invite = startNetwork();
     Path backup = directory.resolve("backup.jsonl");
-    Files.writeString(backup, "{\"key\":\"a\",\"value\":\"1\"}");
+    String previousContent = "{\"key\":\"a\",\"value\":\"1\"}";
+    Files.writeString(backup, previousContent);
     nodes.forEach(QuorateNode::close);
 
     CommandResult exported = runCommand("export", invite, "--timeout=300ms", backup.toString());
     CommandResult imported = runCommand("import", invite, "--timeout=300ms", backup.toString());
 
     assertThat(exported.exitCode()).isEqualTo(ExitCodes.ERROR);
+    assertThat(backup).hasContent(previousContent);
     assertThat(directory).isDirectoryNotContaining("glob:**.partial");
     assertThat(imported.exitCode()).isEqualTo(ExitCodes.ERROR);
     assertThat(imported.errors()).contains("stopped with at least 0 of 1 records done");

@@ -20,7 +20,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +34,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.transport.NetworkConditions;
 
 /** The outbox, watches and network changes of the Java client, against one embedded node. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -73,7 +73,9 @@ class MobileClientTest {
             .setNetworkConditions(
                 (local, remote, length) -> {
                   clientPorts.add(remote.address().getPort());
-                  return blockedPorts.contains(remote.address().getPort()) ? -1 : 0;
+                  return blockedPorts.contains(remote.address().getPort())
+                      ? NetworkConditions.DROP
+                      : 0;
                 })
             .build();
     QuorateNode.createNetwork(config);
@@ -125,6 +127,7 @@ class MobileClientTest {
 
       assertThat(client.commit(client.createTransactionId(), createPut("1")))
           .isInstanceOf(TransactionResult.Committed.class);
+      assertThat(clientPorts).hasSizeGreaterThan(blockedPorts.size());
     }
   }
 
@@ -186,14 +189,6 @@ class MobileClientTest {
       assertThat(client.locate("item").owners()).containsExactly(ipv6Node.getPeer());
       assertThat(ipv6Node.getPeer().formatAddress()).startsWith("[::1]:");
     }
-  }
-
-  @Test
-  void parsesSizesOfNodeLimits() {
-    assertThat(Stream.of("4096", "512K", "2GiB").map(new ByteSizeConverter()::convert))
-        .containsExactly(4_096L, 512L << 10, 2L << 30);
-    assertThat(CommandResult.runCommand("node", "--disk-limit", "1.5G").errors())
-        .contains("expected a positive size", "'1.5G'");
   }
 
   private QuorateClient connectClient() throws IOException {

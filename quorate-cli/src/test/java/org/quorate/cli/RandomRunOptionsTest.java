@@ -23,6 +23,7 @@ class RandomRunOptionsTest {
 
     String trace = runCommand("simulate", "--seed", "1", "--trace-key", "item/0").output();
 
+    assertThat(report).contains("seeds: 1, failed: 0");
     assertThat(trace).contains("faults stop", "key: \"item/0\"").endsWith(report);
   }
 

@@ -122,16 +122,15 @@ class UsageTest {
           put a 1 --id 01900000-0000-7000-8000-000000000001  | 4 | "outcome":"unknown"
           outcome 01900000-0000-7000-8000-000000000001       | 4 | "outcome":"unknown"
           status                                             | 1 | "available":false
-          get a                                              | 1 | ''
-          locate a                                           | 1 | ''
           """)
   void explainsUnreachableNetwork(String commandLine, int expectedExitCode, String expectedOutput) {
-    CommandResult result =
-        runCommandLine(commandLine + " --invite DIR/invite --timeout 100ms --json");
+    assertThat(runWithoutNetwork(commandLine, expectedExitCode)).contains(expectedOutput);
+  }
 
-    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
-    assertThat(result.output()).contains(expectedOutput);
-    assertThat(result.errors()).contains("no node answered at " + getSilentAddress());
+  @ParameterizedTest
+  @ValueSource(strings = {"get a", "locate a"})
+  void printsNoResultOfReadFromUnreachableNetwork(String commandLine) {
+    assertThat(runWithoutNetwork(commandLine, ExitCodes.ERROR)).isEmpty();
   }
 
   @ParameterizedTest
@@ -165,8 +164,26 @@ class UsageTest {
   }
 
   @Test
+  void parsesSizesOfNodeLimits() {
+    assertThat(Stream.of("4096", "512K", "2GiB").map(new ByteSizeConverter()::convert))
+        .containsExactly(4_096L, 512L << 10, 2L << 30);
+    assertThat(runCommand("node", "--disk-limit", "1.5G").errors())
+        .contains("expected a positive size", "'1.5G'");
+  }
+
+  @Test
   void escapesTerminalControlCharacters() {
     assertThat(TextForms.escapeText("é\n\t\033[2J")).isEqualTo("é\\n\\u0009\\u001b[2J");
+  }
+
+  /** Asserts that the command names the address that did not answer, and returns its output. */
+  private String runWithoutNetwork(String commandLine, int expectedExitCode) {
+    CommandResult result =
+        runCommandLine(commandLine + " --invite DIR/invite --timeout 100ms --json");
+
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    assertThat(result.errors()).contains("no node answered at " + getSilentAddress());
+    return result.output();
   }
 
   private CommandResult runCommandLine(String commandLine) {
