@@ -2,7 +2,6 @@ package org.quorate.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.gateway.TestGateway.MAPPER;
 import static org.quorate.gateway.TestGateway.waitUntil;
 
 import java.io.IOException;
@@ -46,11 +45,11 @@ class GatewayApiTest {
   void commitsAndReadsEveryKindOfWrite() throws Exception {
     String key = "a/é &+%\n";
     Reply result =
-        commit(
+        commitTransaction(
             "{'put': {'a/é &+%\\n': 'text', 'binary': {'value_base64': '/w=='}},"
                 + " 'delete': ['gone'], 'add': {'sum': {'delta': 5}}, 'append': {'log': 'x'}}");
     Reply snapshot =
-        gateway.get(
+        gateway.sendGet(
             "/v1/snapshot?key=%s&key=binary&key=gone&key=sum&key=log"
                 .formatted(URLEncoder.encode(key, UTF_8)));
 
@@ -63,13 +62,13 @@ class GatewayApiTest {
 
   @Test
   void mapsRefusalsToStatusCodes() throws Exception {
-    Reply conflict = commit("{'expect': {'refused': 7}, 'put': {'refused': 'x'}}");
-    Reply guard = commit("{'add': {'refused': {'delta': -1, 'min': 0}}}");
+    Reply conflict = commitTransaction("{'expect': {'refused': 7}, 'put': {'refused': 'x'}}");
+    Reply guard = commitTransaction("{'add': {'refused': {'delta': -1, 'min': 0}}}");
 
     assertThat(conflict.status()).isEqualTo(409);
     assertThat(conflict.getField("/reason")).isEqualTo("conflict");
     assertThat(guard.status()).isEqualTo(422);
-    assertThat(gateway.get("/v1/snapshot?key=refused").getField("/records/0/version"))
+    assertThat(gateway.sendGet("/v1/snapshot?key=refused").getField("/records/0/version"))
         .isEqualTo("0");
   }
 
@@ -83,24 +82,25 @@ class GatewayApiTest {
 
     // The gateway that created the ID sees a stale version, and must not call that a refusal.
     assertThat(gateway.sendTransaction("PUT", path, json).status()).isEqualTo(200);
-    assertThat(gateway.get("/v1/snapshot?key=once").getField("/records/0/value")).isEqualTo("1");
-    assertThat(gateway.get(path).getField("/outcome")).isEqualTo("committed");
-    assertThat(gateway.send("POST", path + "/resolve", "").getField("/outcome"))
+    assertThat(gateway.sendGet("/v1/snapshot?key=once").getField("/records/0/value"))
+        .isEqualTo("1");
+    assertThat(gateway.sendGet(path).getField("/outcome")).isEqualTo("committed");
+    assertThat(gateway.sendRequest("POST", path + "/resolve", "").getField("/outcome"))
         .isEqualTo("committed");
   }
 
   @Test
   void lookupIsPassiveButResolveAborts() throws Exception {
-    String peeked = createTransactionPath(gateway);
-    String resolved = createTransactionPath(gateway);
+    String peekedPath = createTransactionPath(gateway);
+    String resolvedPath = createTransactionPath(gateway);
 
-    assertThat(gateway.get(peeked).getField("/outcome")).isEqualTo("unknown");
-    assertThat(gateway.send("POST", resolved + "/resolve", "").getField("/outcome"))
+    assertThat(gateway.sendGet(peekedPath).getField("/outcome")).isEqualTo("unknown");
+    assertThat(gateway.sendRequest("POST", resolvedPath + "/resolve", "").getField("/outcome"))
         .isEqualTo("aborted");
 
     String json = "{'put': {'late': 'x'}}";
-    assertThat(gateway.sendTransaction("PUT", peeked, json).status()).isEqualTo(200);
-    assertThat(gateway.sendTransaction("PUT", resolved, json).getField("/reason"))
+    assertThat(gateway.sendTransaction("PUT", peekedPath, json).status()).isEqualTo(200);
+    assertThat(gateway.sendTransaction("PUT", resolvedPath, json).getField("/reason"))
         .isEqualTo("aborted");
   }
 
@@ -108,27 +108,27 @@ class GatewayApiTest {
   void reportsAnUnreachableNetwork(@TempDir Path directory) throws Exception {
     QuorateNode stoppedNode = TestGateway.startNode(directory);
     try (TestGateway isolated = new TestGateway(stoppedNode.getInvite())) {
-      waitUntil(() -> isolated.get("/health/ready").status() == 200);
+      waitUntil(() -> isolated.sendGet("/health/ready").status() == 200);
       String path = createTransactionPath(isolated);
       stoppedNode.close();
       String json = "{'put': {'key': 'x'}}";
 
-      assertThat(isolated.get("/v1/snapshot?key=a&timeout_ms=200").status()).isEqualTo(503);
+      assertThat(isolated.sendGet("/v1/snapshot?key=a&timeout_ms=200").status()).isEqualTo(503);
       assertThat(isolated.sendTransaction("POST", "/v1/transactions?timeout_ms=200", json).status())
           .isEqualTo(503);
       // Another gateway may have committed this ID, so its outcome is unknown.
       assertThat(isolated.sendTransaction("PUT", path + "?timeout_ms=200", json).status())
           .isEqualTo(504);
-      assertThat(isolated.send("POST", path + "/resolve?timeout_ms=200", "").status())
+      assertThat(isolated.sendRequest("POST", path + "/resolve?timeout_ms=200", "").status())
           .isEqualTo(504);
-      waitUntil(() -> isolated.get("/health/ready").status() == 503);
-      assertThat(isolated.get("/health/live").status()).isEqualTo(200);
+      waitUntil(() -> isolated.sendGet("/health/ready").status() == 503);
+      assertThat(isolated.sendGet("/health/live").status()).isEqualTo(200);
     }
   }
 
   @Test
   void streamsChangesAsEvents() throws Exception {
-    try (Stream<String> lines = gateway.openWatch("key=left&key=right").body()) {
+    try (Stream<String> lines = gateway.openWatch("key=left&key=right")) {
       Iterator<Reply> events =
           lines
               .filter(line -> line.startsWith("data: "))
@@ -136,13 +136,12 @@ class GatewayApiTest {
               .iterator();
       assertThat(events.next().parseJson().findValuesAsText("version")).containsExactly("0", "0");
 
-      commit("{'put': {'left': '\\n\\ndata: forged', 'right': 'b'}}");
+      commitTransaction("{'put': {'left': '\\n\\ndata: forged', 'right': 'b'}}");
 
       Reply event = events.next();
       assertThat(event.parseJson().findValuesAsText("value"))
           .containsExactly("\n\ndata: forged", "b");
-      gateway.checkSchema(
-          MAPPER.createObjectNode().put("$ref", "#/components/schemas/Snapshot"), event.body());
+      gateway.checkNamedSchema("Snapshot", event.body());
     }
   }
 
@@ -152,31 +151,31 @@ class GatewayApiTest {
         () -> {
           gateway.client.runTransaction(
               gateway.client.createTransactionId(), transaction -> transaction.put("busy", "x"));
-          Reply status = gateway.get("/v1/status");
+          Reply status = gateway.sendGet("/v1/status");
           return status.parseJson().at("/activity/busiest_records/0/key").asText().equals("busy")
               && status.parseJson().at("/activity/commits_per_second").asDouble() > 0;
         });
 
-    assertThat(gateway.get("/v1/locate?key=busy").getField("/owners/0/id"))
+    assertThat(gateway.sendGet("/v1/locate?key=busy").getField("/owners/0/id"))
         .isEqualTo(node.getPeer().getId());
   }
 
   @Test
   void servesMetricsOfGatewayAndNode() throws Exception {
-    commit("{'put': {'secret-key': 'x'}}");
-    gateway.get("/secret-path");
+    commitTransaction("{'put': {'secret-key': 'x'}}");
+    gateway.sendGet("/secret-path");
 
-    assertThat(gateway.get("/metrics").body())
+    assertThat(gateway.sendGet("/metrics").body())
         .contains("\nquorate_network_reachable_nodes 1.0\n", "\njvm_memory_used_bytes{")
         .contains("quorate_gateway_transactions_total{outcome=\"committed\",reason=\"none\"}")
         .contains("_seconds_count{route=\"/v1/transactions\",status=\"200\"}")
         .doesNotContain("secret");
     try (WebServer server = NodeMetricsServer.startServer(TestGateway.LOOPBACK, node)) {
-      assertThat(gateway.get(server.getUri() + "metrics").body())
+      assertThat(gateway.sendGet(server.getUri() + "metrics").body())
           .contains("\nquorate_node_roles{phase=\"active\"} 1.0\n", "\nquorate_node_locks ")
           .contains("\nquorate_node_datagrams_received_total ", "\nprocess_cpu_seconds_total ")
           .doesNotContain("secret");
-      assertThat(gateway.get(server.getUri() + "health/ready").status()).isEqualTo(200);
+      assertThat(gateway.sendGet(server.getUri() + "health/ready").status()).isEqualTo(200);
     }
   }
 
@@ -185,8 +184,10 @@ class GatewayApiTest {
     QuorateNode stoppedNode = TestGateway.startNode(directory);
     stoppedNode.close();
     try (WebServer server = NodeMetricsServer.startServer(TestGateway.LOOPBACK, stoppedNode)) {
-      assertThat(gateway.get(server.getUri() + "health/ready").getField("/message"))
-          .contains("not running");
+      Reply reply = gateway.sendGet(server.getUri() + "health/ready");
+
+      assertThat(reply.status()).isEqualTo(503);
+      assertThat(reply.getField("/message")).contains("not running");
     }
   }
 
@@ -197,8 +198,8 @@ class GatewayApiTest {
             .mapToObj(index -> "key=" + index + "%C3%A9".repeat(255))
             .collect(Collectors.joining("&"));
 
-    assertThat(gateway.get("/v1/snapshot?" + query).parseJson().get("records")).hasSize(64);
-    assertThat(gateway.get("/v1/snapshot?key=a&" + query).getField("/message"))
+    assertThat(gateway.sendGet("/v1/snapshot?" + query).parseJson().get("records")).hasSize(64);
+    assertThat(gateway.sendGet("/v1/snapshot?key=a&" + query).getField("/message"))
         .isEqualTo("request has 65 records; the limit is 64");
   }
 
@@ -222,17 +223,17 @@ class GatewayApiTest {
           """)
   void explainsBadRequest(String method, String target, int status, String message)
       throws Exception {
-    Reply reply = gateway.send(method, target, "", "Content-Type", "application/json");
+    Reply reply = gateway.sendRequest(method, target, "", "Content-Type", "application/json");
 
     assertThat(reply.status()).isEqualTo(status);
     assertThat(reply.getField("/message")).contains(message);
   }
 
-  private static Reply commit(String json) throws Exception {
+  private static Reply commitTransaction(String json) throws Exception {
     return gateway.sendTransaction("POST", "/v1/transactions", json);
   }
 
   private static String createTransactionPath(TestGateway source) throws Exception {
-    return "/v1/transactions/" + source.send("POST", "/v1/ids", "").getField("/id");
+    return "/v1/transactions/" + source.sendRequest("POST", "/v1/ids", "").getField("/id");
   }
 }

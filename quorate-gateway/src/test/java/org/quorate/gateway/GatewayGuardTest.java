@@ -61,15 +61,17 @@ class GatewayGuardTest {
         new GatewayConfig(LOOPBACK, new AccessToken(TOKEN + "\n"), Set.of(), 4, 4, LONG_TIMEOUT);
     try (TestGateway gateway = new TestGateway(node.getInvite(), config)) {
       String target = "/v1/snapshot?key=a";
-      assertThat(gateway.get(target, "Authorization", "bearer " + TOKEN).status()).isEqualTo(200);
+      assertThat(gateway.sendGet(target, "Authorization", "bearer " + TOKEN).status())
+          .isEqualTo(200);
       for (String wrong : Set.of(TOKEN + "0", TOKEN.substring(1), TOKEN.toUpperCase(Locale.ROOT))) {
-        assertThat(gateway.get(target, "Authorization", "Bearer " + wrong).status()).isEqualTo(401);
+        assertThat(gateway.sendGet(target, "Authorization", "Bearer " + wrong).status())
+            .isEqualTo(401);
       }
       for (String path : Set.of(target, "/v1/status", "/v1/watch?key=a", "/metrics")) {
-        assertThat(gateway.get(path).status()).isEqualTo(401);
+        assertThat(gateway.sendGet(path).status()).isEqualTo(401);
       }
-      assertThat(gateway.send("POST", "/v1/transactions", "").status()).isEqualTo(401);
-      assertThat(gateway.get("/health/live").status()).isEqualTo(200);
+      assertThat(gateway.sendRequest("POST", "/v1/transactions", "").status()).isEqualTo(401);
+      assertThat(gateway.sendGet("/health/live").status()).isEqualTo(200);
     }
   }
 
@@ -103,7 +105,8 @@ class GatewayGuardTest {
     try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
       String json = "{\"put\": {\"form\": \"x\"}}";
 
-      assertThat(gateway.send("POST", "/v1/transactions", json, "Content-Type", "text/plain"))
+      assertThat(
+              gateway.sendRequest("POST", "/v1/transactions", json, "Content-Type", "text/plain"))
           .extracting(TestGateway.Reply::status)
           .isEqualTo(415);
       assertThat(gateway.exchangeRaw(POST_HEADERS + "Content-Length: 9000000\r\n\r\n"))
@@ -124,18 +127,18 @@ class GatewayGuardTest {
   @Test
   void limitsRequestsAndWatchesSeparately() throws Exception {
     try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
-      try (Stream<String> watch = gateway.openWatch("key=a").body();
+      try (Stream<String> watch = gateway.openWatch("key=a");
           Socket stalled = gateway.sendRaw(POST_HEADERS + "Content-Length: 2\r\n\r\n")) {
-        waitUntil(() -> gateway.get("/metrics").body().contains("{kind=\"request\"} 1.0"));
+        waitUntil(() -> gateway.sendGet("/metrics").body().contains("{kind=\"request\"} 1.0"));
 
-        assertThat(gateway.send("POST", "/v1/ids", "").getField("/message"))
+        assertThat(gateway.sendRequest("POST", "/v1/ids", "").getField("/message"))
             .isEqualTo("the number of open requests has reached the limit of 1");
-        assertThat(gateway.get("/v1/watch?key=b").status()).isEqualTo(429);
-        assertThat(gateway.get("/health/live").status()).isEqualTo(200);
+        assertThat(gateway.sendGet("/v1/watch?key=b").status()).isEqualTo(429);
+        assertThat(gateway.sendGet("/health/live").status()).isEqualTo(200);
       }
 
-      waitUntil(() -> gateway.send("POST", "/v1/ids", "").status() == 200);
-      waitUntil(() -> gateway.get("/metrics").body().contains("{kind=\"watch\"} 0.0"));
+      waitUntil(() -> gateway.sendRequest("POST", "/v1/ids", "").status() == 200);
+      waitUntil(() -> gateway.sendGet("/metrics").body().contains("{kind=\"watch\"} 0.0"));
     }
   }
 

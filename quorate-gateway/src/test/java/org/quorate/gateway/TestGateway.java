@@ -31,10 +31,10 @@ import org.quorate.node.QuorateNode;
 
 /** A gateway on loopback, and a caller that checks every response against the OpenAPI file. */
 final class TestGateway implements AutoCloseable {
-  static final ObjectMapper MAPPER = new ObjectMapper();
   static final InetSocketAddress LOOPBACK =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-  static final HttpClient HTTP =
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   record Reply(int status, String body) {
@@ -77,25 +77,22 @@ final class TestGateway implements AutoCloseable {
     }
   }
 
-  URI getUri(String target) {
+  private URI getUri(String target) {
     return gateway.getUri().resolve(target);
   }
 
-  Reply get(String target, String... headers) throws Exception {
-    return send("GET", target, "", headers);
+  Reply sendGet(String target, String... headers) throws Exception {
+    return sendRequest("GET", target, "", headers);
   }
 
   /** Sends {@code json}, in which single quotes stand for double quotes. */
   Reply sendTransaction(String method, String target, String json) throws Exception {
     String body = json.replace('\'', '"');
-    Reply reply = send(method, target, body, "Content-Type", "application/json");
-    if (reply.status() != 400) {
-      checkSchema(MAPPER.createObjectNode().put("$ref", "#/components/schemas/Transaction"), body);
-    }
-    return reply;
+    checkNamedSchema("Transaction", body);
+    return sendRequest(method, target, body, "Content-Type", "application/json");
   }
 
-  Reply send(String method, String target, String body, String... headers) throws Exception {
+  Reply sendRequest(String method, String target, String body, String... headers) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(getUri(target)).method(method, BodyPublishers.ofString(body));
     if (headers.length > 0) {
@@ -106,9 +103,10 @@ final class TestGateway implements AutoCloseable {
     return new Reply(response.statusCode(), response.body());
   }
 
-  HttpResponse<Stream<String>> openWatch(String query) throws Exception {
+  Stream<String> openWatch(String query) throws Exception {
     return HTTP.send(
-        HttpRequest.newBuilder(getUri("/v1/watch?" + query)).build(), BodyHandlers.ofLines());
+            HttpRequest.newBuilder(getUri("/v1/watch?" + query)).build(), BodyHandlers.ofLines())
+        .body();
   }
 
   /** Opens a connection and sends {@code text}, for what an HTTP library refuses to send. */
@@ -125,11 +123,9 @@ final class TestGateway implements AutoCloseable {
     }
   }
 
-  void checkSchema(JsonNode schema, String json) throws IOException {
-    ObjectNode root = schema.deepCopy();
-    root.set("components", specification.get("components"));
-    SchemaRegistry registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
-    assertThat(registry.getSchema(root).validate(MAPPER.readTree(json))).as(json).isEmpty();
+  /** Validates {@code json} against the schema that the OpenAPI file calls {@code name}. */
+  void checkNamedSchema(String name, String json) throws IOException {
+    checkSchema(MAPPER.createObjectNode().put("$ref", "#/components/schemas/" + name), json);
   }
 
   @Override
@@ -157,5 +153,12 @@ final class TestGateway implements AutoCloseable {
     if (type.equals("application/json")) {
       checkSchema(schema, response.body());
     }
+  }
+
+  private void checkSchema(JsonNode schema, String json) throws IOException {
+    ObjectNode root = schema.deepCopy();
+    root.set("components", specification.get("components"));
+    SchemaRegistry registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+    assertThat(registry.getSchema(root).validate(MAPPER.readTree(json))).as(json).isEmpty();
   }
 }
