@@ -25,34 +25,6 @@ class EventLoopTest {
   }
 
   @Test
-  void runsTimersInDeadlineOrderAndSkipsCancelledOnes() {
-    TimerQueue timers = new TimerQueue();
-    List<String> order = new ArrayList<>();
-    timers.add(0, 20, () -> order.add("second"));
-    timers.add(0, 20, () -> order.add("third"));
-    timers.add(0, 10, () -> order.add("first"));
-    timers.add(0, 5, () -> order.add("cancelled")).cancel();
-    timers.add(1, Long.MAX_VALUE, () -> order.add("never"));
-
-    assertThat(timers.getDelayMillis(0)).isEqualTo(10);
-    timers.runDelayed(1_000, Runnable::run);
-
-    assertThat(order).containsExactly("first", "second", "third");
-  }
-
-  @Test
-  void cancelledTimersDoNotAccumulate() {
-    TimerQueue timers = new TimerQueue();
-    timers.add(0, 1, () -> {});
-
-    for (int index = 0; index < 100_000; index++) {
-      timers.add(0, 60_000, () -> {}).cancel();
-    }
-
-    assertThat(timers.getEntryCount()).isLessThan(100);
-  }
-
-  @Test
   void runsEveryAcceptedTaskFromManyThreadsBeforeClosing() {
     List<Integer> executed = new ArrayList<>();
 

@@ -22,6 +22,9 @@ class RouteServiceTest {
   private final FakeNode server = overlay.startNetwork(200, 2_000);
   private final FakeNode client = overlay.liveNodes.get(1);
 
+  /** A shard of depth 3 in the half of the key space that does not contain the server. */
+  private final long remoteShard = Shards.getShardAt(server.position, 3) ^ 4;
+
   RouteServiceTest() {
     overlay.runFor(10_000);
   }
@@ -44,24 +47,22 @@ class RouteServiceTest {
 
   @Test
   void resolvesRouteWhoseKnownOwnersAreDead() {
-    long shard = Shards.getShardAt(server.position, 3) ^ 4;
-    server.routeCache.addRoute(overlay.assignShard(shard, 4));
-    overlay.findClosestNodes(Shards.computePoint(shard), 7).forEach(overlay::stopNode);
-    Route expected = overlay.assignShard(shard, 9);
+    server.routeCache.addRoute(overlay.assignShard(remoteShard, 4));
+    overlay.findClosestNodes(Shards.computePoint(remoteShard), 7).forEach(overlay::stopNode);
+    Route expected = overlay.assignShard(remoteShard, 9);
 
-    assertThat(requestRoutes(createRequest(shard, 4), 3_000)).containsExactly(expected);
+    assertThat(requestRoutes(createRequest(remoteShard, 4), 3_000)).containsExactly(expected);
   }
 
   @Test
   void sharesConcurrentLookupsAndLimitsRepeats() {
-    long shard = Shards.getShardAt(server.position, 3) ^ 4;
-    overlay.assignShard(shard, 4);
+    overlay.assignShard(remoteShard, 4);
     List<Integer> completedIndexes = new ArrayList<>();
     for (int index = 0; index < 1_000; index++) {
       int callIndex = index;
       server
           .getDht()
-          .resolveRoute(Shards.getStart(shard), 4, () -> completedIndexes.add(callIndex));
+          .resolveRoute(Shards.getStart(remoteShard), 4, () -> completedIndexes.add(callIndex));
       overlay.runFor(1);
     }
     overlay.runFor(1_000);
@@ -75,30 +76,25 @@ class RouteServiceTest {
     List<Route> routes = overlay.assignShards(5, 6);
     assertThat(requestRoutes(createRequest(32, 0), 10_000)).containsExactly(routes.get(0));
 
-    RouteRequest.Builder request = RouteRequest.newBuilder();
-    routes.forEach(route -> request.mergeFrom(createRequest(route.getShard(), 0).build()));
-
-    assertThat(requestRoutes(request, 2)).isEqualTo(routes);
+    assertThat(requestRoutes(createRequest(routes), 2)).isEqualTo(routes);
     assertThat(client.unconsumedMessages).hasSize(1);
   }
 
   @Test
   void answersEveryTargetFromColdCache() {
     List<Route> routes = overlay.assignShards(7, 8);
-    RouteRequest.Builder request = RouteRequest.newBuilder();
-    routes.forEach(route -> request.mergeFrom(createRequest(route.getShard(), 0).build()));
 
-    assertThat(requestRoutes(request, 5_000)).containsExactlyInAnyOrderElementsOf(routes);
+    assertThat(requestRoutes(createRequest(routes), 5_000))
+        .containsExactlyInAnyOrderElementsOf(routes);
   }
 
   @Test
   void refreshesOldRouteInBackgroundAndStopsWhenIdle() {
-    long shard = Shards.getShardAt(server.position, 3) ^ 4;
     overlay.assignShards(3, 4);
-    Route first = requestRoutes(createRequest(shard, 0), 70_000).get(0);
-    Route second = overlay.assignShard(shard, 5);
+    Route first = requestRoutes(createRequest(remoteShard, 0), 70_000).get(0);
+    Route second = overlay.assignShard(remoteShard, 5);
 
-    assertThat(requestRoutes(createRequest(shard, 0), 1_000)).containsExactly(first, second);
+    assertThat(requestRoutes(createRequest(remoteShard, 0), 1_000)).containsExactly(first, second);
 
     overlay.runFor(310_000);
     long lookupCount = overlay.sumCounter("dht_route_lookups");
@@ -108,15 +104,14 @@ class RouteServiceTest {
 
   @Test
   void replacesAddressesWithinOneEpoch() {
-    long shard = Shards.getShardAt(server.position, 3) ^ 4;
-    Route current = overlay.assignShard(shard, 4);
+    Route current = overlay.assignShard(remoteShard, 4);
     Route.Builder outdated = current.toBuilder().clearOwners();
     for (Peer owner : ShardRoute.decode(current).owners()) {
       outdated.addOwners(new Peer(owner.publicKey(), overlay.createAddress()).encode());
     }
     server.routeCache.addRoute(outdated.build());
 
-    assertThat(requestRoutes(createRequest(shard, 4), 3_000)).containsExactly(current);
+    assertThat(requestRoutes(createRequest(remoteShard, 4), 3_000)).containsExactly(current);
   }
 
   @Test
@@ -184,6 +179,12 @@ class RouteServiceTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> server.receiveMessage(client.peer, message))
         .withMessageContaining("got -5");
+  }
+
+  private static RouteRequest.Builder createRequest(List<Route> routes) {
+    RouteRequest.Builder request = RouteRequest.newBuilder();
+    routes.forEach(route -> request.mergeFrom(createRequest(route.getShard(), 0).build()));
+    return request;
   }
 
   private static RouteRequest.Builder createRequest(long shard, long knownEpoch) {

@@ -78,7 +78,7 @@ class DataDirectoryTest {
   }
 
   @Test
-  void honestStorePassesAfterCrashAtEachStepOfCreation() throws IOException {
+  void storeIsAuthenticAfterCrashAtEachStepOfCreation() throws IOException {
     assertThat(store.isAuthentic()).isTrue();
     store.getStorage().close();
     Files.move(root.resolve("data/store/marker"), root.resolve("data/store/marker.tmp"));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -120,7 +121,7 @@ class SqliteStorageTest extends SqliteStorageContract {
     }
 
     assertThatThrownBy(this::crashAndReopen)
-        .hasCauseInstanceOf(IOException.class)
+        .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("has format version 2, but this release reads only version 1");
   }
 

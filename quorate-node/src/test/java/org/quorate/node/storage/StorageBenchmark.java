@@ -79,13 +79,13 @@ final class StorageBenchmark {
               rowCount,
               Integer.parseInt(arguments[2]),
               Integer.parseInt(arguments[3]))
-          .measure();
+          .measureBookings();
       DurableFiles.deleteDirectory(directory);
       System.exit(0);
     }
   }
 
-  private void measure() throws Exception {
+  private void measureBookings() throws Exception {
     loop.execute(this::offerBookings);
     Thread.sleep(WARMUP_SECONDS * 1000L);
     loop.submit(() -> completedCount = 0).join();

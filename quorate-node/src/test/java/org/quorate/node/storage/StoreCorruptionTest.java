@@ -121,7 +121,7 @@ class StoreCorruptionTest {
           redo.db | CORRUPT     | DELETE FROM segments
           redo.db | ROLLED_BACK | DELETE FROM segments WHERE sequence = (SELECT max(sequence) FROM segments)
           """)
-  void vanishedRowIsDetected(String fileName, Result expected, String sql) throws IOException {
+  void deletedRowIsDetected(String fileName, Result expected, String sql) throws IOException {
     restoreImage("closed");
     try (Connection connection = new JdbcSqliteEngine().openDatabase(directory.resolve(fileName))) {
       connection.execute(sql);
