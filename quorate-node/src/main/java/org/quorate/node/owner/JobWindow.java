@@ -1,12 +1,15 @@
 package org.quorate.node.owner;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
@@ -17,12 +20,12 @@ import org.quorate.protocol.runtime.Timer;
  * Limits how many background calls of one kind run at a time. Each call retransmits, so without a
  * limit a backlog of them delays every reply, which starts more of them and never ends.
  *
- * <p>The shards that have waiting jobs get equal chances, so that the backlog of an unavailable
- * shard does not delay the others.
+ * <p>Jobs wait in one queue per shard, and the queues get equal parts of the window, so that the
+ * backlog of an unavailable shard cannot starve the others.
  */
 final class JobWindow {
-  /** Restarting a call resets its backoff, so it yields this rarely to jobs of its own shard. */
-  private static final long MIN_SAME_SHARD_TURN_MILLIS = 10_000;
+  /** Restarting a call resets its backoff, so a job within its queue's part runs this long. */
+  private static final long MIN_FAIR_TURN_MILLIS = 10_000;
 
   // The queues of jobs whose route is unknown. A first turn normally finds the route.
   private static final long FIRST_TURN_QUEUE = -1;
@@ -33,7 +36,7 @@ final class JobWindow {
   private final long turnMillis;
   private final ListMultimap<Long, Job> waitingJobs =
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
-  private int runningCount;
+  private final Multiset<Long> runningQueues = HashMultiset.create();
   private final CoalescedTask dispatch;
 
   /**
@@ -64,18 +67,27 @@ final class JobWindow {
   }
 
   private void scheduleDispatch() {
-    dispatch.scheduleIf(!waitingJobs.isEmpty() && runningCount < maxRunningCount);
+    dispatch.scheduleIf(!waitingJobs.isEmpty() && runningQueues.size() < maxRunningCount);
   }
 
   /** Co-owners have the same backlog, so in arrival order they would all contend for one job. */
   private void dispatchJobs() {
-    while (!waitingJobs.isEmpty() && runningCount < maxRunningCount) {
+    while (!waitingJobs.isEmpty() && runningQueues.size() < maxRunningCount) {
       Random random = context.environment().random();
-      Set<Long> queues = waitingJobs.keySet();
-      List<Job> jobs = waitingJobs.get(Iterables.get(queues, random.nextInt(queues.size())));
+      List<Long> queues = new ArrayList<>(waitingJobs.keySet());
+      Collections.shuffle(queues, random);
+      long queue = Collections.min(queues, Comparator.comparingInt(runningQueues::count));
+      List<Job> jobs = waitingJobs.get(queue);
       int lastIndex = jobs.size() - 1;
       Collections.swap(jobs, random.nextInt(lastIndex + 1), lastIndex);
-      jobs.remove(lastIndex).startCall();
+      Job job = jobs.remove(lastIndex);
+      // The route may have become known, or the shard may have split, while the job waited.
+      long currentQueue = job.findQueue(queue);
+      if (currentQueue == queue) {
+        job.startCall(queue);
+      } else {
+        waitingJobs.put(currentQueue, job);
+      }
     }
   }
 
@@ -83,6 +95,7 @@ final class JobWindow {
     private final long position;
     private final Supplier<Timer> starter;
     private long startMillis;
+    private long runningQueue;
     private Timer call = Timer.NONE;
     private Timer turnTimer = Timer.NONE;
     private boolean isRunning;
@@ -104,13 +117,14 @@ final class JobWindow {
       return route == null ? queueWithoutRoute : route.getShard();
     }
 
-    void startCall() {
+    void startCall(long queue) {
       if (isCancelled) {
         return;
       }
       isRunning = true;
       startMillis = context.getMonotonicMillis();
-      runningCount++;
+      runningQueue = queue;
+      runningQueues.add(queue);
       turnTimer = context.schedule(turnMillis, this::endTurn);
       call = starter.get();
       if (isCancelled) {
@@ -120,8 +134,13 @@ final class JobWindow {
 
     private void endTurn() {
       long queue = findQueue(UNROUTABLE_QUEUE);
-      boolean isRecent = context.getMonotonicMillis() - startMillis < MIN_SAME_SHARD_TURN_MILLIS;
-      if (waitingJobs.size() == (isRecent ? waitingJobs.get(queue).size() : 0)) {
+      int runningCount = runningQueues.count(runningQueue);
+      boolean shouldYield =
+          queue != runningQueue
+              || context.getMonotonicMillis() - startMillis >= MIN_FAIR_TURN_MILLIS
+              || Iterables.any(
+                  waitingJobs.keySet(), other -> runningQueues.count(other) < runningCount);
+      if (waitingJobs.isEmpty() || !shouldYield) {
         turnTimer = context.schedule(turnMillis, this::endTurn);
       } else {
         context.countEvent("background_calls_preempted");
@@ -133,7 +152,7 @@ final class JobWindow {
     private void stopCall() {
       if (isRunning) {
         isRunning = false;
-        runningCount--;
+        runningQueues.remove(runningQueue);
         turnTimer.cancel();
         call.cancel();
         scheduleDispatch();

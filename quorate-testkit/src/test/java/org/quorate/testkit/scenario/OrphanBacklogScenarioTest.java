@@ -9,11 +9,14 @@ import static org.quorate.testkit.scenario.Messages.matchVote;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -26,7 +29,7 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** One owner holds as many orphans as a sender may leave, and their decision shard is down. */
 class OrphanBacklogScenarioTest extends ShardedScenario {
   private static final int BACKLOG_COUNT = 1_024;
-  private static final int SPARE_KEY_COUNT = 20;
+  private static final int SPARE_KEY_COUNT = 2 * BACKLOG_COUNT;
 
   private SimulatedClient sender;
   private List<String> backlogKeys;
@@ -52,19 +55,22 @@ class OrphanBacklogScenarioTest extends ShardedScenario {
     assertThat(nodeA.getStatus().getLockCount()).isEqualTo(BACKLOG_COUNT);
   }
 
-  @Test
-  void settlesOrphansOfAvailableShard() {
-    SimulatedClient client = addClient();
+  @ParameterizedTest
+  @ValueSource(ints = {20, SPARE_KEY_COUNT})
+  void settlesOrphansOfAvailableShard(int orphanCount) {
     SimulatedClient observer = addClient();
+    List<TransactionId> ids = new ArrayList<>();
 
-    List<TransactionId> ids =
-        leaveOrphans(client, spareKeys, () -> createIdInShard(client, availableShard));
-    client.crash();
+    for (List<String> keys : Lists.partition(spareKeys.subList(0, orphanCount), BACKLOG_COUNT)) {
+      SimulatedClient client = addClient();
+      ids.addAll(leaveOrphans(client, keys, () -> createIdInShard(client, availableShard)));
+      client.crash();
+    }
     runSeconds(SETTLE_BOUND.toSeconds() - 2);
 
     assertThat(nodeA.getStatus().getLockCount()).isEqualTo(BACKLOG_COUNT);
     assertThat(ids.stream().map(observer::startPeekOutcome).toList())
-        .hasSize(SPARE_KEY_COUNT)
+        .hasSize(orphanCount)
         .allSatisfy(outcome -> assertThat(outcome.awaitResult()).isEqualTo(Outcome.ABORTED));
   }
 
