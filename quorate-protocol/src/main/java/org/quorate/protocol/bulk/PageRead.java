@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,10 @@ final class PageRead {
   private final long start;
   private final long end;
   private final long timeoutMillis;
+
+  /** When each owner last answered for any page of the export, which all its reads share. */
+  private final Map<Peer, Long> replyMillisByOwner;
+
   private final Listener listener;
   private final List<Timer> timers = new ArrayList<>();
   private final Set<Peer> askedOwners = new HashSet<>();
@@ -70,6 +75,7 @@ final class PageRead {
       long start,
       long end,
       long timeoutMillis,
+      Map<Peer, Long> replyMillisByOwner,
       Listener listener) {
     this.context = context;
     this.pin = pin;
@@ -77,14 +83,12 @@ final class PageRead {
     this.end = end;
     this.pageEnd = end;
     this.timeoutMillis = timeoutMillis;
+    this.replyMillisByOwner = replyMillisByOwner;
     this.listener = listener;
   }
 
   void start() {
-    timers.add(
-        context.schedule(
-            timeoutMillis,
-            () -> fail("no majority of its owners answered within " + timeoutMillis + " ms")));
+    timers.add(context.schedule(timeoutMillis, this::checkTimeout));
     askNextOwner();
   }
 
@@ -93,6 +97,23 @@ final class PageRead {
     timers.forEach(Timer::cancel);
     timers.clear();
     queriesByAttempt.values().forEach(OutcomeQuery::close);
+  }
+
+  /** On a slow link a page queues behind others, so only the silence of its owners ends it. */
+  private void checkTimeout() {
+    long remainingMillis = 0;
+    for (Peer owner : Sets.difference(askedOwners, answeredOwners)) {
+      Long replyMillis = replyMillisByOwner.get(owner);
+      if (replyMillis != null) {
+        remainingMillis =
+            Math.max(remainingMillis, replyMillis + timeoutMillis - context.getMonotonicMillis());
+      }
+    }
+    if (remainingMillis > 0) {
+      timers.add(context.schedule(remainingMillis, this::checkTimeout));
+    } else {
+      fail("no majority of its owners answered within " + timeoutMillis + " ms");
+    }
   }
 
   private void askNextOwner() {
@@ -112,7 +133,7 @@ final class PageRead {
             .call(
                 owner,
                 Message.newBuilder().setScanRequest(request),
-                timeoutMillis,
+                /* timeoutMillis= */ Integer.MAX_VALUE,
                 reply -> handleReply(owner, reply)));
     timers.add(
         context.schedule(
@@ -130,6 +151,7 @@ final class PageRead {
       return;
     }
     answeredOwners.add(owner);
+    replyMillisByOwner.put(owner, context.getMonotonicMillis());
     ScanReply reply = message.getScanReply();
     if (reply.getPinLost() || reply.getEnd() <= start || reply.getEnd() > end) {
       pin.removeOwner(owner);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.ClientSession;
@@ -51,13 +53,17 @@ public final class StoreExport {
   private final Listener listener;
   private final Deque<Slice> slices = new ArrayDeque<>();
   private final Set<PageRead> reads = new LinkedHashSet<>();
+  private final Map<Peer, Long> replyMillisByOwner = new HashMap<>();
   private @Nullable PinRound round;
   private int activeSliceCount;
   private Timer pinDeadline = Timer.NONE;
   private Timer timer = Timer.NONE;
   private boolean isClosed;
 
-  /** Creates an export that fails if pinning, or one page, takes over {@code timeoutMillis}. */
+  /**
+   * Creates an export that fails if pinning, or the silence of a page's owners, lasts over {@code
+   * timeoutMillis}.
+   */
   public StoreExport(ClientSession session, long timeoutMillis, Listener listener) {
     this.session = session;
     this.context = session.getContext();
@@ -168,7 +174,14 @@ public final class StoreExport {
     SliceReader(Slice slice) {
       this.slice = slice;
       this.read =
-          new PageRead(context, slice.pin(), slice.start(), slice.end(), timeoutMillis, this);
+          new PageRead(
+              context,
+              slice.pin(),
+              slice.start(),
+              slice.end(),
+              timeoutMillis,
+              replyMillisByOwner,
+              this);
     }
 
     void start() {

@@ -31,6 +31,7 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Row;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -41,6 +42,7 @@ import org.quorate.transport.TransportCounters;
 /** Values that travel to or from one owner only. */
 final class LargeValueScenarioTest extends Scenario {
   private static final long ONE_MEGABIT_BYTES = 125_000;
+  private static final int EXPORTED_VALUE_COUNT = 40;
   private static final String LARGE_VALUE = createLargeValue(KEY, 200_000);
 
   @ParameterizedTest
@@ -88,6 +90,24 @@ final class LargeValueScenarioTest extends Scenario {
     cluster.getNodes().forEach(node -> node.getHost().limitUplink(20_000));
 
     verifyRecord(2, LARGE_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, ONE_MEGABIT_BYTES})
+  void exportsPagesThatWaitLongerThanTimeoutForSlowUplink(long bytesPerSecond) {
+    ExportResult result = startSlowExport(bytesPerSecond).awaitResult();
+
+    assertThat(result.problem()).isNull();
+    assertThat(result.records()).hasSize(EXPORTED_VALUE_COUNT + 1);
+  }
+
+  @Test
+  void failsSlowExportWhenMajorityStops() {
+    PendingResult<ExportResult> export = startSlowExport(30_000);
+    runSeconds(15);
+    cluster.getNodes().subList(0, 4).forEach(SimulatedNode::crash);
+
+    assertThat(export.awaitResult().problem()).contains("no majority of its owners answered");
   }
 
   @Test
@@ -179,6 +199,18 @@ final class LargeValueScenarioTest extends Scenario {
 
     awaitLocks(KEY, lockCount, nodeC);
     verifyRecord(1, "10");
+  }
+
+  /** The values differ in size, and the transport sends the shorter pages first. */
+  private PendingResult<ExportResult> startSlowExport(long bytesPerSecond) {
+    startDatagramCluster();
+    for (int index = 0; index < EXPORTED_VALUE_COUNT; index++) {
+      String key = "photo/" + index;
+      cluster.writeRecords(Map.of(key, createLargeValue(key, 50_000 + 4_000 * index)));
+    }
+    runSeconds(5);
+    cluster.getNodes().forEach(node -> node.getHost().limitUplink(bytesPerSecond));
+    return addClient().startExport(List.of(), () -> 0);
   }
 
   private void startDatagramCluster() {
