@@ -52,6 +52,8 @@ final class RangePull {
   private final boolean tracksChanges;
   private final Map<Range, Timer> callsByRange = new LinkedHashMap<>();
   private Consumer<Boolean> callback = isFinished -> {};
+  private long timeoutMillis = TIMEOUT_MILLIS;
+  private boolean hasTimedOut;
   private int windowPageCount = INITIAL_WINDOW_PAGE_COUNT;
   private int bucketShift = Buckets.MAX_SHIFT;
   private long comparedBucketCount;
@@ -101,6 +103,15 @@ final class RangePull {
   /** Supplies a cursor that the source sent earlier, so that no page has to be requested alone. */
   void setCursor(ChangeCursor earlierCursor) {
     cursor = earlierCursor;
+  }
+
+  void setTimeout(long pageTimeoutMillis) {
+    timeoutMillis = pageTimeoutMillis;
+  }
+
+  /** Returns whether the pull has failed for lack of a reply, not by a refusal. */
+  boolean hasTimedOut() {
+    return hasTimedOut;
   }
 
   long getComparedBucketCount() {
@@ -165,7 +176,7 @@ final class RangePull {
         context.call(
             source,
             Message.newBuilder().setRangeRequest(request),
-            TIMEOUT_MILLIS,
+            timeoutMillis,
             reply -> handleReply(range, sentMillis, reply)));
   }
 
@@ -175,6 +186,7 @@ final class RangePull {
         || reply.getRefused()
         || reply.getCoveredEnd() > range.end()
         || (reply.getCoveredEnd() <= range.start() && range.start() < range.end())) {
+      hasTimedOut = reply == null;
       List<Range> takenRanges = new ArrayList<>(callsByRange.keySet());
       close();
       ranges.returnRanges(takenRanges);

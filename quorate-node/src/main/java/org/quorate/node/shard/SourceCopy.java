@@ -38,6 +38,7 @@ final class SourceCopy {
   private @Nullable ChangeCursor latestCursor;
 
   private Timer timer = Timer.NONE;
+  private long pageTimeoutMillis = RangePull.TIMEOUT_MILLIS;
   private boolean isResponsive;
   private boolean isIdle;
   private boolean isMerged;
@@ -138,6 +139,7 @@ final class SourceCopy {
     if (latestCursor != null) {
       pull.setCursor(latestCursor);
     }
+    pull.setTimeout(pageTimeoutMillis);
     timer = pull::close;
     pull.start(
         isFinished -> {
@@ -145,12 +147,16 @@ final class SourceCopy {
             latestCursor = pull.getLatestCursor();
             onSuccess.accept(pull);
           } else {
-            retryLater();
+            retryLater(pull.hasTimedOut());
           }
         });
   }
 
-  private void retryLater() {
+  private void retryLater(boolean hasTimedOut) {
+    if (hasTimedOut && isResponsive) {
+      // The link may be too slow for a page. A stopped source fails the next start, and takes none.
+      pageTimeoutMillis = Math.min(2 * pageTimeoutMillis, FINAL_TIMEOUT_MILLIS);
+    }
     cursor = null;
     isResponsive = false;
     timer = context.peer().schedule(RETRY_MILLIS, this::start);
@@ -169,7 +175,7 @@ final class SourceCopy {
         context.call(
             source,
             Message.newBuilder().setDeltaRequest(request),
-            request.hasHandoff() ? FINAL_TIMEOUT_MILLIS : RangePull.TIMEOUT_MILLIS,
+            request.hasHandoff() ? FINAL_TIMEOUT_MILLIS : pageTimeoutMillis,
             reply -> handleDelta(reply, request, next));
   }
 
@@ -177,7 +183,7 @@ final class SourceCopy {
       @Nullable Message message, DeltaRequest.Builder request, @Nullable ChangeCursor next) {
     if (message == null || !message.hasDeltaReply() || message.getDeltaReply().getRefused()) {
       isIdle = false;
-      retryLater();
+      retryLater(/* hasTimedOut= */ message == null);
       return;
     }
     DeltaReply reply = message.getDeltaReply();

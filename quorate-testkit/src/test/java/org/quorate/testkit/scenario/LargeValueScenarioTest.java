@@ -42,7 +42,7 @@ import org.quorate.transport.TransportCounters;
 /** Values that travel to or from one owner only. */
 final class LargeValueScenarioTest extends Scenario {
   private static final long ONE_MEGABIT_BYTES = 125_000;
-  private static final int EXPORTED_VALUE_COUNT = 40;
+  private static final int PHOTO_COUNT = 40;
   private static final String LARGE_VALUE = createLargeValue(KEY, 200_000);
 
   @ParameterizedTest
@@ -95,19 +95,34 @@ final class LargeValueScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(longs = {30_000, ONE_MEGABIT_BYTES})
   void exportsPagesThatWaitLongerThanTimeoutForSlowUplink(long bytesPerSecond) {
-    ExportResult result = startSlowExport(bytesPerSecond).awaitResult();
+    startSlowCluster(bytesPerSecond);
+
+    ExportResult result = addClient().startExport(List.of(), () -> 0).awaitResult();
 
     assertThat(result.problem()).isNull();
-    assertThat(result.records()).hasSize(EXPORTED_VALUE_COUNT + 1);
+    assertThat(result.records()).hasSize(PHOTO_COUNT + 1);
   }
 
   @Test
   void failsSlowExportWhenMajorityStops() {
-    PendingResult<ExportResult> export = startSlowExport(30_000);
+    startSlowCluster(30_000);
+    PendingResult<ExportResult> export = addClient().startExport(List.of(), () -> 0);
     runSeconds(15);
     cluster.getNodes().subList(0, 4).forEach(SimulatedNode::crash);
 
     assertThat(export.awaitResult().problem()).contains("no majority of its owners answered");
+  }
+
+  @Test
+  void copiesShardOverSlowUplinks() {
+    startSlowCluster(30_000);
+
+    nodeA.wipeDisk();
+    nodeA.start();
+    cluster.waitUntilSettled();
+
+    assertThat(cluster.getOwners(KEY)).hasSize(7).contains(nodeA);
+    verifyRecord(1, "10");
   }
 
   @Test
@@ -202,15 +217,14 @@ final class LargeValueScenarioTest extends Scenario {
   }
 
   /** The values differ in size, and the transport sends the shorter pages first. */
-  private PendingResult<ExportResult> startSlowExport(long bytesPerSecond) {
+  private void startSlowCluster(long bytesPerSecond) {
     startDatagramCluster();
-    for (int index = 0; index < EXPORTED_VALUE_COUNT; index++) {
+    for (int index = 0; index < PHOTO_COUNT; index++) {
       String key = "photo/" + index;
       cluster.writeRecords(Map.of(key, createLargeValue(key, 50_000 + 4_000 * index)));
     }
     runSeconds(5);
     cluster.getNodes().forEach(node -> node.getHost().limitUplink(bytesPerSecond));
-    return addClient().startExport(List.of(), () -> 0);
   }
 
   private void startDatagramCluster() {
