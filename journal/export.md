@@ -49,6 +49,26 @@ only if that has also changed since the pin.
 A scenario keeps the sum of balances while 7 nodes grow to 57, the shard splits, the first owners
 delete their rows, and 3 of them crash.
 
+## Slow links
+
+The [independent check](fault-tests.md#independent-check) saw 19 of 25 exports fail on nodes that were
+short of CPU. The first guess was that the CPU alone explained it. In the simulator, which charges no
+CPU time, 5 MB from healthy nodes failed too, with uplinks of 1 Mbit/s. Eight pages are in flight, the
+transport sends the shortest first, and each page had a fixed 20 s. A page now fails only when none of
+the owners that it waits for has delivered any page for that long. The same export passes at 1 Mbit/s
+and at 240 kbit/s.
+
+Shard copies had a fixed 15 s for a page. It now doubles, up to 120 s, each time a source that had
+answered times out. A dead source takes no page in a retry, so it holds none for longer. A wiped node
+regained a shard of 5 MB within these times, checked every 20 s:
+
+| Uplink of each node, kbit/s | Fixed timeout | Doubling |
+|---|---|---|
+| 1,000 | 40 s | 40 s |
+| 480 | 60 s | 60 s |
+| 240 | not in 600 s | 200 s |
+| 120 | not run | not in 600 s |
+
 ## Import
 
 `Write.Put.minVersion` restores a version in an ordinary transaction. A commit raises the version of

@@ -47,10 +47,32 @@ machines had predicted 378 and 79 ms. Checking the history took 213 s on 8 cores
   an active role, so it stopped as soon as it learned of its replacement. The 15 s now run from the
   last time that it held the lock. This cause is inferred from the history, as the nodes kept no
   trace. `settlesOrphanKnownOnlyToReplacedOwner` fails without the change. Its first version passed
-  anyway, until it waited for the role to end and kept the node from being appointed again.
+  anyway, until it waited for the role to end and kept the node from being appointed again. That
+  fix was incomplete; see [orphans](orphans.md).
+
+## A smaller hour
+
+The hour was repeated at c84a9eb at scale 0.03, as 10 shares in network namespaces of one machine: 30
+nodes, 150,000 records and 90 bookings/s. A tenth of the nodes was cut off for 61 s at minute 15, a
+tenth was killed at minute 30 and answered again 36 s later, and four tenths were cut off for 61 s at
+minute 45. A kill keeps the page cache, so this says nothing about syncs.
+
+The checker found no violation in 328,500 transactions, and could not decide the deadline of 98
+orphans. Outside the faults everything committed, with 1.06 / 2.63 / 4.23 s at p50 / p99 / p99.9.
+Other work kept the machine's cores busy, and its host withheld up to a third of their time.
+
+| Minute | 5 | 25 | 40 | 59 |
+|---|---|---|---|---|
+| Booking p50 / p99, s | 1.00 / 2.27 | 1.15 / 3.29 | 1.06 / 2.45 | 1.05 / 2.26 |
+| Mean node memory, MiB | 103 | 109 | 108 | 109 |
+| Disk growth per booking so far, kB | 2.6 | 2.7 | 2.7 | 3.0 |
+
+Memory rose with the first partition and then stayed level. The disk figure rises with each fault
+and falls between them. Again no shard had its majority on the smaller side. At the rate of the full
+hour, a run of this size would show 0.06 late orphans, so it does not confirm the fix.
 
 ## Next
 
-Repeat the hour with that fix, on enough machines for `skewed --guarded`, and with a fault that takes
+Repeat the hour at full scale, on enough machines for `skewed --guarded`, and with a fault that takes
 a majority. Let guarded coordinators delegate with their lock requests, so that their orphans commit
 instead of costing a recovery and an abort.

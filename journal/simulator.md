@@ -24,7 +24,8 @@ seeds, and faults that stay inside what the design promises, so that a failure m
   A candidate is an incarnation that was proposed, or reported a finished copy in the last 45 s.
 - **Settlement.** An ID that reached no quorum may never get a receipt, so a receipt is required
   within 30 s only if a quorum was seen to lock it, or to lock one of its records for an attempt that
-  was neither released nor superseded. The others must leave no lock, and resolve. The 30 s start
+  was neither released nor superseded. For such an attempt, one grant by a node that has not restarted
+  since is enough too. The others must leave no lock, and resolve. The 30 s start
   when the workload ends, so this finds a missing receipt, but not one that is a few seconds late.
 
 ## Measurements
@@ -62,12 +63,12 @@ unprompted aborts:
 
 | Commit | Seeds | Failures |
 |---|---|---|
-| d8d470d | 185,000 | Seed 30044668: a node refused a read as overloaded 2.5 s after its slow disk had recovered. The final checks demanded an answer at once, which no detector of overload can give. A check that fails on such a refusal is now repeated once, 3 s later. |
+| d8d470d | 185,000 | Seed 30044668: a node refused a read as overloaded 2.5 s after its slow disk had recovered. The final checks demanded an answer at once, which no detector of overload can give. A check that fails on such a refusal is now repeated once, 3 s later, if its own client was shed within 25 s of the faults. |
 | f640b7d | 212,000 | None |
 | 265f20f | 290,000 | None. 1,809 seeds had a call refused as overloaded, and 76,658 queued for escrow. |
 
-None of these seeds found the lost receipt of [the hour](full-scale.md#the-hour): random runs demand
-a receipt only after a quorum has granted a lock.
+None of these seeds found the lost receipt of [the hour](full-scale.md#the-hour): random runs then
+demanded a receipt only after a quorum had granted a lock.
 
 The rare paths were reached. These counts are of seeds, among the first 1,006,400 of the million to finish:
 
