@@ -59,7 +59,8 @@ the owners that it waits for has delivered any page for that long. The same expo
 and at 240 kbit/s.
 
 Shard copies had a fixed 15 s for a page. It now doubles, up to 120 s, each time a source that had
-answered times out. A dead source takes no page in a retry, so it holds none for longer. A wiped node
+answered times out. A dead source takes no page in a retry. The timeout never falls within one copy,
+so a source that recovers and then dies holds its pages for longer. A wiped node
 regained a shard of 5 MB within these times, checked every 20 s:
 
 | Uplink of each node, kbit/s | Fixed timeout | Doubling |

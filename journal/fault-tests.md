@@ -137,6 +137,19 @@ The earlier rate returned within about 25 s. The cause is not established. The s
 11,715 recoveries and 11,055 unprompted aborts for 8,921 refusals, and both are exempt from shedding.
 The relay and the flooding client were short of CPU too.
 
+Two more rounds followed the [changes for orphans](orphans.md):
+
+| Commit | Cores | IDs | Fault phases | Violations | Exports that failed |
+|---|---|---|---|---|---|
+| b0fe838, c84a9eb | 7 for all runs, shared with other work | 81,740 | 45 | 5 | 26 of 58 |
+| 42a8d5d, with the seeds of four of those runs | 8 for each run | 78,155 | 30 | 0 | 2 of 31, both across a restart of all nodes |
+
+Three of the five were service that returned 30 to 45 s after all nodes had been killed; the nodes
+took 17 to 26 s to start. With cores of their own, no recovery took over 12.5 s. That fits a lack of
+CPU, but the commit changed too. One was an ID with no outcome and no lock on any node, which the
+guarantees exempt. The last was a failed export, which led to [a real defect](export.md#slow-links).
+The seeds had not been recorded, and were inferred from the logs.
+
 ## Not covered
 
 Wrong clocks, block-level rollbacks, retention, and more than a few shards are left to the

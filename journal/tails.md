@@ -48,6 +48,10 @@ whole shard once for each co-owner that it compares with or serves. Digests that
 incrementally would remove the scans. Copying old receipts after activation would remove the
 transfer from the repair, but an owner that lacks them must not vote on their IDs. Neither was built.
 
+Three runs at c84a9eb, in turn with d8d470d, took 41.5, 29.2 and 30.7 s against 24.9, 27.3 and 30.0 s,
+which looked like a regression. At 42a8d5d the same comparison gave 30.2, 25.0 and 30.9 s against
+30.0, 27.4 and 33.0 s.
+
 ## Large values
 
 **Problem.** A client sent each value to 7 owners and received it from 7.
