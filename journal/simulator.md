@@ -66,6 +66,8 @@ unprompted aborts:
 | d8d470d | 185,000 | Seed 30044668: a node refused a read as overloaded 2.5 s after its slow disk had recovered. The final checks demanded an answer at once, which no detector of overload can give. A check that fails on such a refusal is now repeated once, 3 s later, if its own client was shed within 25 s of the faults. |
 | f640b7d | 212,000 | None |
 | 265f20f | 290,000 | None. 1,809 seeds had a call refused as overloaded, and 76,658 queued for escrow. |
+| c84a9eb | 50,000 | None |
+| 42a8d5d | 160,000 | None, on Java 25. 760 seeds preempted a background call, and one repeated a final check. |
 
 None of these seeds found the lost receipt of [the hour](full-scale.md#the-hour): random runs then
 demanded a receipt only after a quorum had granted a lock.
