@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that each mutation in mutations.toml makes its named test fail."""
+"""Checks that each mutation in this directory's TOML files makes its named test fail."""
 
 import argparse
 import os
@@ -16,19 +16,21 @@ from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parent.parent
 TEST_PACKAGE = "org.quorate.testkit.scenario"
+TEST_DIRECTORY = ROOT / "quorate-testkit/src/test/java" / TEST_PACKAGE.replace(".", "/")
 TEST_TIMEOUT_SECONDS = 300
 # Each JVM runs for seconds, so these keep it on about one core.
 JVM_OPTIONS = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
 
 
 class CheckError(Exception):
-    """A mutation or a test that does not behave as mutations.toml says."""
+    """A mutation or a test that does not behave as its entry says."""
 
 
 @dataclass(frozen=True)
 class Mutation:
-    """One entry of mutations.toml."""
+    """One entry of AREA.toml."""
 
+    area: str
     rule: str
     description: str
     test: str
@@ -111,14 +113,36 @@ def apply_edits(text: str, edits: list[list[str]]) -> str:
     return text
 
 
-def kill_mutation(build: Build, mutation: Mutation) -> str:
-    """Compiles the mutated file, and returns the first failure of its test."""
-    sources = list(build.directory.glob(f"quorate-*/src/main/java/**/{mutation.source}"))
+def find_source(directory: Path, mutation: Mutation) -> Path:
+    """Returns the production file that a mutation edits."""
+    sources = list(directory.glob(f"quorate-*/src/main/java/**/{mutation.source}"))
     if len(sources) != 1:
         raise CheckError(f"{len(sources)} files match {mutation.source}, expected 1")
+    return sources[0]
+
+
+def check_applicability(mutations: list[Mutation]) -> None:
+    """Raises CheckError with every mutation whose edits or test no longer match the sources."""
+    errors = []
+    for mutation in mutations:
+        class_name, _, method_name = mutation.test.partition("#")
+        try:
+            apply_edits(find_source(ROOT, mutation).read_text(), mutation.edits)
+            if f" {method_name}(" not in (TEST_DIRECTORY / f"{class_name}.java").read_text():
+                raise CheckError(f"no such test: {mutation.test}")
+        except (CheckError, FileNotFoundError) as error:
+            errors.append(f"{mutation.area}.toml: {mutation.description}\n        {error}")
+    if errors:
+        raise CheckError("\n".join(errors))
+    print(f"{len(mutations)} mutations apply", flush=True)
+
+
+def kill_mutation(build: Build, mutation: Mutation) -> str:
+    """Compiles the mutated file, and returns the first failure of its test."""
+    source = find_source(build.directory, mutation)
     output_directory = Path(tempfile.mkdtemp(dir=build.directory))
-    mutated = output_directory / sources[0].name
-    mutated.write_text(apply_edits(sources[0].read_text(), mutation.edits))
+    mutated = output_directory / source.name
+    mutated.write_text(apply_edits(source.read_text(), mutation.edits))
     run_command(
         ["javac", *(f"-J{option}" for option in JVM_OPTIONS), "-proc:none"]
         + ["-cp", build.classpath, "-d", ".", mutated.name],
@@ -145,11 +169,17 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
     """Raises CheckError unless every test passes on the tree and fails on its mutation."""
     with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
         build = build_copy(Path(directory) / "tree")
-        tests = {mutation.test for mutation in mutations}
-        failures = run_tests(build, tests, Path(directory) / "unmutated")
-        if failures:
-            raise CheckError(f"{len(failures)} tests fail with no mutation: {failures[0]}")
+        tests = sorted({mutation.test for mutation in mutations})
         with ThreadPoolExecutor(job_count) as executor:
+            results = executor.map(
+                lambda index: run_tests(
+                    build, set(tests[index::job_count]), Path(directory) / f"unmutated-{index}"
+                ),
+                range(min(job_count, len(tests))),
+            )
+            failures = [failure for result in results for failure in result]
+            if failures:
+                raise CheckError(f"{len(failures)} tests fail with no mutation: {failures[0]}")
             killed_count = sum(executor.map(lambda entry: check_mutation(build, entry), mutations))
     summary = f"{killed_count} of {len(mutations)} mutations killed"
     if killed_count < len(mutations):
@@ -159,22 +189,29 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rules", nargs="*", help="the rules to check, such as R7 (default: all)")
+    parser.add_argument("names", nargs="*", help="areas or rules, such as restart or R7 (default: all)")
     parser.add_argument("--jobs", type=int, default=2, help="parallel mutations (default: 2)")
-    parser.add_argument("--print-table", action="store_true", help="print the README's table rows")
+    parser.add_argument("--apply-only", action="store_true", help="match the edits; do not compile")
+    parser.add_argument("--list", action="store_true", help="print each mutation and its test")
     arguments = parser.parse_args()
-    entries = tomllib.loads((ROOT / "mutations" / "mutations.toml").read_text())["mutation"]
-    known_rules = list(dict.fromkeys(entry["rule"] for entry in entries))
-    rules = arguments.rules or known_rules
-    if not set(rules) <= set(known_rules):
-        parser.error(f"rules must be among {' '.join(known_rules)}, got {' '.join(rules)}")
-    mutations = [Mutation(**entry) for entry in entries if entry["rule"] in rules]
-    if arguments.print_table:
+    mutations = [
+        Mutation(area=path.stem, **entry)
+        for path in sorted((ROOT / "mutations").glob("*.toml"))
+        for entry in tomllib.loads(path.read_text())["mutation"]
+    ]
+    known_names = {name for mutation in mutations for name in (mutation.area, mutation.rule)}
+    names = set(arguments.names) or known_names
+    if not names <= known_names:
+        parser.error(f"names must be among {sorted(known_names)}, got {arguments.names}")
+    mutations = [mutation for mutation in mutations if names & {mutation.area, mutation.rule}]
+    if arguments.list:
         for mutation in mutations:
-            print(f"| {mutation.rule} | {mutation.description} | `{mutation.test}` |")
+            print(f"{mutation.area}\t{mutation.rule}\t{mutation.description}\t{mutation.test}")
         return
     try:
-        check_mutations(mutations, arguments.jobs)
+        check_applicability(mutations)
+        if not arguments.apply_only:
+            check_mutations(mutations, arguments.jobs)
     except CheckError as error:
         sys.exit(str(error))
 
