@@ -8,7 +8,7 @@ node replaced.
 
 **The tag `baseline` is 92a2f4c.** It is 957a893, one of the last commits with that design as the
 default, plus the fixes below. The defaults had moved on before the churn test passed, so the commit
-is on a side branch that main has merged. On main, `--protocol` selects each of its options.
+is on a side branch that main has merged. Up to 9fd4c0e, `--protocol` selects each of its options.
 
 ## Figures
 

@@ -75,3 +75,10 @@ Retention goes by the time in the ID, so the receipt of an ID dated in the year 
 | **An input error in the client** | Chosen, for an ID more than the retention period ahead of both network time and the local clock. The second condition lets a client with a wrong clock use IDs that it created offline. |
 
 `resolveOutcome` accepts any ID, because one that committed under a wrong clock must stay resolvable.
+
+## The variants are deleted
+
+`ProtocolOptions` had 256 combinations, of which one shipped, and the random runs drew that one never:
+their backup counts were 0, 1, 2, 3 and 7, and the default was 4. Commit 9fd4c0e is the last with each
+variant: two-round snapshots, other backup counts, and no prefetch on conflict, no nearby decision
+shard, no following of locks and no duplicate reads.

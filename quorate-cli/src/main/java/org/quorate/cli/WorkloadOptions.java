@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.testkit.bench.BenchmarkSettings;
 import org.quorate.testkit.profile.Profile;
@@ -52,13 +50,6 @@ final class WorkloadOptions {
   private @Nullable Integer concurrency;
 
   @Option(
-      names = "--protocol",
-      paramLabel = "NAME=VALUE",
-      split = ",",
-      description = "Protocol options of the clients, such as backupCount=1.")
-  private Map<String, String> protocol = new LinkedHashMap<>();
-
-  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Write the clients' history to this file.")
@@ -74,14 +65,7 @@ final class WorkloadOptions {
       profile = profile.withRate(profile.load().bookingsPerSecond(), concurrency);
     }
     return new BenchmarkSettings(
-        nameOrFile,
-        profile,
-        guarded,
-        BenchmarkSettings.overrideProtocolOptions(protocol),
-        seed,
-        runId,
-        warmUp.toMillis(),
-        duration.toMillis());
+        nameOrFile, profile, guarded, seed, runId, warmUp.toMillis(), duration.toMillis());
   }
 
   @Nullable Path getHistoryFile() {

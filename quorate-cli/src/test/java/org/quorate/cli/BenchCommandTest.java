@@ -211,8 +211,6 @@ class BenchCommandTest {
           """
           --scale=0                 | scale must be in (0, 100], got 0
           --duration=10ms           | duration must be between 1 s and 1 day
-          --protocol=backups=1      | backupCount
-          --protocol=backupCount=x  | invalid protocol options
           --share=2/2               | share index must be in [0, 2), got 2
           --share=1/2               | --share needs --run-id or --start-at
           --start-at=5              | --start-at must be within the next day

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.transport.EventLoop;
 
 /**
@@ -18,18 +17,16 @@ import org.quorate.transport.EventLoop;
  * @param usesOutbox whether a state directory has an outbox, which only one client may use at a
  *     time; true by default
  * @param eventLoop a loop that the caller owns and may share, or null for a loop per client
- * @param protocolOptions the variants of the protocol to use
  */
 public record ClientOptions(
     Duration timeout,
     int maxAsyncCallCount,
     @Nullable Path stateDirectory,
     boolean usesOutbox,
-    @Nullable EventLoop eventLoop,
-    ProtocolOptions protocolOptions) {
+    @Nullable EventLoop eventLoop) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, ProtocolOptions.DEFAULT);
+      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null);
 
   /**
    * Validates the options.
@@ -47,37 +44,26 @@ public record ClientOptions(
 
   /** Returns a copy with another timeout. */
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
   public ClientOptions withMaxAsyncCallCount(int maxAsyncCallCount) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
   public ClientOptions withStateDirectory(Path stateDirectory) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop);
   }
 
   /** Returns a copy with or without the outbox. */
   public ClientOptions withOutbox(boolean usesOutbox) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop);
   }
 
   /** Returns a copy that runs on {@code eventLoop}. Close the client before the loop. */
   public ClientOptions withEventLoop(EventLoop eventLoop) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
-  }
-
-  /** Returns a copy with other protocol variants. */
-  public ClientOptions withProtocolOptions(ProtocolOptions protocolOptions) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, protocolOptions);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop);
   }
 }

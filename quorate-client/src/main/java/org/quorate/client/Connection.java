@@ -89,7 +89,7 @@ final class Connection {
     }
     SilenceDetector network = new SilenceDetector(endpoint, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
-    session = new ClientSession(environment, bootstrapPeers, options.protocolOptions());
+    session = new ClientSession(environment, bootstrapPeers);
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     endpoint.start(
         (sender, message) -> {

@@ -364,10 +364,7 @@ public final class QuorateClient implements AutoCloseable {
       Iterator<Map.Entry<String, VersionedValue>> records,
       Consumer<ImportCounts> progressListener) {
     connection.checkCallable();
-    ClientOptions workerOptions =
-        ClientOptions.DEFAULT
-            .withTimeout(options.timeout())
-            .withProtocolOptions(options.protocolOptions().withOneRoundSnapshots(true));
+    ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout());
     return new RecordImporter(connection, workerOptions, progressListener).importRecords(records);
   }
 

@@ -14,7 +14,6 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.runtime.Counters;
@@ -40,8 +39,7 @@ final class LoopbackClient implements AutoCloseable {
         UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
     Environment environment = new Environment(loop, endpoint, new SecureRandom(), counters);
     List<Peer> peers = invite.resolveBootstrapPeers();
-    session =
-        loop.submit(() -> new ClientSession(environment, peers, ProtocolOptions.DEFAULT)).join();
+    session = loop.submit(() -> new ClientSession(environment, peers)).join();
     endpoint.start(session);
   }
 

@@ -16,7 +16,6 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.coordinator.CommittedRead;
 import org.quorate.protocol.coordinator.SnapshotRead;
 import org.quorate.protocol.wire.Lock;
@@ -94,7 +93,6 @@ final class RecordRepairer {
     new SnapshotRead(
             context.peer(),
             ImmutableList.of(key),
-            ProtocolOptions.DEFAULT,
             records -> {
               if (records != null) {
                 mergeOwnedRecord(requireNonNull(records.get(key)));

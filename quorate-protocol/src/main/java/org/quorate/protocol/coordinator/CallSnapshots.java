@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalReason;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Record;
 
@@ -22,7 +21,6 @@ import org.quorate.protocol.wire.Record;
  */
 final class CallSnapshots {
   private final PeerContext context;
-  private final ProtocolOptions options;
   private final ByteString receiptKey;
   private final TransactionCall call;
 
@@ -30,10 +28,8 @@ final class CallSnapshots {
   private boolean decisionShardReachable;
   private @Nullable Fetch fetch;
 
-  CallSnapshots(
-      PeerContext context, ProtocolOptions options, ByteString receiptKey, TransactionCall call) {
+  CallSnapshots(PeerContext context, ByteString receiptKey, TransactionCall call) {
     this.context = context;
-    this.options = options;
     this.receiptKey = receiptKey;
     this.call = call;
   }
@@ -119,7 +115,7 @@ final class CallSnapshots {
 
     Fetch(Set<ByteString> keys, long ignoredAttemptId) {
       this.keys = keys;
-      this.read = new SnapshotRead(context, keys, options, this::handleRecords);
+      this.read = new SnapshotRead(context, keys, this::handleRecords);
       read.ignoreAttempt(ignoredAttemptId, call::hasAttempt);
     }
 

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
@@ -30,8 +29,7 @@ public final class ClientSession implements MessageHandler {
   private final Coordinator coordinator;
 
   /** Creates a session that enters the network through {@code bootstrapPeers}. */
-  public ClientSession(
-      Environment environment, List<Peer> bootstrapPeers, ProtocolOptions options) {
+  public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
 
     Requester requester = new Requester(environment);
     RouteCache routes = new RouteCache();
@@ -41,7 +39,7 @@ public final class ClientSession implements MessageHandler {
     resolver = new BootstrapResolver(environment, routeRequester, routes, clock);
     listing = new RouteListing(environment, routeRequester);
     context = new PeerContext(environment, requester, routes, resolver, clock);
-    coordinator = new Coordinator(context, options);
+    coordinator = new Coordinator(context);
   }
 
   public Coordinator getCoordinator() {

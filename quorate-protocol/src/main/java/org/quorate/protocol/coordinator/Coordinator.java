@@ -24,7 +24,6 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Timer;
@@ -41,15 +40,13 @@ public final class Coordinator {
   private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
 
   private final PeerContext context;
-  private final ProtocolOptions options;
   private final Map<TransactionId, Boolean> unusedIds = new BoundedMap<>(MAX_UNUSED_ID_COUNT);
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
   private boolean isExemptFromShedding;
 
   /** Creates a coordinator with no call in progress. */
-  public Coordinator(PeerContext context, ProtocolOptions options) {
+  public Coordinator(PeerContext context) {
     this.context = context;
-    this.options = options;
   }
 
   /**
@@ -69,13 +66,7 @@ public final class Coordinator {
 
   /** Returns a new ID in network time, whose first call may be made by another coordinator. */
   public TransactionId createPortableTransactionId() {
-    return drawId(ImmutableList.of());
-  }
-
-  private TransactionId drawId(Collection<String> keys) {
-    return options.nearbyDecisionShard()
-        ? TransactionIds.drawNearbyId(context, keys)
-        : TransactionIds.drawId(context);
+    return TransactionIds.drawNearbyId(context, ImmutableList.of());
   }
 
   /**
@@ -93,7 +84,9 @@ public final class Coordinator {
             timeoutMillis,
             isConnected -> {
               TransactionId id =
-                  isCold && isConnected ? TransactionIds.drawRoutedId(context) : drawId(keys);
+                  isCold && isConnected
+                      ? TransactionIds.drawRoutedId(context)
+                      : TransactionIds.drawNearbyId(context, keys);
               adoptUnusedId(id);
               callback.accept(id);
             });
@@ -118,7 +111,6 @@ public final class Coordinator {
         new SnapshotRead(
             context,
             new LinkedHashSet<>(encodeKeys(keys)),
-            options,
             records -> {
               deadline.timer.cancel();
               callback.accept(records == null ? null : decodeRecords(keys, records));
@@ -137,7 +129,6 @@ public final class Coordinator {
     TransactionCall call =
         new TransactionCall(
             context,
-            options,
             id,
             isFirstUse,
             timeoutMillis,
@@ -168,7 +159,6 @@ public final class Coordinator {
     TransactionCall call =
         new TransactionCall(
             context,
-            options,
             id,
             /* isOnlyUse= */ false,
             timeoutMillis,

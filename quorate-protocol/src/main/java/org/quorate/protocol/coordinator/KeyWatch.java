@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
@@ -68,9 +67,7 @@ public final class KeyWatch {
     this.keys = keys;
     this.encodedKeys = new LinkedHashSet<>(Coordinator.encodeKeys(keys));
     this.listener = listener;
-    // Two successive rounds never agree on a record that changes all the time.
-    ProtocolOptions options = ProtocolOptions.DEFAULT.withOneRoundSnapshots(true);
-    this.read = new SnapshotRead(context, encodedKeys, options, this::handleSnapshot);
+    this.read = new SnapshotRead(context, encodedKeys, this::handleSnapshot);
     this.watchId = context.requester().registerHandler(this::handleNotice);
   }
 

@@ -3,7 +3,6 @@ package org.quorate.protocol.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
@@ -47,7 +45,6 @@ public final class SnapshotRead {
 
   private final PeerContext context;
   private final Collection<ByteString> keys;
-  private final ProtocolOptions options;
   private final LockResolver locks;
   private long ignoredAttemptId;
   private BooleanSupplier mayIgnoredAttemptCommit = () -> false;
@@ -56,7 +53,6 @@ public final class SnapshotRead {
   /** The latest timestamps reported so far, for each key that no quorum has answered yet. */
   private final Map<ByteString, QuorumTally<Long>> freshnessTallies = new HashMap<>();
 
-  private Map<ByteString, Record> previousRecords = ImmutableMap.of();
   private final ValueDownloads downloads;
 
   /** The keys that changed before their download. Their values now come with every reply. */
@@ -77,11 +73,9 @@ public final class SnapshotRead {
   public SnapshotRead(
       PeerContext context,
       Collection<ByteString> keys,
-      ProtocolOptions options,
       Consumer<@Nullable Map<ByteString, Record>> callback) {
     this.context = context;
     this.keys = keys;
-    this.options = options;
     this.locks =
         new LockResolver(context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
     this.callback = callback;
@@ -163,7 +157,7 @@ public final class SnapshotRead {
     round = new Round(timestamp);
     round.setSheddingRank(sheddingRank);
     round.start();
-    if (options.duplicateReads() && !updateKeys.isEmpty()) {
+    if (!updateKeys.isEmpty()) {
       round.sendDuplicates();
     }
   }
@@ -211,7 +205,7 @@ public final class SnapshotRead {
           ReadRequest.newBuilder()
               .setTimestamp(timestamp)
               .setIgnoredAttemptId(ignoredAttemptId)
-              .setReportLocks(options.followLocks());
+              .setReportLocks(true);
       for (Target<ReadReply.Entry> target : owned) {
         boolean isForUpdate = updateKeys.contains(target.getKey());
         request.addEntries(
@@ -355,12 +349,7 @@ public final class SnapshotRead {
       for (Target<ReadReply.Entry> target : getTargets()) {
         records.put(target.getKey(), mergeReplies(target));
       }
-      if (!options.oneRoundSnapshots() && keys.size() > 1 && !records.equals(previousRecords)) {
-        previousRecords = records;
-        SnapshotRead.this.start();
-      } else {
-        finish(records);
-      }
+      finish(records);
     }
 
     private static boolean needsFold(Target<ReadReply.Entry> target) {

@@ -19,7 +19,6 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Timer;
@@ -36,12 +35,12 @@ final class TransactionCall implements Attempt.Listener {
   private static final int MIN_RECOVERY_DELAY_MILLIS = 400;
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
+  private static final int BACKUP_COUNT = 4;
 
   /** What a turn at a contended record allows for the transaction function itself. */
   private static final int TURN_SLACK_MILLIS = 20;
 
   private final PeerContext context;
-  private final ProtocolOptions options;
   private final TransactionId id;
   private final ByteString encodedId;
   private final ByteString receiptKey;
@@ -78,13 +77,11 @@ final class TransactionCall implements Attempt.Listener {
 
   TransactionCall(
       PeerContext context,
-      ProtocolOptions options,
       TransactionId id,
       boolean isOnlyUse,
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
-    this.options = options;
     this.id = id;
     this.encodedId = ByteString.copyFrom(id.toByteArray());
     this.receiptKey = Keys.getReceiptKey(encodedId);
@@ -93,7 +90,7 @@ final class TransactionCall implements Attempt.Listener {
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     this.context = context.withEpochObserver(this::observeEpoch);
-    this.snapshots = new CallSnapshots(this.context, options, receiptKey, this);
+    this.snapshots = new CallSnapshots(this.context, receiptKey, this);
   }
 
   /** Lets overloaded owners reject the first requests of this call. */
@@ -279,7 +276,7 @@ final class TransactionCall implements Attempt.Listener {
     Map<ByteString, ByteString> values =
         ValueUpload.selectValues(changes, /* wasSlow= */ recoveryCount > 0);
     if (values.isEmpty()) {
-      startAttempt(changes, ImmutableMap.of(), minTimestamp, options.backupCount());
+      startAttempt(changes, ImmutableMap.of(), minTimestamp, BACKUP_COUNT);
       return;
     }
     hasUploaded = true;
@@ -293,7 +290,7 @@ final class TransactionCall implements Attempt.Listener {
                 refuse(
                     RefusalReason.UNAVAILABLE, "a quorum of owners did not take a value in time");
               } else {
-                startAttempt(changes, references, minTimestamp, options.backupCount());
+                startAttempt(changes, references, minTimestamp, BACKUP_COUNT);
               }
             });
     upload.start();
@@ -335,10 +332,7 @@ final class TransactionCall implements Attempt.Listener {
 
   @Override
   public void handleContention() {
-    if (!options.prefetchOnConflict()
-        || attempt == null
-        || snapshots.hasFetch()
-        || refusal != null) {
+    if (attempt == null || snapshots.hasFetch() || refusal != null) {
       return;
     }
     Set<ByteString> keys =

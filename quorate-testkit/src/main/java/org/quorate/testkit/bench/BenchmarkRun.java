@@ -67,7 +67,7 @@ public final class BenchmarkRun {
     this.testbed = testbed;
     Dataset dataset = new Dataset(settings.profile(), settings.guarded(), settings.runId());
     HistoryRecorder recorder = new HistoryRecorder(testbed::getMicros, history);
-    workload = new Workload(settings.profile(), dataset, settings.protocol(), recorder);
+    workload = new Workload(settings.profile(), dataset, recorder);
     // The run ID is mixed in so that runs on one network never draw the same transaction IDs.
     seeds =
         new SplittableRandom(

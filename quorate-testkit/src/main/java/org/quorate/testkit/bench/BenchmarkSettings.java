@@ -2,13 +2,6 @@ package org.quorate.testkit.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.ImmutableList;
-import java.util.List;
-import java.util.Map;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.profile.NetworkConditions;
 import org.quorate.testkit.profile.Profile;
 
@@ -23,7 +16,6 @@ public record BenchmarkSettings(
     String profileName,
     Profile profile,
     boolean guarded,
-    ProtocolOptions protocol,
     long seed,
     String runId,
     long warmUpMillis,
@@ -46,30 +38,6 @@ public record BenchmarkSettings(
         warmUpMillis);
   }
 
-  /**
-   * Returns the default protocol options with the components that {@code overrides} names changed.
-   *
-   * @throws IllegalArgumentException if a name or a value is invalid
-   */
-  public static ProtocolOptions overrideProtocolOptions(Map<String, String> overrides) {
-    ObjectMapper mapper = new ObjectMapper();
-    ObjectNode fields = mapper.valueToTree(ProtocolOptions.DEFAULT);
-    List<String> names = ImmutableList.copyOf(fields.fieldNames());
-    overrides.forEach(
-        (name, value) -> {
-          checkArgument(
-              names.contains(name), "protocol option must be one of %s, got \"%s\"", names, name);
-          fields.put(name, value);
-        });
-    try {
-      return mapper.treeToValue(fields, ProtocolOptions.class);
-    } catch (JsonProcessingException exception) {
-      throw new IllegalArgumentException(
-          "invalid protocol options " + overrides + ": " + exception.getOriginalMessage(),
-          exception);
-    }
-  }
-
   /** Returns the delay and loss model of the run. */
   public NetworkConditions createNetworkConditions() {
     return new NetworkConditions(profile.network(), seed);
@@ -81,7 +49,6 @@ public record BenchmarkSettings(
         profileName,
         profile.withNodeCount(nodeCount),
         guarded,
-        protocol,
         seed,
         runId,
         warmUpMillis,

@@ -82,7 +82,6 @@ public final class Report {
     BenchmarkSettings settings = result.settings();
     root.put("profile", settings.profileName());
     root.put("guarded", settings.guarded());
-    root.set("protocol", ShareResult.MAPPER.valueToTree(settings.protocol()));
     root.put("seed", settings.seed());
     root.put("share", result.share().toString());
     root.put("node_count", measurements.getCount("nodes"));

@@ -12,7 +12,6 @@ import org.quorate.api.Invite;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.runtime.Counters;
@@ -34,12 +33,12 @@ final class DirectSession implements Network, AutoCloseable {
   private final ClientSession session;
   private volatile Predicate<Message> inboundFilter = message -> true;
 
-  DirectSession(Invite invite, ProtocolOptions options) throws IOException {
+  DirectSession(Invite invite) throws IOException {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     endpoint = UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
     Environment environment = new Environment(loop, this, new SecureRandom(), counters);
-    session = new ClientSession(environment, invite.resolveBootstrapPeers(), options);
+    session = new ClientSession(environment, invite.resolveBootstrapPeers());
     endpoint.start(
         (sender, message) -> {
           if (inboundFilter.test(message)) {

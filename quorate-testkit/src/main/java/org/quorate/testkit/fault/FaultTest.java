@@ -18,7 +18,6 @@ import java.util.Random;
 import org.quorate.api.Invite;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.cluster.ClusterLayout;
@@ -97,7 +96,7 @@ public final class FaultTest implements Closeable {
     cluster.waitUntilReady(READY_TIMEOUT);
 
     try (QuorateClient client = QuorateClient.connect(cluster.getInvite());
-        DirectSession probe = new DirectSession(cluster.getInvite(), ProtocolOptions.DEFAULT)) {
+        DirectSession probe = new DirectSession(cluster.getInvite())) {
       Bank bank = new Bank(log);
       bank.createAccounts(client);
       SettlementWatcher watcher = new SettlementWatcher(log, probe);

@@ -14,7 +14,6 @@ import org.quorate.api.Invite;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -60,7 +59,7 @@ final class Floods {
 
   /** Starts sending reads of a large value, lock requests and status requests to {@code node}. */
   Closeable startMemberFlood(Peer node, Random random) throws IOException {
-    DirectSession member = new DirectSession(invite, ProtocolOptions.DEFAULT);
+    DirectSession member = new DirectSession(invite);
     member
         .commitRequest(
             TransactionRequest.newBuilder()
@@ -91,7 +90,7 @@ final class Floods {
   Closeable startOverload(Random random) throws IOException {
     List<DirectSession> clients = new ArrayList<>();
     while (clients.size() < OVERLOAD_CLIENT_COUNT) {
-      clients.add(new DirectSession(invite, ProtocolOptions.DEFAULT));
+      clients.add(new DirectSession(invite));
     }
     Semaphore permits = new Semaphore(MAX_CALL_COUNT);
     return startBursts(

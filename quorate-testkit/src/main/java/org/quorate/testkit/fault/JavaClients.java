@@ -12,24 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import org.quorate.api.Invite;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
-import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.ProtocolOptions;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
 
-/** The load through the public Java client, with every protocol variant at once. */
+/** The load through the public Java client. */
 final class JavaClients implements AutoCloseable {
   static final int CLIENT_COUNT = 8;
 
-  private static final List<ProtocolOptions> VARIANTS =
-      List.of(
-          ProtocolOptions.DEFAULT,
-          createVariant(/* isOptimized= */ false, /* backupCount= */ 0),
-          createVariant(/* isOptimized= */ true, Shards.OWNER_COUNT),
-          createVariant(/* isOptimized= */ true, /* backupCount= */ 1));
   private static final List<Transfer.Style> COMMON_STYLES =
       List.of(Transfer.Style.GUARDED, Transfer.Style.CHECKED, Transfer.Style.MIXED);
 
@@ -49,9 +40,7 @@ final class JavaClients implements AutoCloseable {
     this.watcher = watcher;
     this.invite = invite;
     for (int index = 0; index < CLIENT_COUNT; index++) {
-      ProtocolOptions variant = VARIANTS.get(index % VARIANTS.size());
-      clients.add(
-          QuorateClient.connect(invite, ClientOptions.DEFAULT.withProtocolOptions(variant)));
+      clients.add(QuorateClient.connect(invite));
     }
   }
 
@@ -99,8 +88,7 @@ final class JavaClients implements AutoCloseable {
     Transfer transfer = bank.createTransfer(createId(random), Transfer.Style.GUARDED, random);
     CompletableFuture<Optional<TransactionResult>> result = new CompletableFuture<>();
     Bank.Call call = bank.startCall(-1L - transfer.number, transfer);
-    try (DirectSession orphan =
-        new DirectSession(invite, VARIANTS.get(random.nextInt(VARIANTS.size())))) {
+    try (DirectSession orphan = new DirectSession(invite)) {
       SetMultimap<Long, Integer> votersByEpoch = HashMultimap.create();
       orphan.setInboundFilter(
           message -> {
@@ -144,16 +132,6 @@ final class JavaClients implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(QuorateClient::close);
-  }
-
-  private static ProtocolOptions createVariant(boolean isOptimized, int backupCount) {
-    return ProtocolOptions.DEFAULT
-        .withBackupCount(backupCount)
-        .withOneRoundSnapshots(isOptimized)
-        .withPrefetchOnConflict(isOptimized)
-        .withNearbyDecisionShard(isOptimized)
-        .withFollowLocks(isOptimized)
-        .withDuplicateReads(isOptimized);
   }
 
   private Runnable prepareCall(int clientIndex, Transfer transfer, Random random) {

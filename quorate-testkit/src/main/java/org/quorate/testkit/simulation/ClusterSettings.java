@@ -3,7 +3,6 @@ package org.quorate.testkit.simulation;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -12,7 +11,6 @@ import org.quorate.testkit.simulation.network.LinkModel;
  * What is fixed for one simulated cluster.
  *
  * @param seed determines every random choice
- * @param options the protocol variant of the clients
  * @param links the initial delay and loss model
  * @param syncLatency the mean duration of a sync; each one takes 0.5 to 1.5 times as long
  * @param datagrams null to pass message objects directly, which is much faster
@@ -21,7 +19,6 @@ import org.quorate.testkit.simulation.network.LinkModel;
 public record ClusterSettings(
     long seed,
     Genesis genesis,
-    ProtocolOptions options,
     LinkModel links,
     Duration syncLatency,
     @Nullable DatagramSettings datagrams,
@@ -35,7 +32,6 @@ public record ClusterSettings(
             .setEligibilityMillis(1_000)
             .setSplitBytes(64 << 20)
             .build(),
-        ProtocolOptions.DEFAULT,
         LinkModel.createUniform(Duration.ofMillis(5), Duration.ofMillis(15)),
         Duration.ofMillis(2),
         /* datagrams= */ null,
@@ -45,36 +41,26 @@ public record ClusterSettings(
   /** Returns a copy whose genesis is changed by {@code change}. */
   public ClusterSettings withGenesis(UnaryOperator<Genesis.Builder> change) {
     Genesis changed = change.apply(genesis.toBuilder()).build();
-    return new ClusterSettings(
-        seed, changed, options, links, syncLatency, datagrams, checksInvariants);
-  }
-
-  /** Returns a copy with {@code options}. */
-  public ClusterSettings withOptions(ProtocolOptions options) {
-    return new ClusterSettings(
-        seed, genesis, options, links, syncLatency, datagrams, checksInvariants);
+    return new ClusterSettings(seed, changed, links, syncLatency, datagrams, checksInvariants);
   }
 
   /** Returns a copy with {@code links}. */
   public ClusterSettings withLinks(LinkModel links) {
-    return new ClusterSettings(
-        seed, genesis, options, links, syncLatency, datagrams, checksInvariants);
+    return new ClusterSettings(seed, genesis, links, syncLatency, datagrams, checksInvariants);
   }
 
   /** Returns a copy with {@code syncLatency}. */
   public ClusterSettings withSyncLatency(Duration syncLatency) {
-    return new ClusterSettings(
-        seed, genesis, options, links, syncLatency, datagrams, checksInvariants);
+    return new ClusterSettings(seed, genesis, links, syncLatency, datagrams, checksInvariants);
   }
 
   /** Returns a copy that runs the production transport over {@code datagrams}. */
   public ClusterSettings withDatagrams(@Nullable DatagramSettings datagrams) {
-    return new ClusterSettings(
-        seed, genesis, options, links, syncLatency, datagrams, checksInvariants);
+    return new ClusterSettings(seed, genesis, links, syncLatency, datagrams, checksInvariants);
   }
 
   /** Returns a copy that checks no invariant, for runs with millions of transactions. */
   public ClusterSettings withoutInvariantChecks() {
-    return new ClusterSettings(seed, genesis, options, links, syncLatency, datagrams, false);
+    return new ClusterSettings(seed, genesis, links, syncLatency, datagrams, false);
   }
 }

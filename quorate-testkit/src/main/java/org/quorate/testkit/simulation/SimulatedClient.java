@@ -26,7 +26,6 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.CommitStep;
@@ -50,12 +49,12 @@ public final class SimulatedClient extends SimulatedPeer {
   private Consumer<CommitStep> stepListener = step -> {};
   private long timeoutMillis = 20_000;
 
-  SimulatedClient(SimulatedCluster cluster, SimulatedHost host, ProtocolOptions options) {
+  SimulatedClient(SimulatedCluster cluster, SimulatedHost host) {
     super(cluster, host);
     host.setOutboundOnly(true);
     recorder = cluster.getRecorder();
     bootstrapPeers = cluster.getBootstrapPeers(this);
-    session = startProcess(environment -> new ClientSession(environment, bootstrapPeers, options));
+    session = startProcess(environment -> new ClientSession(environment, bootstrapPeers));
   }
 
   /** Returns the state machine. Calls on it belong in {@link #execute} and are not recorded. */

@@ -28,7 +28,6 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -131,14 +130,9 @@ public final class SimulatedCluster {
 
   /** Starts a client that knows only the bootstrap addresses. */
   public SimulatedClient addClient() {
-    return addClient(settings.options());
-  }
-
-  /** Starts a client with its own protocol variant. */
-  public SimulatedClient addClient(ProtocolOptions options) {
     SimulatedHost host =
         network.addHost("client-" + clients.size(), Identity.generate(createRandom()));
-    SimulatedClient client = new SimulatedClient(this, host, options);
+    SimulatedClient client = new SimulatedClient(this, host);
     clients.add(client);
     return client;
   }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.routing.ShardRoute;
@@ -31,7 +30,6 @@ final class Client {
 
   private final long id;
   private final ClientHost host;
-  private final ProtocolOptions options;
   private final Random random;
   private final Counters counters;
   private final long clockErrorMillis;
@@ -39,16 +37,9 @@ final class Client {
   private AppProcess process;
   private ClientSession session;
 
-  Client(
-      long id,
-      ClientHost host,
-      ProtocolOptions options,
-      Random random,
-      Counters counters,
-      long clockErrorMillis) {
+  Client(long id, ClientHost host, Random random, Counters counters, long clockErrorMillis) {
     this.id = id;
     this.host = host;
-    this.options = options;
     this.random = random;
     this.counters = counters;
     this.clockErrorMillis = clockErrorMillis;
@@ -142,7 +133,7 @@ final class Client {
     process = new AppProcess(host.getScheduler(), socket.network(), clockErrorMillis);
     session =
         new ClientSession(
-            new Environment(process, process, random, counters), host.getBootstrapPeers(), options);
+            new Environment(process, process, random, counters), host.getBootstrapPeers());
   }
 
   private void handleMessage(Peer sender, Message message) {

@@ -118,8 +118,7 @@ final class ClientPool {
           random.nextLong(HOUR_MILLIS, 48 * HOUR_MILLIS) * (random.nextBoolean() ? 1 : -1);
       measurements.addCount("faults.wrong_clocks", 1);
     }
-    Client client =
-        new Client(nextId++, host, workload.options(), random, counters, clockErrorMillis);
+    Client client = new Client(nextId++, host, random, counters, clockErrorMillis);
     if (workload.profile().load().closedLoopConcurrency() > 0) {
       // A closed loop measures the capacity, and slows down by itself.
       client.getCoordinator().exemptFromShedding();

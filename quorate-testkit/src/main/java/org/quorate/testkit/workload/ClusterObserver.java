@@ -43,7 +43,7 @@ public final class ClusterObserver {
     this.workload = workload;
     this.scheduler = host.getScheduler();
     this.nodes = nodes;
-    clientFactory = () -> new Client(-1, host, workload.options(), random, new Counters(), 0);
+    clientFactory = () -> new Client(-1, host, random, new Counters(), 0);
     client = clientFactory.get();
     client.getCoordinator().exemptFromShedding();
   }

@@ -53,7 +53,7 @@ public final class LoadGenerator {
     // Arrivals have their own random source, so that a seed gives every protocol the same picks.
     picker = new RecordPicker(profile, new Random(random.nextLong()));
     long firstId = share.computeClientRange().first();
-    serviceClient = new Client(firstId, host, workload.options(), random, new Counters(), 0);
+    serviceClient = new Client(firstId, host, random, new Counters(), 0);
     serviceClient.getCoordinator().exemptFromShedding();
     pool = new ClientPool(workload, host, random, measurements, firstId + 1);
     var observer = new SettlementObserver(workload, scheduler, random, serviceClient, pending);

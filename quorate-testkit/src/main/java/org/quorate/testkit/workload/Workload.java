@@ -1,12 +1,10 @@
 package org.quorate.testkit.workload;
 
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.profile.Profile;
 
-/** What every part of one run shares. {@code options} configures the coordinators. */
-public record Workload(
-    Profile profile, Dataset dataset, ProtocolOptions options, HistoryRecorder recorder) {
+/** What every part of one run shares. */
+public record Workload(Profile profile, Dataset dataset, HistoryRecorder recorder) {
   /** The timeout of one booking or snapshot, which is the client's default. */
   public static final long TIMEOUT_MILLIS = 20_000;
 

@@ -13,7 +13,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.Read;
 import org.quorate.testkit.history.Value;
@@ -129,8 +128,7 @@ class BenchmarkRunTest {
   @Test
   void formsALargeNetworkWithoutPilingShardsOnTheFirstOwners() {
     Profile profile = Profiles.loadProfile("growth").withNodeCount(300);
-    var settings =
-        new BenchmarkSettings("growth", profile, false, ProtocolOptions.DEFAULT, 1, "0", 0, 1_000);
+    var settings = new BenchmarkSettings("growth", profile, false, 1, "0", 0, 1_000);
     var testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
 
     testbed.waitUntilReady();
@@ -168,9 +166,7 @@ class BenchmarkRunTest {
       UnaryOperator<Operation> historyMutation)
       throws IOException {
     Profile profile = Profiles.loadProfile(name).applyScale(scale);
-    var settings =
-        new BenchmarkSettings(
-            name, profile, guarded, ProtocolOptions.DEFAULT, 1, "test", 2_000, seconds * 1_000);
+    var settings = new BenchmarkSettings(name, profile, guarded, 1, "test", 2_000, seconds * 1_000);
     try (RunHistory history = new RunHistory(null, Share.ALL)) {
       Testbed testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
       var run =

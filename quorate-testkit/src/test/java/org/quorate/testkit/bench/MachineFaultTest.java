@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.Profiles;
@@ -71,14 +70,7 @@ class MachineFaultTest {
             new ShareLog.Sample(120, 2, 8 << 20, 5 << 20, 25_000, 120));
     var settings =
         new BenchmarkSettings(
-            "standard",
-            Profiles.loadProfile("standard"),
-            false,
-            ProtocolOptions.DEFAULT,
-            1,
-            "test",
-            0,
-            120_000);
+            "standard", Profiles.loadProfile("standard"), false, 1, "test", 0, 120_000);
     var result =
         new ShareResult(
             settings,

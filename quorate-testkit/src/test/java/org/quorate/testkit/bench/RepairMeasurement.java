@@ -7,7 +7,6 @@ import java.util.Random;
 import java.util.Set;
 import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.testkit.profile.Profile;
@@ -35,9 +34,7 @@ final class RepairMeasurement {
             .withNodeCount(nodeCount);
     double killProbability = STEP.toMillis() / 1e3 / Double.parseDouble(arguments[2]);
     long stepCount = Duration.ofSeconds(Long.parseLong(arguments[3])).dividedBy(STEP);
-    var settings =
-        new BenchmarkSettings(
-            "standard", profile, false, ProtocolOptions.DEFAULT, 1, "0", 0, 1_000);
+    var settings = new BenchmarkSettings("standard", profile, false, 1, "0", 0, 1_000);
     var testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
     testbed.waitUntilReady();
     testbed.installRecords(new Dataset(profile, false, "0"));

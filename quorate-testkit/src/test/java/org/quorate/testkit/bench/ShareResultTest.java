@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.profile.Profiles;
 import org.quorate.testkit.workload.LatencyHistogram;
@@ -98,14 +97,7 @@ class ShareResultTest {
   private static ShareResult createResult(int shareIndex, long seed) {
     var settings =
         new BenchmarkSettings(
-            "harsh",
-            Profiles.loadProfile("harsh"),
-            false,
-            ProtocolOptions.DEFAULT,
-            seed,
-            "test",
-            0,
-            10_000);
+            "harsh", Profiles.loadProfile("harsh"), false, seed, "test", 0, 10_000);
     return new ShareResult(
         settings,
         new Share(shareIndex, 2),

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -32,9 +33,9 @@ class AdmissionScenarioTest extends Scenario {
   /** How many readers an owner admits before it queues the next. */
   private static final int UNCONTENDED_LIMIT = 3;
 
-  @ForEachVariant
-  void commitsOldestFirstWithOneAttemptEach(Variant variant) {
-    startSteadyCluster(variant);
+  @Test
+  void commitsOldestFirstWithOneAttemptEach() {
+    startSteadyCluster();
     List<SimulatedClient> clients = addClients(20);
     MessageRule outcomes = blockRecord(20);
     List<Call> calls = new ArrayList<>();
@@ -61,9 +62,9 @@ class AdmissionScenarioTest extends Scenario {
     verifyRecord(22, "0");
   }
 
-  @ForEachVariant
-  void queuedTransactionsHoldNoLocks(Variant variant) {
-    startSteadyCluster(variant);
+  @Test
+  void queuedTransactionsHoldNoLocks() {
+    startSteadyCluster();
     writeRecords(Map.of("reserve", "10"));
     List<SimulatedClient> clients = addClients(10);
     MessageRule outcomes = blockRecord(10);
@@ -85,9 +86,9 @@ class AdmissionScenarioTest extends Scenario {
     verifyRecords(Map.of(KEY, createValue(12, "0"), "reserve", createValue(12, "10")));
   }
 
-  @ForEachVariant
-  void refusesTransactionsWhoseTurnWouldComeTooLate(Variant variant) {
-    startSteadyCluster(variant);
+  @Test
+  void refusesTransactionsWhoseTurnWouldComeTooLate() {
+    startSteadyCluster();
     List<SimulatedClient> clients = addClients(50);
     clients.forEach(client -> client.setTimeout(Duration.ofSeconds(6)));
     MessageRule outcomes = blockRecord(50);
@@ -109,9 +110,9 @@ class AdmissionScenarioTest extends Scenario {
     verifyRecord(2 + calls.size(), Integer.toString(refused.size()));
   }
 
-  @ForEachVariant
-  void snapshotsBypassQueue(Variant variant) {
-    startSteadyCluster(variant);
+  @Test
+  void snapshotsBypassQueue() {
+    startSteadyCluster();
     SimulatedClient reader = addClient();
     List<SimulatedClient> clients = addClients(30);
     MessageRule outcomes = blockRecord(30);
@@ -132,9 +133,9 @@ class AdmissionScenarioTest extends Scenario {
    * The owners learn of the last commit in one round trip, and then admit 1, 16 and the last 40
    * transactions, in up to three round trips each. One at a time would take at least 57.
    */
-  @ForEachVariant
-  void answersWholeQueueWithinFewRoundTripsOfSellingOut(Variant variant) {
-    startSteadyCluster(variant);
+  @Test
+  void answersWholeQueueWithinFewRoundTripsOfSellingOut() {
+    startSteadyCluster();
     List<SimulatedClient> clients = addClients(60);
     MessageRule outcomes = blockRecord(3);
     List<Call> calls = startPurchases(clients);
@@ -150,9 +151,9 @@ class AdmissionScenarioTest extends Scenario {
   }
 
   /** With little jitter, no turn ends before its transaction has taken the lock. */
-  private void startSteadyCluster(Variant variant) {
+  private void startSteadyCluster() {
     LinkModel links = LinkModel.createUniform(Duration.ofMillis(9), MAX_ROUND_TRIP.dividedBy(2));
-    startCluster(7, createSettings(variant).withLinks(links));
+    startCluster(7, createSettings().withLinks(links));
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.NetworkClock;
@@ -19,9 +20,9 @@ class AppendOrderScenarioTest extends ShardedScenario {
    * If b were acknowledged while a lacks its lock on the other record, c could precede a there. The
    * records would show the order c, a, b, although c started after b had ended.
    */
-  @ForEachVariant
-  void appendWaitsForEarlierAppendThatStillCollectsLocks(Variant variant) {
-    startShardedCluster(createSettings(variant));
+  @Test
+  void appendWaitsForEarlierAppendThatStillCollectsLocks() {
+    startShardedCluster(createSettings());
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient clientC = addClient();

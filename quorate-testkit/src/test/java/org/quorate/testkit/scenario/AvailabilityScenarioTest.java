@@ -11,11 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -45,14 +43,10 @@ class AvailabilityScenarioTest extends ShardedScenario {
     }
   }
 
-  static Stream<Arguments> listOutages() {
-    return Variant.combineWith(Outage.values());
-  }
-
   @ParameterizedTest
-  @MethodSource("listOutages")
-  void refusesNewTransactionWithoutQuorum(Variant variant, Outage outage) {
-    startShardedCluster(createSettings(variant));
+  @EnumSource(Outage.class)
+  void refusesNewTransactionWithoutQuorum(Outage outage) {
+    startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     List<SimulatedNode> stopped =
         (outage.isDecisionShard ? decisionOwners : keyOwners).subList(0, 4);
@@ -71,9 +65,9 @@ class AvailabilityScenarioTest extends ShardedScenario {
   }
 
   /** An attempt that has delegated cannot be abandoned until the decision owners can write. */
-  @ForEachVariant
-  void refusesNewTransactionOnceMajorityHasFailedToWrite(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusesNewTransactionOnceMajorityHasFailedToWrite() {
+    startCluster(3);
     SimulatedClient client = addClient();
     client.readSnapshot(List.of(KEY));
     nodeA.setDiskFull(true);
@@ -91,9 +85,9 @@ class AvailabilityScenarioTest extends ShardedScenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void refusesEarlyUnderOverloadAndRecovers(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusesEarlyUnderOverloadAndRecovers() {
+    startCluster(3);
     SimulatedClient client = addClient();
     cluster.getNodes().forEach(node -> node.setSyncLatency(Duration.ofSeconds(2)));
     byte[] value = new byte[Limits.MAX_VALUE_BYTES];
@@ -126,8 +120,8 @@ class AvailabilityScenarioTest extends ShardedScenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
-  void commitsAndHandsOffLargestTransactionAtMinimumMtu(Variant variant) {
-    ClusterSettings settings = createSettings(variant);
+  void commitsAndHandsOffLargestTransactionAtMinimumMtu() {
+    ClusterSettings settings = createSettings();
     startCluster(
         3,
         settings

@@ -25,10 +25,7 @@ final class ColdClientScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"1, 365", "8, -365"})
   void getsTimeAndRoutesInOneRoundTripDespiteWrongClock(int keyCount, int clockOffsetDays) {
-    startCluster(
-        40,
-        createSettings(Variant.ONE_ROUND_BACKUPS)
-            .withDatagrams(new DatagramSettings(1_280, 12_500_000)));
+    startCluster(40, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
     // Nodes learn the shard map once clients ask them for routes.
     cluster.setBootstrapNodes(List.of(nodeA));
     addClient();

@@ -26,11 +26,9 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.protocol.coordinator.CommitStep;
@@ -47,14 +45,10 @@ class DecisionScenarioTest extends Scenario {
     DECIDED
   }
 
-  static Stream<Arguments> listStages() {
-    return Variant.combineWith(Stage.values());
-  }
-
   @ParameterizedTest
-  @MethodSource("listStages")
-  void commitsOneOfTwoRivalsAfterEveryOwnerIsReplaced(Variant variant, Stage stage) {
-    startCluster(3, variant);
+  @EnumSource(Stage.class)
+  void commitsOneOfTwoRivalsAfterEveryOwnerIsReplaced(Stage stage) {
+    startCluster(3);
     Call call = startStalledCall(stage);
     call.client().crash();
 
@@ -76,9 +70,9 @@ class DecisionScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @MethodSource("listStages")
-  void frozenCoordinatorReportsWhatPeersSettled(Variant variant, Stage stage) {
-    startCluster(3, variant);
+  @EnumSource(Stage.class)
+  void frozenCoordinatorReportsWhatPeersSettled(Stage stage) {
+    startCluster(3);
     Call call = startStalledCall(stage);
     call.client().pause();
     removeNetworkFaults();
@@ -97,9 +91,9 @@ class DecisionScenarioTest extends Scenario {
     }
   }
 
-  @ForEachVariant
-  void reportsUnknownWhenTimeoutFollowsProposal(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void reportsUnknownWhenTimeoutFollowsProposal() {
+    startCluster(3);
     Call call = startStalledCall(Stage.DECIDED);
 
     assertUnknown(call);
@@ -109,8 +103,8 @@ class DecisionScenarioTest extends Scenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS_BACKUPS", "ONE_ROUND_BACKUPS"})
-  void delegatedCoordinatorDoesNotReleaseAlone(Variant variant) {
-    startCluster(3, variant);
+  void delegatedCoordinatorDoesNotReleaseAlone() {
+    startCluster(3);
     dropMessages(REGISTER_REQUEST.or(RECOVERY).or(OUTCOME));
     MessageRule grants = holdMessages(VOTES);
     SimulatedClient client = addClient();
@@ -125,9 +119,9 @@ class DecisionScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void backupsWithoutDelegationDoNotCommitReleasedAttempt(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void backupsWithoutDelegationDoNotCommitReleasedAttempt() {
+    startCluster(3);
     dropMessages(OUTCOME.or(RECOVERY));
     MessageRule locks = holdMessages(LOCK_REQUEST);
     Call call = startCommit(createCheckedPut("9"));
@@ -141,9 +135,9 @@ class DecisionScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void delayedGrantsAndDelegationDoNotReviveAttemptAfterHandoff(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void delayedGrantsAndDelegationDoNotReviveAttemptAfterHandoff() {
+    startCluster(3);
     dropMessages(RECOVERY);
     MessageRule delayed = holdMessages(VOTES.or(PROGRESS));
     Call call = startCommit(createBlindPut("9"));
@@ -163,9 +157,9 @@ class DecisionScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void fetchesMissedCommitUntilCoOwnersHaveAppliedIt(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void fetchesMissedCommitUntilCoOwnersHaveAppliedIt() {
+    startCluster(3);
     dropMessages(LOCK_REQUEST.and(matchRecipients(nodeC)).or(RANGE_REPLY).or(RECOVERY));
     MessageRule outcomes = holdMessages(ANNOUNCEMENT.and(matchRecipients(nodeA, nodeB)));
     assertCommitted(startCommit(createCheckedPut("9")));
@@ -186,8 +180,8 @@ class DecisionScenarioTest extends Scenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
-  void everyKeyKeepsCommittingWhileCoordinatorsAndRecoverersCrash(Variant variant) {
-    startCluster(7, variant);
+  void everyKeyKeepsCommittingWhileCoordinatorsAndRecoverersCrash() {
+    startCluster(7);
     TransferLoad load = new TransferLoad(this, 10);
     List<SimulatedClient> clients = load.startWriters(50);
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -38,9 +39,9 @@ class EscrowScenarioTest extends Scenario {
     }
   }
 
-  @ForEachVariant
-  void sellsFreedUnitsToOldestWaitersWithOneRetryEach(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void sellsFreedUnitsToOldestWaitersWithOneRetryEach() {
+    PendingUpdate pending = startPendingUpdate();
     List<Call> calls = startWaiters(30, createDecrement());
 
     pending.abandon();
@@ -55,9 +56,9 @@ class EscrowScenarioTest extends Scenario {
   }
 
   /** The outcome and the owners' advice take one round trip, and a snapshot up to two. */
-  @ForEachVariant
-  void refusesAllWaitersWithinFewRoundTripsOfSellingOut(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void refusesAllWaitersWithinFewRoundTripsOfSellingOut() {
+    PendingUpdate pending = startPendingUpdate();
     List<Call> calls = startWaiters(30, createDecrement());
 
     pending.commit();
@@ -69,9 +70,9 @@ class EscrowScenarioTest extends Scenario {
     verifyRecord(2, "0");
   }
 
-  @ForEachVariant
-  void waitersHoldAndRequestNoLocks(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void waitersHoldAndRequestNoLocks() {
+    PendingUpdate pending = startPendingUpdate();
     TransactionRequest purchase =
         TransactionRequest.newBuilder().add(KEY, -1, 0, 10).add("sold", 1, 0, 10).build();
     List<Call> calls = startWaiters(5, purchase);
@@ -90,9 +91,9 @@ class EscrowScenarioTest extends Scenario {
     verifyRecords(Map.of(KEY, createValue(6, "5"), "sold", createValue(5, "5")));
   }
 
-  @ForEachVariant
-  void restockPassesWaitersAndAdmitsThem(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void restockPassesWaitersAndAdmitsThem() {
+    PendingUpdate pending = startPendingUpdate();
     List<Call> calls = startWaiters(3, createDecrement());
 
     assertCommitted(startCommit(TransactionRequest.newBuilder().add(KEY, 3, 0, 20).build()));
@@ -103,9 +104,9 @@ class EscrowScenarioTest extends Scenario {
     verifyRecord(6, "0");
   }
 
-  @ForEachVariant
-  void reservationOfCrashedWaiterExpires(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void reservationOfCrashedWaiterExpires() {
+    PendingUpdate pending = startPendingUpdate();
     List<Call> calls = startWaiters(2, createFullPurchase());
     calls.get(0).client().crash();
 
@@ -116,9 +117,9 @@ class EscrowScenarioTest extends Scenario {
     verifyRecord(2, "0");
   }
 
-  @ForEachVariant
-  void timeoutInQueueIsConflictAndNotGuard(Variant variant) {
-    PendingUpdate pending = startPendingUpdate(variant);
+  @Test
+  void timeoutInQueueIsConflictAndNotGuard() {
+    PendingUpdate pending = startPendingUpdate();
     SimulatedClient client = addClient();
     client.setTimeout(Duration.ofSeconds(2));
 
@@ -128,9 +129,9 @@ class EscrowScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  private PendingUpdate startPendingUpdate(Variant variant) {
+  private PendingUpdate startPendingUpdate() {
     LinkModel links = LinkModel.createUniform(Duration.ofMillis(9), MAX_ROUND_TRIP.dividedBy(2));
-    startCluster(7, createSettings(variant).withLinks(links));
+    startCluster(7, createSettings().withLinks(links));
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
     MessageRule votes = holdMessages(VOTES.and(matchTransaction(id).or(matchRecipients(client))));

@@ -19,7 +19,7 @@ class FloodScenarioTest extends Scenario {
 
   @Test
   void refusesFloodingClientOnlyAndFreesItsLocks() {
-    startCluster(3, Variant.TWO_ROUNDS);
+    startCluster(3);
     SimulatedClient flooder = addClient();
     SimulatedClient other = addClient();
     cluster.getNodes().forEach(node -> node.setSyncLatency(Duration.ofMillis(300)));

@@ -45,9 +45,9 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Additions and appends under shared locks. */
 class GuardedUpdateScenarioTest extends Scenario {
-  @ForEachVariant
-  void sellsExactlyTenOfHundredConcurrentDecrements(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void sellsExactlyTenOfHundredConcurrentDecrements() {
+    startCluster(7);
 
     List<Call> calls = startConcurrently(Collections.nCopies(100, createDecrement()));
 
@@ -57,9 +57,9 @@ class GuardedUpdateScenarioTest extends Scenario {
   }
 
   /** Each owner admits two of three decrements, so only the coordinators can protect the guard. */
-  @ForEachVariant
-  void keepsGuardWhenThreeUpdatesHoldDifferentQuorums(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void keepsGuardWhenThreeUpdatesHoldDifferentQuorums() {
+    startCluster(3);
     writeRecords(Map.of(KEY, "2"));
     List<SimulatedNode> nodes = cluster.getNodes();
     List<SimulatedClient> clients = addClients(3);
@@ -83,9 +83,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     verifyRecord(4, "0");
   }
 
-  @ForEachVariant
-  void refusesOnGuardOnlyAfterOtherUpdatesHaveCommitted(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusesOnGuardOnlyAfterOtherUpdatesHaveCommitted() {
+    startCluster(3);
     dropMessages(RECOVERY.or(VOTES));
     Call orphan = startCommit(TransactionRequest.newBuilder().add(KEY, -10, 0, 10).build());
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
@@ -99,9 +99,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void appliesEachConcurrentAppendOnce(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void appliesEachConcurrentAppendOnce() {
+    startCluster(7);
     List<String> entries = IntStream.range(0, 40).mapToObj(index -> "entry" + index).toList();
 
     List<Call> calls =
@@ -113,9 +113,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     assertThat(log.getString().split(" ")).containsExactlyInAnyOrderElementsOf(entries);
   }
 
-  @ForEachVariant
-  void refusesAppendsPastValueLimit(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusesAppendsPastValueLimit() {
+    startCluster(3);
     String prefix = "v".repeat(Limits.MAX_VALUE_BYTES - 2);
     writeRecords(Map.of("log", prefix));
 
@@ -124,9 +124,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     verifyRecords(Map.of("log", createValue(3, prefix + "xx")));
   }
 
-  @ForEachVariant
-  void mixesGuardedUpdatesWithVersionCheckedWrites(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void mixesGuardedUpdatesWithVersionCheckedWrites() {
+    startCluster(7);
     writeRecords(Map.of("reserve", "10"));
     List<SimulatedClient> clients = addClients(25);
     List<Call> calls = new ArrayList<>();
@@ -156,9 +156,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     verifyRecords(Map.of(KEY, createValue(26, "55"), "reserve", createValue(6, "5")));
   }
 
-  @ForEachVariant
-  void refusesAdditionsThatOverflow(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusesAdditionsThatOverflow() {
+    startCluster(3);
     writeRecords(Map.of(KEY, Long.toString(Long.MAX_VALUE - 3)));
     assertCommitsAndGuardRefusals(startConcurrently(Collections.nCopies(6, createAdd(1))), 3);
 
@@ -171,7 +171,7 @@ class GuardedUpdateScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(strings = {"", "ten", "1.5", " 1", "9223372036854775808"})
   void refusesAdditionToNonInteger(String value) {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     writeRecords(Map.of(KEY, value));
 
     Call call = startCommit(createAdd(1));
@@ -181,9 +181,9 @@ class GuardedUpdateScenarioTest extends Scenario {
     verifyRecord(2, value);
   }
 
-  @ForEachVariant
-  void keepsDecidedUpdatesThroughHandoffAndRecovery(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void keepsDecidedUpdatesThroughHandoffAndRecovery() {
+    startCluster(3);
     dropMessages(ANNOUNCEMENT.or(RECOVERY));
     startConcurrently(Collections.nCopies(4, createDecrement())).forEach(Scenario::assertCommitted);
     dropMessages(VOTES);
@@ -203,10 +203,10 @@ class GuardedUpdateScenarioTest extends Scenario {
   /** A fold of the old version and the later update would name a version that never exists. */
   @Test
   void prefetchDoesNotFoldPastItsOwnOpenAttempt() {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     SimulatedClient writer = addClient();
     SimulatedClient younger = addClient();
-    SimulatedClient updater = cluster.addClient(Variant.ONE_ROUND.getOptions());
+    SimulatedClient updater = cluster.addClient();
     Predicate<Envelope> fromWriter = matchSenders(writer);
     dropMessages(LOCK_REQUEST.and(fromWriter).and(matchRecipients(nodeA)));
     MessageRule locks = holdMessages(LOCK_REQUEST.and(fromWriter));

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
@@ -47,9 +48,9 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The steps of a handoff, and what its merge carries (R3, R5 and R6). */
 class HandoffScenarioTest extends Scenario {
-  @ForEachVariant
-  void copiesRecordThatChangedAfterItsDigestWasCached(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void copiesRecordThatChangedAfterItsDigestWasCached() {
+    startCluster(3);
     restartThroughHandoff(nodeC);
     dropMessages(COMMIT_PROTOCOL.or(READ_REPLY).and(matchRecipients(nodeC)));
     assertCommitted(startCommit(createCheckedPut("9")));
@@ -62,9 +63,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void activatesFromSealedOwnerAfterPredecessorIsDeleted(Variant variant) {
-    startCluster(4, variant);
+  @Test
+  void activatesFromSealedOwnerAfterPredecessorIsDeleted() {
+    startCluster(4);
     long epoch = getRoute().getEpoch();
     dropMessages(DELTA_REPLY.and(matchRecipients(nodeC)));
     nodeC.restart();
@@ -85,9 +86,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void keepsParentUntilBothChildrenAreActive(Variant variant) {
-    startCluster(3, createSettings(variant).withGenesis(genesis -> genesis.setSplitBytes(50_000)));
+  @Test
+  void keepsParentUntilBothChildrenAreActive() {
+    startCluster(3, createSettings().withGenesis(genesis -> genesis.setSplitBytes(50_000)));
     long epoch = getRoute().getEpoch();
     long firstChild = 2 * Shards.ROOT;
     dropMessages(
@@ -111,9 +112,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecords(Maps.toMap(keys, key -> createValue(1, value)));
   }
 
-  @ForEachVariant
-  void sealedOwnersNeitherVoteNorAnswerReads(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void sealedOwnersNeitherVoteNorAnswerReads() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     SimulatedClient client = addClient();
     dropMessages(FINAL_MERGE);
@@ -130,9 +131,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void mergesOnlyDurableSeals(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void mergesOnlyDurableSeals() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     MessageRule merges = holdMessages(FINAL_MERGE);
     nodeC.restart();
@@ -153,9 +154,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void activatesOnlyAfterMergingSealedMajority(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void activatesOnlyAfterMergingSealedMajority() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     dropMessages(COMMIT_PROTOCOL.and(matchRecipients(nodeC)).or(ANNOUNCEMENT).or(RECOVERY));
     assertCommitted(startCommit(createCheckedPut("9")));
@@ -174,9 +175,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void grantsOfTwoEpochsFormNoQuorum(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void grantsOfTwoEpochsFormNoQuorum() {
+    startCluster(3);
     SimulatedClient client = addClient();
     dropMessages(RECOVERY);
     Predicate<Envelope> locks = LOCK_REQUEST.and(matchSenders(client));
@@ -202,9 +203,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "rival");
   }
 
-  @ForEachVariant
-  void keepsCommitWhenRestartedOwnerCopiesFromOwnerThatMissedIt(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void keepsCommitWhenRestartedOwnerCopiesFromOwnerThatMissedIt() {
+    startCluster(3);
     dropMessages(COMMIT_PROTOCOL.and(matchRecipients(nodeC)).or(ANNOUNCEMENT).or(RECOVERY));
     assertCommitted(startCommit(createCheckedPut("9")));
     dropMessages(RANGE_REPLY.and(matchSenders(nodeB)));
@@ -221,9 +222,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void keepsNewerVersionWhenCopyingFromLaggingOwner(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void keepsNewerVersionWhenCopyingFromLaggingOwner() {
+    startCluster(3);
     dropMessages(COMMIT_PROTOCOL.or(RANGE_REPLY).and(matchRecipients(nodeC)).or(ELECTION));
     writeRecords(Map.of(KEY, "9"));
     runSeconds(5);
@@ -239,9 +240,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void grantsNeitherOfTwoMergedLocks(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void grantsNeitherOfTwoMergedLocks() {
+    startCluster(3);
     SimulatedClient first = addClient();
     SimulatedClient second = addClient();
     dropMessages(VOTES.or(RECOVERY));
@@ -271,9 +272,9 @@ class HandoffScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void rejectsRetransmittedBallotZeroAfterMergeCopiedItsAccept(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void rejectsRetransmittedBallotZeroAfterMergeCopiedItsAccept() {
+    startCluster(3);
     dropMessages(VOTES.and(TO_NODE).or(ANNOUNCEMENT).or(PREPARE.and(matchRecipients(nodeA))));
     MessageRule ballotZeroToA = holdMessages(BALLOT_ZERO.and(matchRecipients(nodeA)));
     MessageRule ballotZeroToOthers = holdMessages(BALLOT_ZERO);

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -19,7 +18,7 @@ class LargeNetworkTest {
   @Test
   void overdueLocksEndWithoutTheRouteOfTheirDecisionShard() {
     SimulatedCluster cluster = SimulatedCluster.startNodes(/* nodeCount= */ 150, /* seed= */ 1);
-    SimulatedClient client = cluster.addClient(ProtocolOptions.DEFAULT.withBackupCount(7));
+    SimulatedClient client = cluster.addClient();
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     List<String> keys = IntStream.range(0, 32).mapToObj(index -> "key/" + index).toList();
     keys.forEach(key -> request.put(key, "value"));

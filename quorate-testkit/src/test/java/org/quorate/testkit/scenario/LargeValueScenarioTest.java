@@ -127,7 +127,7 @@ final class LargeValueScenarioTest extends Scenario {
 
   @Test
   void uploadsAgainWhenHolderCrashesBeforeDistributingValue() {
-    startCluster(7, Variant.ONE_ROUND_BACKUPS);
+    startCluster(7);
     Call call = startCommit(createBlindPut(LARGE_VALUE));
 
     findNode(awaitMessage(matchKind(BodyCase.VALUE_REQUEST)).recipient()).crash();
@@ -138,7 +138,7 @@ final class LargeValueScenarioTest extends Scenario {
 
   @Test
   void grantsNoLockWithoutValue() {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     MessageRule heldLocks = holdMessages(matchKind(BodyCase.LOCK_REQUEST));
     SimulatedClient client = addClient();
     client.setTimeout(Duration.ofSeconds(90));
@@ -158,7 +158,7 @@ final class LargeValueScenarioTest extends Scenario {
 
   @Test
   void downloadsFromAnotherOwnerWhenSourceCrashes() {
-    startCluster(7, Variant.ONE_ROUND_BACKUPS);
+    startCluster(7);
     writeRecords(Map.of(KEY, LARGE_VALUE));
     SimulatedClient client = addClient();
     PendingResult<?> read = client.startSnapshot(List.of(KEY));
@@ -170,7 +170,7 @@ final class LargeValueScenarioTest extends Scenario {
 
   @Test
   void rereadsRecordThatChangesBeforeItsDownload() {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     writeRecords(Map.of(KEY, LARGE_VALUE, "other", "old"));
     SimulatedClient client = addClient();
     MessageRule heldDownloads = holdMessages(matchDownloads(client));
@@ -188,7 +188,7 @@ final class LargeValueScenarioTest extends Scenario {
 
   @Test
   void handsOffRowWhoseMergedLocksExceedLargestMessage() {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     ByteString transactionId = ByteString.copyFrom(addClient().createTransactionId().toByteArray());
     ByteString key = ByteString.copyFromUtf8(KEY);
     int lockCount = Network.MAX_MESSAGE_BYTES / LARGE_VALUE.length() + 2;
@@ -228,10 +228,7 @@ final class LargeValueScenarioTest extends Scenario {
   }
 
   private void startDatagramCluster() {
-    startCluster(
-        7,
-        createSettings(Variant.ONE_ROUND_BACKUPS)
-            .withDatagrams(new DatagramSettings(1_280, 12_500_000)));
+    startCluster(7, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
     cluster
         .getNetwork()
         .setLinkModel(

@@ -38,10 +38,7 @@ class LongOutageScenarioTest extends Scenario {
   @ParameterizedTest
   @EnumSource(Outage.class)
   void nodesRegainTheirShardsAfterOneMinute(Outage outage) {
-    startCluster(
-        30,
-        createSettings(Variant.ONE_ROUND_BACKUPS)
-            .withGenesis(genesis -> genesis.setEligibilityMillis(15_000)));
+    startCluster(30, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(15_000)));
     TransferLoad load = new TransferLoad(this, 16);
     load.startWriters(2);
     load.awaitCommits(1);
@@ -90,7 +87,7 @@ class LongOutageScenarioTest extends Scenario {
 
   @Test
   void deletesRetainedRecordsWhenShardDoesNotReturn() {
-    startCluster(8, Variant.ONE_ROUND_BACKUPS);
+    startCluster(8);
     nodeA.crash();
     waitUntil(() -> cluster.getOwners(KEY).size() == 7);
     cluster.waitUntilSettled();

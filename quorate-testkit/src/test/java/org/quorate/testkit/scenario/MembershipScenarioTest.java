@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -35,9 +36,9 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class MembershipScenarioTest extends Scenario {
   private static final Predicate<Envelope> HANDOFF = matchKind(Message.BodyCase.HANDOFF);
 
-  @ForEachVariant
-  void commitsEachKeyOnOneSideOfPartition(Variant variant) {
-    startCluster(20, variant);
+  @Test
+  void commitsEachKeyOnOneSideOfPartition() {
+    startCluster(20);
     List<String> keys = IntStream.range(0, 24).mapToObj(index -> "item/" + index).toList();
     writeRecords(Maps.toMap(keys.subList(0, 12), key -> "old"));
     Map<String, Long> shardsByKey =
@@ -89,9 +90,9 @@ class MembershipScenarioTest extends Scenario {
         .containsOnly("new");
   }
 
-  @ForEachVariant
-  void refusesWithThreeOfSevenOwners(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void refusesWithThreeOfSevenOwners() {
+    startCluster(7);
     SimulatedClient client = addClient();
     List<SimulatedNode> silentOwners = cluster.getOwners(KEY).subList(0, 4);
     dropMessages(envelope -> containsHost(silentOwners, envelope.sender()));
@@ -101,9 +102,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void choosesNoSuccessorWithoutMajority(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void choosesNoSuccessorWithoutMajority() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     MessageRule elections =
         dropMessages(ELECTION.and(envelope -> !envelope.sender().equals(envelope.recipient())));
@@ -116,9 +117,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void adoptsSuccessorThatIsolatedProposerHasAnnounced(Variant variant) {
-    startCluster(6, variant);
+  @Test
+  void adoptsSuccessorThatIsolatedProposerHasAnnounced() {
+    startCluster(6);
     nodeC.restart();
     Envelope announcement = awaitMessage(HANDOFF);
     Configuration chosen = announcement.message().getHandoff().getSuccessors().getConfigurations(0);
@@ -139,9 +140,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void rejectsDelayedSuccessorOfLowerBallot(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void rejectsDelayedSuccessorOfLowerBallot() {
+    startCluster(3);
     Predicate<Envelope> proposal =
         matchMessage(message -> message.getSuccessorRequest().hasSuccessors());
     MessageRule delayed = holdMessages(proposal);
@@ -161,9 +162,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void shrinksFromSevenOwnersToOneAsNodesLeave(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void shrinksFromSevenOwnersToOneAsNodesLeave() {
+    startCluster(7);
     TransferLoad load = new TransferLoad(this, 4);
     load.startWriters(1);
     List<Integer> ownerCounts = new ArrayList<>();
@@ -180,9 +181,9 @@ class MembershipScenarioTest extends Scenario {
     load.stopAndVerify();
   }
 
-  @ForEachVariant
-  void keepsSevenOwnersWhenNodesCrashOrDrain(Variant variant) {
-    startCluster(7, variant);
+  @Test
+  void keepsSevenOwnersWhenNodesCrashOrDrain() {
+    startCluster(7);
     nodeA.crash();
     nodeB.crash();
     nodeC.drain(/* leaving= */ false);
@@ -193,9 +194,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void rejoinsThroughRememberedPeersAfterInviteNodesStop(Variant variant) {
-    startCluster(8, variant);
+  @Test
+  void rejoinsThroughRememberedPeersAfterInviteNodesStop() {
+    startCluster(8);
     cluster.setBootstrapNodes(List.of(nodeA, nodeB));
     restartThroughHandoff(nodeC);
     cluster.isolatePeers(List.of(nodeC));
@@ -217,9 +218,9 @@ class MembershipScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void foundsNoNetworkWhileBootstrapPeerIsDown(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void foundsNoNetworkWhileBootstrapPeerIsDown() {
+    startCluster(3);
     cluster.setBootstrapNodes(List.of(nodeA));
     nodeA.crash();
     List<SimulatedNode> joiners = cluster.addNodes(2);

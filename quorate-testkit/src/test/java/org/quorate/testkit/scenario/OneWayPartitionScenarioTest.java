@@ -19,7 +19,7 @@ class OneWayPartitionScenarioTest extends Scenario {
   @ParameterizedTest
   @CsvSource({"0, 13", "2, 13", "4, 13", "0, 18", "2, 18", "4, 18"})
   void settlesOrphanWithinBound(int firstNodeIndex, int faultSeconds) {
-    startCluster(7, Variant.TWO_ROUNDS);
+    startCluster(7);
     SimulatedClient client = addClient();
     SimulatedClient observer = addClient();
     dropMessages(VOTES.and(matchRecipients(client)));

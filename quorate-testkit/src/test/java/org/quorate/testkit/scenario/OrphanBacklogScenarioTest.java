@@ -38,7 +38,7 @@ class OrphanBacklogScenarioTest extends ShardedScenario {
 
   @BeforeEach
   void createBacklog() {
-    startShardedCluster(createSettings(Variant.TWO_ROUNDS));
+    startShardedCluster(createSettings());
     long shard = getRoute().getShard();
     List<String> keys =
         Stream.iterate(0, index -> index + 1)

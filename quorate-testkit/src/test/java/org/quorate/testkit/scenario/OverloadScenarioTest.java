@@ -26,9 +26,9 @@ class OverloadScenarioTest extends Scenario {
   private final List<SimulatedClient> loadClients = new ArrayList<>();
   private int keyCount;
 
-  @ForEachVariant
-  void refusesNewCallsWithoutLocksAndRecovers(Variant variant) {
-    startLoadedCluster(variant);
+  @Test
+  void refusesNewCallsWithoutLocksAndRecovers() {
+    startLoadedCluster();
     SimulatedClient client = addClient();
     startSustainedOverload();
 
@@ -53,9 +53,9 @@ class OverloadScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void commitsAbortedReceiptBeforeRefusingSharedId(Variant variant) {
-    startLoadedCluster(variant);
+  @Test
+  void commitsAbortedReceiptBeforeRefusingSharedId() {
+    startLoadedCluster();
     SimulatedClient client = addClient();
     TransactionId id = addClient().createTransactionId();
     startSustainedOverload();
@@ -72,7 +72,7 @@ class OverloadScenarioTest extends Scenario {
 
   @Test
   void completesAdmittedAndExemptCalls() {
-    startLoadedCluster(Variant.TWO_ROUNDS);
+    startLoadedCluster();
     SimulatedClient bulkClient = addClient();
     bulkClient.execute(() -> bulkClient.getSession().getCoordinator().exemptFromShedding());
     SimulatedClient client = addClient();
@@ -93,7 +93,7 @@ class OverloadScenarioTest extends Scenario {
 
   @Test
   void admitsPartOfTheCallsAtModerateDelay() {
-    startLoadedCluster(Variant.TWO_ROUNDS);
+    startLoadedCluster();
     setQueueDelay(cluster.getNodes(), Duration.ofMillis(110));
     runLoad(4_500);
     long previousAttemptCount = countAttempts();
@@ -110,7 +110,7 @@ class OverloadScenarioTest extends Scenario {
 
   @Test
   void refusesNothingAfterBriefBacklog() {
-    startLoadedCluster(Variant.TWO_ROUNDS);
+    startLoadedCluster();
 
     setQueueDelay(cluster.getNodes(), LONG_DELAY);
     List<Call> calls = runLoad(1_000);
@@ -123,7 +123,7 @@ class OverloadScenarioTest extends Scenario {
 
   @Test
   void refusesNothingIfOnlyMinorityIsBehind() {
-    startLoadedCluster(Variant.TWO_ROUNDS);
+    startLoadedCluster();
 
     setQueueDelay(List.of(nodeA), LONG_DELAY);
     List<Call> calls = runLoad(6_000);
@@ -132,8 +132,8 @@ class OverloadScenarioTest extends Scenario {
     assertThat(countCommits(calls)).isEqualTo(calls.size());
   }
 
-  private void startLoadedCluster(Variant variant) {
-    startCluster(3, variant);
+  private void startLoadedCluster() {
+    startCluster(3);
     loadClients.addAll(addClients(4));
     runLoad(1_000);
   }

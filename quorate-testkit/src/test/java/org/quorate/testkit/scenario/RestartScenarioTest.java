@@ -24,10 +24,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.RefusalReason;
 import org.quorate.protocol.routing.ShardRoute;
@@ -49,13 +48,9 @@ class RestartScenarioTest extends Scenario {
     SECOND_COPY
   }
 
-  static Stream<Arguments> listOldDisks() {
-    return Variant.combineWith(OldDisk.values());
-  }
-
-  @ForEachVariant
-  void restartedOwnerDoesNotVoteWhileMajorityRuns(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void restartedOwnerDoesNotVoteWhileMajorityRuns() {
+    startCluster(3);
     dropMessages(ELECTION);
     nodeA.restart();
     runSeconds(20);
@@ -68,9 +63,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void resumesOnlyAfterMajorityHasAnswered(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void resumesOnlyAfterMajorityHasAnswered() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     cluster.getNodes().forEach(SimulatedNode::crash);
     nodeA.start();
@@ -83,9 +78,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void resumesSealedRoleWhenSecondOwnerRestartsBeforeMerge(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void resumesSealedRoleWhenSecondOwnerRestartsBeforeMerge() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     dropMessages(FINAL_MERGE);
     nodeA.restart();
@@ -106,7 +101,7 @@ class RestartScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 1_000, 5_000})
   void resumesAfterRestartingTwiceFollowingPowerCut(int firstUptimeMillis) {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     assertCommitted(startCommit(createCheckedPut("9")));
     cluster.getNodes().forEach(SimulatedNode::crash);
     nodeA.start();
@@ -120,9 +115,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void detectsRollbackAfterCopyRaisedSequencePastWitnessedOne(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void detectsRollbackAfterCopyRaisedSequencePastWitnessedOne() {
+    startCluster(3);
     dropMessages(ELECTION);
     DiskImage backup = nodeA.captureDisk();
     writeRecords(
@@ -150,9 +145,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void doesNotResumeEpochThatClientReportsAsOutlived(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void doesNotResumeEpochThatClientReportsAsOutlived() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     DiskImage backup = captureDiskAndAdvanceTwoEpochs(epoch);
     SimulatedClient client = addClient();
@@ -173,9 +168,9 @@ class RestartScenarioTest extends Scenario {
   /**
    * A client reports only until it has the nodes' older route, so a second one renews the report.
    */
-  @ForEachVariant
-  void resumesEpochSixtySecondsAfterLastReport(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void resumesEpochSixtySecondsAfterLastReport() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     DiskImage backup = captureDiskAndAdvanceTwoEpochs(epoch);
     SimulatedClient firstClient = addClient();
@@ -205,9 +200,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void resumesAdoptedStoreAlthoughClientReportsLaterEpoch(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void resumesAdoptedStoreAlthoughClientReportsLaterEpoch() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     DiskImage backup = captureDiskAndAdvanceTwoEpochs(epoch);
     SimulatedClient client = addClient();
@@ -228,9 +223,9 @@ class RestartScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @MethodSource("listOldDisks")
-  void neverServesOldValueFromOldDisk(Variant variant, OldDisk oldDisk) {
-    startCluster(3, variant);
+  @EnumSource(OldDisk.class)
+  void neverServesOldValueFromOldDisk(OldDisk oldDisk) {
+    startCluster(3);
     SimulatedClient client = addClient();
     dropMessages(
         ELECTION.or(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC))));
@@ -265,9 +260,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void keepsAcknowledgedCommitsThroughPowerCutUnderLoad(Variant variant) {
-    startCluster(12, createSettings(variant).withSyncLatency(Duration.ofMillis(20)));
+  @Test
+  void keepsAcknowledgedCommitsThroughPowerCutUnderLoad() {
+    startCluster(12, createSettings().withSyncLatency(Duration.ofMillis(20)));
     TransferLoad load = new TransferLoad(this, 16);
     load.startWriters(8);
     load.awaitCommits(3);
@@ -284,9 +279,9 @@ class RestartScenarioTest extends Scenario {
     load.stopAndVerify();
   }
 
-  @ForEachVariant
-  void acknowledgesNothingWhileMajorityOfDisksIsFull(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void acknowledgesNothingWhileMajorityOfDisksIsFull() {
+    startCluster(3);
     nodeA.setDiskFull(true);
     assertCommitted(startCommit(createCheckedPut("9")));
     runSeconds(1);
@@ -303,9 +298,9 @@ class RestartScenarioTest extends Scenario {
     verifyRecord(3, "8");
   }
 
-  @ForEachVariant
-  void replacesCorruptStoreWithoutOperator(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void replacesCorruptStoreWithoutOperator() {
+    startCluster(3);
     nodeA.crash();
     assertCommitted(startCommit(createCheckedPut("9")));
 

@@ -22,6 +22,7 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchTransac
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
@@ -40,9 +41,9 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class RetentionScenarioTest extends ShardedScenario {
   private static final Duration YEAR = Duration.ofDays(365);
 
-  @ForEachVariant
-  void settlesCommitAcceptedJustBeforeWatermark(Variant variant) {
-    startCluster(3, createExpiringSettings(variant));
+  @Test
+  void settlesCommitAcceptedJustBeforeWatermark() {
+    startCluster(3, createExpiringSettings());
     nodeC.crash();
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
@@ -71,9 +72,9 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void idBetweenWatermarksCannotLock(Variant variant) {
-    startCluster(3, createExpiringSettings(variant));
+  @Test
+  void idBetweenWatermarksCannotLock() {
+    startCluster(3, createExpiringSettings());
     // The sweep cannot verify the first commit, so the second watermark stays behind.
     MessageRule verification =
         dropMessages(matchMessage(message -> message.getReadRequest().getOmitValues()));
@@ -92,8 +93,8 @@ class RetentionScenarioTest extends ShardedScenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
-  void keepsDecisionUntilEveryRecordHasAppliedIt(Variant variant) {
-    startShardedCluster(createExpiringSettings(variant));
+  void keepsDecisionUntilEveryRecordHasAppliedIt() {
+    startShardedCluster(createExpiringSettings());
     Call call = startTransfer(addClient());
     dropMessages(ANNOUNCEMENT.and(matchRecipients(otherOwners)).and(matchTransaction(call.id())));
     assertCommitted(call);
@@ -110,8 +111,8 @@ class RetentionScenarioTest extends ShardedScenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
-  void fetchesRecordBeforeDroppingExpiredLock(Variant variant) {
-    startShardedCluster(createExpiringSettings(variant));
+  void fetchesRecordBeforeDroppingExpiredLock() {
+    startShardedCluster(createExpiringSettings());
     SimulatedNode lagging = otherOwners.get(0);
     dropMessages(ELECTION.and(matchRecipients(otherOwners)));
     runSeconds(2);
@@ -131,9 +132,9 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyTransferred();
   }
 
-  @ForEachVariant
-  void deletedKeyStaysDeletedWhenOwnerReturnsAfterRetention(Variant variant) {
-    startCluster(3, createExpiringSettings(variant));
+  @Test
+  void deletedKeyStaysDeletedWhenOwnerReturnsAfterRetention() {
+    startCluster(3, createExpiringSettings());
     nodeC.crash();
     Call deletion = startCommit(TransactionRequest.newBuilder().delete(KEY).build());
     assertCommitted(deletion);
@@ -151,9 +152,9 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyRecord(3, "recreated");
   }
 
-  @ForEachVariant
-  void clientClockJumpDelaysNothing(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void clientClockJumpDelaysNothing() {
+    startCluster(3);
     for (Duration offset : List.of(YEAR, YEAR.negated())) {
       SimulatedClient client = addClient();
       client.setClockOffset(offset);
@@ -163,9 +164,9 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyRecord(3, "8");
   }
 
-  @ForEachVariant
-  void ownerClockJumpPurgesNoDecision(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void ownerClockJumpPurgesNoDecision() {
+    startCluster(3);
     Call call = startCommit(createDecrement());
     assertCommitted(call);
 

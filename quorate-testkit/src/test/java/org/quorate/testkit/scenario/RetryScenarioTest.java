@@ -13,10 +13,9 @@ import static org.quorate.testkit.scenario.Messages.matchVote;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -35,15 +34,11 @@ class RetryScenarioTest extends Scenario {
     UNTIL_RETENTION_ENDED
   }
 
-  static Stream<Arguments> listDelays() {
-    return Variant.combineWith(Delay.values());
-  }
-
   @ParameterizedTest
-  @MethodSource("listDelays")
-  void appliesResentIdOnceAfterLostReply(Variant variant, Delay delay) {
+  @EnumSource(Delay.class)
+  void appliesResentIdOnceAfterLostReply(Delay delay) {
     boolean expires = delay == Delay.UNTIL_RETENTION_ENDED;
-    startCluster(3, expires ? createExpiringSettings(variant) : createSettings(variant));
+    startCluster(3, expires ? createExpiringSettings() : createSettings());
     SimulatedClient client = addClient();
     MessageRule replies = dropMessages(REGISTER_REPLY.or(OUTCOME).and(matchRecipients(client)));
     Call call = startCommit(client, createDecrement());
@@ -64,9 +59,9 @@ class RetryScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void appliesIdOnceWhenFiveClientsSendItConcurrently(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void appliesIdOnceWhenFiveClientsSendItConcurrently() {
+    startCluster(3);
     List<SimulatedClient> clients = addClients(5);
     TransactionId id = clients.get(0).createTransactionId();
     MessageRule locks = holdMessages(LOCK_REQUEST);
@@ -80,9 +75,9 @@ class RetryScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void refusalOfSecondCallBindsDelayedFirstCall(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void refusalOfSecondCallBindsDelayedFirstCall() {
+    startCluster(3);
     SimulatedClient rival = addClient();
     dropMessages(VOTES.and(matchRecipients(rival)));
     MessageRule recovery = dropMessages(RECOVERY);
@@ -107,9 +102,9 @@ class RetryScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void abortedResolutionBindsDelayedCall(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void abortedResolutionBindsDelayedCall() {
+    startCluster(3);
     SimulatedClient client = addClient();
     MessageRule locks = holdMessages(LOCK_REQUEST.and(matchSenders(client)));
     Call call = startCommit(client, createCheckedPut("9"));
@@ -122,9 +117,9 @@ class RetryScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  @ForEachVariant
-  void firstCallIsNotRefusedAfterSameClientReusedItsId(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void firstCallIsNotRefusedAfterSameClientReusedItsId() {
+    startCluster(3);
     SimulatedClient client = addClient();
     List<Envelope> locks = watchMessages(LOCK_REQUEST);
     Call first = startCommit(client, createCheckedPut("9"));
@@ -139,9 +134,9 @@ class RetryScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ForEachVariant
-  void disconnectedClientReportsResentIdAsUnknown(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void disconnectedClientReportsResentIdAsUnknown() {
+    startCluster(3);
     Call call = startCommit(createDecrement());
     assertCommitted(call);
     SimulatedClient disconnected = cluster.addClient();

@@ -74,18 +74,18 @@ abstract class Scenario {
 
   private final List<MessageRule> rules = new ArrayList<>();
 
-  static ClusterSettings createSettings(Variant variant) {
-    return ClusterSettings.createDefault(SEED).withOptions(variant.getOptions());
+  static ClusterSettings createSettings() {
+    return ClusterSettings.createDefault(SEED);
   }
 
-  static ClusterSettings createExpiringSettings(Variant variant) {
-    return createSettings(variant)
+  static ClusterSettings createExpiringSettings() {
+    return createSettings()
         .withGenesis(genesis -> genesis.setRetentionMillis(RETENTION.toMillis()));
   }
 
   /** Starts a settled cluster in which {@link #KEY} holds "10" at version 1 on every owner. */
-  final void startCluster(int nodeCount, Variant variant) {
-    startCluster(nodeCount, createSettings(variant));
+  final void startCluster(int nodeCount) {
+    startCluster(nodeCount, createSettings());
   }
 
   final void startCluster(int nodeCount, ClusterSettings settings) {

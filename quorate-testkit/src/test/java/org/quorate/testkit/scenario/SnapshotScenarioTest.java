@@ -49,9 +49,9 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Reads and locks that race with a transaction whose records have different owners. */
 class SnapshotScenarioTest extends ShardedScenario {
-  @ForEachVariant
-  void refusedRivalNeverReadsHalfOfTransaction(Variant variant) {
-    startShardedCluster(createSettings(variant));
+  @Test
+  void refusedRivalNeverReadsHalfOfTransaction() {
+    startShardedCluster(createSettings());
     SimulatedClient rival = addClient();
     MessageRule rivalLocks = holdMessages(LOCK_REQUEST.and(matchSenders(rival)));
     List<Map<String, VersionedValue>> reads = new ArrayList<>();
@@ -84,7 +84,7 @@ class SnapshotScenarioTest extends ShardedScenario {
   /** A retried round has no freshness check, and its lock may lie on a record that is too new. */
   @Test
   void heldReadIsNotOfferedRecordAboveItsTimestamp() {
-    startCluster(3, Variant.ONE_ROUND_BACKUPS);
+    startCluster(3);
     long recordTimestamp = getStoredRecord(nodeA, KEY).getTimestamp();
     SimulatedClient reader = addClient();
     List<Envelope> replies = watchMessages(READ_REPLY.and(matchRecipients(reader)));
@@ -121,9 +121,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     assertThat(entry.getLatestTimestamp()).isEqualTo(recordTimestamp);
   }
 
-  @ForEachVariant
-  void commitIsOrderedAfterReadThatPrecededItsLock(Variant variant) {
-    startShardedCluster(createSettings(variant));
+  @Test
+  void commitIsOrderedAfterReadThatPrecededItsLock() {
+    startShardedCluster(createSettings());
     SimulatedClient reader = addClient();
     MessageRule locks = holdMessages(LOCK_REQUEST);
     Call transfer = startTransfer(addClient());
@@ -146,8 +146,8 @@ class SnapshotScenarioTest extends ShardedScenario {
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_ROUNDS_BACKUPS", "ONE_ROUND_BACKUPS"})
-  void overwrittenCommitIsNotReportedAsSuperseded(Variant variant) {
-    startShardedCluster(createSettings(variant));
+  void overwrittenCommitIsNotReportedAsSuperseded() {
+    startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     MessageRule replies =
         dropMessages(VOTES.or(REGISTER_REPLY).or(OUTCOME).and(matchRecipients(client)));
@@ -170,9 +170,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     verifyRecord(3, "overwritten");
   }
 
-  @ForEachVariant
-  void readMarksSurviveHandoffs(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void readMarksSurviveHandoffs() {
+    startCluster(3);
     long timestamp = readAheadOfClock();
 
     cluster.getNodes().forEach(this::restartThroughHandoff);
@@ -180,9 +180,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     verifyCommitAbove(timestamp);
   }
 
-  @ForEachVariant
-  void snapshotIncludesCommitAboveReadersClock(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void snapshotIncludesCommitAboveReadersClock() {
+    startCluster(3);
     readAheadOfClock();
     MessageRule outcomes = holdMessages(ANNOUNCEMENT.or(RECOVERY));
     assertCommitted(startCommit(createCheckedPut("9")));
@@ -198,9 +198,9 @@ class SnapshotScenarioTest extends ShardedScenario {
   }
 
   /** The lock's whole timestamp range is above the record's, so nothing holds a read at that. */
-  @ForEachVariant
-  void snapshotIncludesUnappliedCommitAboveStoredRecord(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void snapshotIncludesUnappliedCommitAboveStoredRecord() {
+    startCluster(3);
     readAheadOfClock();
     assertCommitted(startCommit(createCheckedPut("9")));
     runSeconds(5);
@@ -215,9 +215,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     assertThat(snapshot.awaitResult()).contains(Map.of(KEY, createValue(3, "8")));
   }
 
-  @ForEachVariant
-  void readMarksSurvivePowerCut(Variant variant) {
-    startCluster(3, variant);
+  @Test
+  void readMarksSurvivePowerCut() {
+    startCluster(3);
     long timestamp = readAheadOfClock();
 
     cluster.getNodes().forEach(SimulatedNode::restart);
@@ -226,9 +226,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     verifyCommitAbove(timestamp);
   }
 
-  @ForEachVariant
-  void everyReadAddsUpWhileOneAccountsOwnersAreSlow(Variant variant) {
-    startCluster(20, variant);
+  @Test
+  void everyReadAddsUpWhileOneAccountsOwnersAreSlow() {
+    startCluster(20);
     TransferLoad load = new TransferLoad(this, 8);
     List<SimulatedNode> slowOwners = cluster.getOwners(load.getAccounts().get(0));
     assertThat(load.getAccounts())
@@ -253,9 +253,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     load.stopAndVerify();
   }
 
-  @ForEachVariant
-  void oneOfTwoCreatorsWinsWhenEachChecksOtherKeyIsAbsent(Variant variant) {
-    startCluster(20, variant);
+  @Test
+  void oneOfTwoCreatorsWinsWhenEachChecksOtherKeyIsAbsent() {
+    startCluster(20);
     List<String> keys = List.of("claim/ada", "claim/bob");
     MessageRule locks = holdMessages(LOCK_REQUEST);
     List<Call> calls = new ArrayList<>();
@@ -276,9 +276,9 @@ class SnapshotScenarioTest extends ShardedScenario {
     assertThat(auditRecords(keys).values()).filteredOn(VersionedValue::isPresent).hasSize(1);
   }
 
-  @ForEachVariant
-  void lateLockChangesNothingAndFreesItself(Variant variant) {
-    startShardedCluster(createSettings(variant));
+  @Test
+  void lateLockChangesNothingAndFreesItself() {
+    startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     // The requests must not be past their expiry when they arrive.
     client.setTimeout(Duration.ofMinutes(5));

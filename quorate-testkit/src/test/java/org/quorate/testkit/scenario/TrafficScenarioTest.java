@@ -114,7 +114,7 @@ final class TrafficScenarioTest extends Scenario {
   }
 
   private SimulatedClient startClusterAndClient(int nodeCount) {
-    startCluster(nodeCount, Variant.ONE_ROUND_BACKUPS);
+    startCluster(nodeCount);
     cluster.getNetwork().setLinkModel(LinkModel.createUniform(ONE_WAY_DELAY, ONE_WAY_DELAY));
     return addClient();
   }

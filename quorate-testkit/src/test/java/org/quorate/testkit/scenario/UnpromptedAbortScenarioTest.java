@@ -94,7 +94,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 120})
   void settlesOrphanWhoseOnlyLockIsSuperseded(int unreachableSeconds) {
-    startShardedCluster(createSettings(Variant.TWO_ROUNDS));
+    startShardedCluster(createSettings());
     SimulatedClient rival = addClient();
     List<Envelope> queries = watchMessages(OUTCOME_REQUEST);
     startOrphanOnOneOwner();
@@ -113,7 +113,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(ints = {3, 120})
   void settlesOrphanKnownOnlyToReplacedOwner(int unreachableSeconds) {
-    startShardedCluster(createSettings(Variant.TWO_ROUNDS));
+    startShardedCluster(createSettings());
     startOrphanOnOneOwner();
     Route route = getRoute();
     MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
@@ -134,7 +134,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
 
   @Test
   void settlesOrphanKnownOnlyToOwnerThatWasReplacedWhileStopped() {
-    startShardedCluster(createSettings(Variant.TWO_ROUNDS));
+    startShardedCluster(createSettings());
     List<Envelope> grants = watchMessages(matchVote(Vote.Kind.GRANTED));
     startOrphanOnOneOwner();
     waitUntil(() -> !grants.isEmpty());
@@ -169,7 +169,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   private void startOrphans() {
     startCluster(
         7,
-        createSettings(Variant.TWO_ROUNDS)
+        createSettings()
             .withLinks(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300))));
     observer = addClient();
     SimulatedClient client = addClient();

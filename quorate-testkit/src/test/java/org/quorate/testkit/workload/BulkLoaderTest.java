@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Invite;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.bench.BenchmarkSettings;
 import org.quorate.testkit.bench.SimulatedTestbed;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -19,13 +18,10 @@ class BulkLoaderTest {
   @Test
   void rejectsReusedRunIdWithoutRetrying() throws IOException {
     Profile profile = Profiles.loadProfile("standard").applyScale(0.0001);
-    var settings =
-        new BenchmarkSettings(
-            "standard", profile, false, ProtocolOptions.DEFAULT, 1, "a", 0, 1_000);
+    var settings = new BenchmarkSettings("standard", profile, false, 1, "a", 0, 1_000);
     var testbed = new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, false);
     var recorder = new HistoryRecorder(testbed::getMicros, operation -> {});
-    var workload =
-        new Workload(profile, new Dataset(profile, false, "a"), settings.protocol(), recorder);
+    var workload = new Workload(profile, new Dataset(profile, false, "a"), recorder);
     var generator =
         new LoadGenerator(workload, testbed.getClientHosts().get(0), Share.ALL, new Random(1));
     testbed.waitUntilReady();

@@ -62,7 +62,7 @@ final class RandomWorkload {
 
   /** Starts arrivals, which go on until the planned number of transactions has started. */
   void start() {
-    IntStream.range(0, plan.clientCount()).forEach(index -> clients.add(createClient()));
+    IntStream.range(0, plan.clientCount()).forEach(index -> clients.add(cluster.addClient()));
     scheduleArrival();
   }
 
@@ -73,11 +73,11 @@ final class RandomWorkload {
   void stopFaults() {
     interrupting = false;
     cluster.getClients().forEach(SimulatedClient::resume);
-    clients.set(0, createClient());
+    clients.set(0, cluster.addClient());
     for (int index = 1; index < clients.size(); index++) {
       if (!canCreateIds(clients.get(index))) {
         counters.increment("workload_stale_client_replaced");
-        clients.set(index, createClient());
+        clients.set(index, cluster.addClient());
       }
     }
   }
@@ -110,16 +110,10 @@ final class RandomWorkload {
     return unknownIds;
   }
 
-  private SimulatedClient createClient() {
-    return plan.mixesOptions()
-        ? cluster.addClient(RunPlan.drawOptions(choices))
-        : cluster.addClient();
-  }
-
   private SimulatedClient drawClient() {
     int index = choices.drawInteger(0, clients.size() - 1);
     if (!clients.get(index).isRunning()) {
-      clients.set(index, createClient());
+      clients.set(index, cluster.addClient());
     }
     return clients.get(index);
   }
@@ -211,7 +205,7 @@ final class RandomWorkload {
       counters.increment("workload_coordinator_paused");
       client.pause();
       cluster.getQueue().scheduleMillis(choices.drawLogUniform(100, 40_000), client::resume);
-      clients.replaceAll(other -> other.equals(client) ? createClient() : other);
+      clients.replaceAll(other -> other.equals(client) ? cluster.addClient() : other);
       return;
     }
     counters.increment("workload_coordinator_vanished");

@@ -3,7 +3,6 @@ package org.quorate.testkit.simulation.swarm;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.ProtocolOptions;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -22,7 +21,6 @@ record RunPlan(
     int maxDelayMillis,
     long syncLatencyMicros,
     @Nullable DatagramSettings datagrams,
-    ProtocolOptions options,
     long retentionMillis,
     long eligibilityMillis,
     long splitBytes,
@@ -43,10 +41,9 @@ record RunPlan(
         drawNodeCount(choices),
         choices.drawElement(List.of(1, 6, 30, 30, 120, 300)),
         choices.drawLogUniform(100, 50_000),
-        choices.drawChance(0.03)
+        choices.drawChance(0.2)
             ? new DatagramSettings(1_280, choices.drawLogUniform(2_000_000, 100_000_000))
             : null,
-        drawOptions(choices),
         expires ? SHORT_RETENTION_MILLIS : Duration.ofDays(7).toMillis(),
         choices.drawLogUniform(100, 5_000),
         choices.drawChance(0.25) ? choices.drawLogUniform(2_000, 50_000) : 64 << 20,
@@ -57,16 +54,6 @@ record RunPlan(
         choices.drawElement(List.of(0.0, 0.5, 0.9)),
         choices.drawElements(allFaults, (int) choices.drawLogUniform(1, allFaults.size())),
         WorkloadPlan.drawPlan(choices));
-  }
-
-  static ProtocolOptions drawOptions(Choices choices) {
-    return new ProtocolOptions(
-        choices.drawChance(0.5),
-        choices.drawElement(List.of(0, 1, 2, 3, 7, 7)),
-        choices.drawChance(0.5),
-        choices.drawChance(0.5),
-        choices.drawChance(0.7),
-        choices.drawChance(0.2));
   }
 
   boolean hasShortRetention() {
@@ -82,7 +69,6 @@ record RunPlan(
                     .setRetentionMillis(retentionMillis)
                     .setEligibilityMillis(eligibilityMillis)
                     .setSplitBytes(splitBytes))
-        .withOptions(options)
         .withDatagrams(datagrams)
         .withLinks(LinkModel.createUniform(maxDelay.dividedBy(6), maxDelay))
         .withSyncLatency(Duration.ofNanos(syncLatencyMicros * 1_000));

@@ -26,8 +26,7 @@ record WorkloadPlan(
     double retryFraction,
     double resolveFraction,
     double interruptFraction,
-    boolean skipsVersions,
-    boolean mixesOptions) {
+    boolean skipsVersions) {
   static WorkloadPlan drawPlan(Choices choices) {
     return new WorkloadPlan(
         choices.drawInteger(100, 140),
@@ -43,7 +42,6 @@ record WorkloadPlan(
         choices.drawElement(List.of(0.0, 0.05, 0.3)),
         choices.drawElement(List.of(0.0, 0.05, 0.2)),
         choices.drawElement(List.of(0.0, 0.03, 0.1, 0.3)),
-        choices.drawChance(0.05),
-        choices.drawChance(0.2));
+        choices.drawChance(0.05));
   }
 }
