@@ -52,7 +52,11 @@ public final class NodeStateMachine implements MessageHandler {
     addresses = new AddressBook(environment.network(), settings.self());
     Environment forwarding =
         new Environment(
-            environment.scheduler(), addresses, environment.random(), environment.counters());
+            environment.scheduler(),
+            addresses,
+            environment.random(),
+            environment.counters(),
+            environment.load());
     requester = new Requester(forwarding);
     store = new NodeStore(storage, environment::getMonotonicMillis);
     StartLineage lineage =

@@ -1,9 +1,5 @@
 package org.quorate.node.owner;
 
-import com.google.common.collect.Ordering;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Environment;
@@ -16,13 +12,9 @@ import org.quorate.protocol.wire.Overloaded;
  */
 public final class LoadShedder {
   private static final long INTERVAL_MILLIS = 100;
-  private static final int MAX_SAMPLED_SENDER_COUNT = 4_096;
 
   private final Environment environment;
   private final AdmissionRate admissionRate = new AdmissionRate();
-
-  /** The shortest queueing delay of each sender in the current interval. */
-  private final Map<Peer, Long> delaysBySender = new HashMap<>();
 
   private long intervalStartMillis;
   private int requestCount;
@@ -63,18 +55,11 @@ public final class LoadShedder {
   private void sampleDelay(Peer sender) {
     long nowMillis = environment.getMonotonicMillis();
     if (nowMillis - intervalStartMillis >= INTERVAL_MILLIS) {
-      // The second longest delay, because one flooding sender delays only itself.
-      long delayMillis =
-          delaysBySender.size() < 2
-              ? 0
-              : Collections.min(Ordering.natural().greatestOf(delaysBySender.values(), 2));
-      admissionRate.addInterval(nowMillis - intervalStartMillis, requestCount, delayMillis);
-      delaysBySender.clear();
+      admissionRate.addInterval(
+          nowMillis - intervalStartMillis, requestCount, environment.load().getDelayMillis());
       requestCount = 0;
       intervalStartMillis = nowMillis;
     }
-    if (delaysBySender.size() < MAX_SAMPLED_SENDER_COUNT) {
-      delaysBySender.merge(sender, environment.network().getQueueDelayMillis(), Math::min);
-    }
+    environment.load().addSample(sender, environment.network().getQueueDelayMillis());
   }
 }

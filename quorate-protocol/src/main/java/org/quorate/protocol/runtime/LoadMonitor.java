@@ -1,0 +1,78 @@
+package org.quorate.protocol.runtime;
+
+import com.google.common.collect.Ordering;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.quorate.protocol.Peer;
+
+/**
+ * A peer's one overload signal: how long inbound work waits for it.
+ *
+ * <p>R11: falling behind never adds work. A timeout that starts work first waits out {@link
+ * #getDelayMillis}, and the work runs within {@link #scaleBudget}.
+ */
+public final class LoadMonitor {
+  /** Above this delay the peer is overloaded. */
+  public static final long TARGET_DELAY_MILLIS = 80;
+
+  private static final long INTERVAL_MILLIS = 100;
+
+  /** Without a sample for this long, the peer was paused or the load has ended. */
+  private static final long MAX_SAMPLE_AGE_MILLIS = 500;
+
+  private static final int MAX_SENDER_COUNT = 4_096;
+
+  private final Scheduler scheduler;
+
+  /** The shortest delay of each sender in the current interval, which a brief burst leaves low. */
+  private final Map<Peer, Long> delaysBySender = new HashMap<>();
+
+  private long intervalStartMillis;
+  private long delayMillis;
+
+  /** Creates a monitor that reports no delay. */
+  public LoadMonitor(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Records that a message of {@code sender} has waited for {@code queueDelayMillis}. */
+  public void addSample(Peer sender, long queueDelayMillis) {
+    advanceInterval();
+    if (delaysBySender.size() < MAX_SENDER_COUNT) {
+      delaysBySender.merge(sender, queueDelayMillis, Math::min);
+    }
+  }
+
+  /** Returns how long messages wait now. A reply that seems this late may only be queued here. */
+  public long getDelayMillis() {
+    advanceInterval();
+    return delayMillis;
+  }
+
+  /** Returns whether the delay exceeds {@link #TARGET_DELAY_MILLIS}. */
+  public boolean isOverloaded() {
+    return getDelayMillis() > TARGET_DELAY_MILLIS;
+  }
+
+  /** Returns {@code fullBudget}, or under overload a part of it that is at least 1. */
+  public int scaleBudget(int fullBudget) {
+    long divisor = Math.max(getDelayMillis(), TARGET_DELAY_MILLIS);
+    return (int) Math.max(1, fullBudget * TARGET_DELAY_MILLIS / divisor);
+  }
+
+  private void advanceInterval() {
+    long nowMillis = scheduler.getMonotonicMillis();
+    long elapsedMillis = nowMillis - intervalStartMillis;
+    if (elapsedMillis < INTERVAL_MILLIS) {
+      return;
+    }
+    // The second longest delay, because one flooding sender delays only itself.
+    delayMillis =
+        delaysBySender.size() < 2 || elapsedMillis > MAX_SAMPLE_AGE_MILLIS
+            ? 0
+            : Collections.min(Ordering.natural().greatestOf(delaysBySender.values(), 2));
+    delaysBySender.clear();
+    intervalStartMillis = nowMillis;
+  }
+}
