@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.InetAddress;
@@ -24,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Everything needed to join a network: its secret, its genesis parameters and some bootstrap
- * addresses. Immutable. Error messages and {@link #toString} never contain the secret.
+ * Everything needed to join a network: its ID, its secret, its genesis parameters and some
+ * bootstrap addresses. Immutable. Error messages and {@link #toString} never contain the secret.
  */
 public final class Invite {
   /** The longest text that {@link #parse} accepts, whitespace included. */
@@ -44,7 +45,7 @@ public final class Invite {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Invite.class);
   private static final String PREFIX = "quorate:";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int SECRET_BYTES = 32;
   private static final int CHECKSUM_LENGTH = 8;
   private static final int MAX_ADDRESS_LENGTH = 260;
@@ -57,7 +58,7 @@ public final class Invite {
   private Invite(InviteData data) {
     checkArgument(
         data.getFormatVersion() == FORMAT_VERSION,
-        "invite has format version %s; this release reads version %s",
+        "invite has format version %s; this release reads versions 1 to %s",
         data.getFormatVersion(),
         FORMAT_VERSION);
     checkArgument(
@@ -83,11 +84,13 @@ public final class Invite {
    */
   public static Invite create(List<String> bootstrapAddresses, Genesis genesis) {
     byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
+    SecureRandom random = new SecureRandom();
+    random.nextBytes(secret);
     return new Invite(
         InviteData.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setSecret(ByteString.copyFrom(secret))
+            .setNetworkId(random.nextLong())
             .setGenesis(genesis)
             .addAllBootstrapAddresses(bootstrapAddresses)
             .build());
@@ -115,7 +118,7 @@ public final class Invite {
         compact.length());
     checkArgument(BASE64.canDecode(body), "invite is not valid base64url");
     try {
-      return new Invite(InviteData.parseFrom(BASE64.decode(body)));
+      return new Invite(upgradeData(InviteData.parseFrom(BASE64.decode(body))));
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("invite content is malformed", exception);
     }
@@ -136,17 +139,28 @@ public final class Invite {
             .build());
   }
 
-  /** Returns the secret that keys all traffic of the network. */
-  public ByteString getSecret() {
-    return data.getSecret();
+  /** Returns an invite to another generation of the same network. */
+  public Invite withGeneration(long generation) {
+    return new Invite(data.toBuilder().setGeneration(generation).build());
   }
 
-  /** Returns a hash of the secret, which identifies the network and is safe to log. */
+  /**
+   * Returns the number that separates an adopted copy of a network from its original: peers of
+   * different generations cannot exchange messages. A new network has generation 0.
+   */
+  public long getGeneration() {
+    return data.getGeneration();
+  }
+
+  /** Returns the secret that keys all traffic of this generation. It does not reveal the invite. */
+  public ByteString getSecret() {
+    byte[] memberSecret = deriveKey(data.getSecret().toByteArray(), "quorate member");
+    return ByteString.copyFrom(deriveKey(memberSecret, "quorate generation " + getGeneration()));
+  }
+
+  /** Returns 16 hexadecimal digits that identify the network for life, and are safe to log. */
   public String getNetworkId() {
-    return Hashing.hmacSha256(data.getSecret().toByteArray())
-        .hashString("quorate network id", StandardCharsets.UTF_8)
-        .toString()
-        .substring(0, 16);
+    return String.format("%016x", data.getNetworkId());
   }
 
   /** Returns the parameters that were fixed when the network was created. */
@@ -191,6 +205,23 @@ public final class Invite {
   @Override
   public String toString() {
     return "Invite[network=" + getNetworkId() + ", bootstrap=" + getBootstrapAddresses() + "]";
+  }
+
+  private static InviteData upgradeData(InviteData data) {
+    return data.getFormatVersion() == 1 && data.getSecret().size() == SECRET_BYTES
+        ? data.toBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setNetworkId(deriveVersion1NetworkId(data))
+            .build()
+        : data;
+  }
+
+  private static long deriveVersion1NetworkId(InviteData data) {
+    return Longs.fromByteArray(deriveKey(data.getSecret().toByteArray(), "quorate network id"));
+  }
+
+  private static byte[] deriveKey(byte[] parentKey, String label) {
+    return Hashing.hmacSha256(parentKey).hashString(label, StandardCharsets.UTF_8).asBytes();
   }
 
   private static String computeChecksum(String body) {

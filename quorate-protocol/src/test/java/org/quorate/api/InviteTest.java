@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -42,15 +43,13 @@ class InviteTest {
 
   @Test
   void namesTheCauseOfOtherErrors() {
-    byte[] future = InviteData.newBuilder().setFormatVersion(2).build().toByteArray();
-    String body = BaseEncoding.base64Url().omitPadding().encode(future);
 
     assertParseError(" \n", "invite is empty");
     assertParseError("hello", "invite does not start with \"quorate:\"");
     assertParseError("x".repeat(40_000), "invite has 40000 characters; the limit is 32768");
     assertParseError(
-        "quorate:" + body + Hashing.crc32().hashString(body, StandardCharsets.UTF_8),
-        "invite has format version 2; this release reads version 1");
+        encodeData(InviteData.newBuilder().setFormatVersion(3)),
+        "invite has format version 3; this release reads versions 1 to 2");
   }
 
   @ParameterizedTest
@@ -74,6 +73,43 @@ class InviteTest {
   void toStringShowsOnlyNetworkIdAndAddresses() {
     assertThat(invite.toString())
         .matches("Invite\\[network=[0-9a-f]{16}, bootstrap=\\[127.0.0.1:7000, \\[::1]:7001]]");
+  }
+
+  @Test
+  void version1InviteKeepsItsNetworkId() {
+    byte[] secret = new byte[32];
+    String expectedId =
+        Hashing.hmacSha256(secret)
+            .hashString("quorate network id", StandardCharsets.UTF_8)
+            .toString()
+            .substring(0, 16);
+
+    Invite upgraded =
+        Invite.parse(
+            encodeData(
+                InviteData.newBuilder()
+                    .setFormatVersion(1)
+                    .setSecret(ByteString.copyFrom(secret))
+                    .setGenesis(Invite.DEFAULT_GENESIS)));
+
+    assertThat(upgraded.getNetworkId()).isEqualTo(expectedId);
+    assertThat(upgraded.getGeneration()).isZero();
+    assertThat(upgraded.getSecret()).isNotEqualTo(ByteString.copyFrom(secret));
+    assertThat(Invite.parse(upgraded.encode())).isEqualTo(upgraded);
+  }
+
+  @Test
+  void generationChangesTrafficSecretButNotNetworkId() {
+    Invite adopted = Invite.parse(invite.withGeneration(7).encode());
+
+    assertThat(adopted.getGeneration()).isEqualTo(7);
+    assertThat(adopted.getNetworkId()).isEqualTo(invite.getNetworkId());
+    assertThat(adopted.getSecret()).isNotEqualTo(invite.getSecret());
+  }
+
+  private static String encodeData(InviteData.Builder data) {
+    String body = BaseEncoding.base64Url().omitPadding().encode(data.build().toByteArray());
+    return "quorate:" + body + Hashing.crc32().hashString(body, StandardCharsets.UTF_8);
   }
 
   private static void assertParseError(String input, String expectedMessage) {
