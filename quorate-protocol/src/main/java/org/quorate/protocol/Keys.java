@@ -3,20 +3,54 @@ package org.quorate.protocol;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 
-/** Keys on the wire: a user's key in UTF-8, or the byte 0xFF and a transaction ID for a receipt. */
+/**
+ * Keys on the wire: a user's key in UTF-8; the byte 0xFF and a transaction ID for a receipt; or the
+ * byte 0xFE, a position and a hash for a user's key without its text. UTF-8 has neither byte.
+ */
 public final class Keys {
   /** The length of an encoded transaction ID. */
   public static final int TRANSACTION_ID_BYTES = 16;
 
   private static final byte RECEIPT_MARKER = (byte) 0xff;
+  private static final byte HASHED_KEY_MARKER = (byte) 0xfe;
+  private static final int KEY_HASH_BYTES = 16;
+  private static final int HASHED_KEY_BYTES = 1 + Long.BYTES + KEY_HASH_BYTES;
 
   private Keys() {}
 
   /** Returns the position that decides which shard holds {@code key}. */
   public static long computePosition(ByteString key) {
+    if (isHashedKey(key)) {
+      return ByteBuffer.wrap(key.toByteArray()).getLong(1);
+    }
     return Hashing.sipHash24().hashBytes(key.toByteArray()).asLong()
         >>> (Long.SIZE - Shards.POSITION_BITS);
+  }
+
+  /**
+   * Returns the name of a user's {@code key} that omits its text: 0xFE, the position, and the first
+   * 16 bytes of the key's SHA-256. A tombstone keeps only this name. Idempotent.
+   */
+  public static ByteString hashKey(ByteString key) {
+    if (isHashedKey(key)) {
+      return key;
+    }
+    byte[] hash = Hashing.sha256().hashBytes(key.toByteArray()).asBytes();
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(HASHED_KEY_BYTES)
+            .put(HASHED_KEY_MARKER)
+            .putLong(computePosition(key))
+            .put(hash, 0, KEY_HASH_BYTES)
+            .array());
+  }
+
+  /** Returns whether {@code key} has the form of a result of {@link #hashKey}. */
+  public static boolean isHashedKey(ByteString key) {
+    return key.size() == HASHED_KEY_BYTES
+        && key.byteAt(0) == HASHED_KEY_MARKER
+        && key.byteAt(1) >> (Byte.SIZE - (Long.SIZE - Shards.POSITION_BITS)) == 0;
   }
 
   /** Returns the key of the receipt of {@code transactionId}. */
