@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Option;
 
 /** The benchmark half of {@code quorate simulate}. */
 final class ProfileRunOptions {
+  private static final int MAX_CPU_SLOWDOWN = 10_000;
+
   @Mixin private WorkloadOptions workload;
   @Mixin private ReportOption reportOption;
 
@@ -46,12 +49,24 @@ final class ProfileRunOptions {
       description = "With --profile: then idle this long, and report the nodes' state and traffic.")
   private @Nullable Duration idleDuration;
 
+  @Option(
+      names = "--cpu-slowdown",
+      paramLabel = "F",
+      split = ",",
+      description = "With --profile: nodes pay F times a real node's CPU time. A list rotates.")
+  private List<Double> cpuSlowdowns = List.of(0.0);
+
   /** Runs the profile {@code nameOrFile} and returns the exit code. */
   int runProfile(String nameOrFile, long seed, PrintWriter output) throws IOException {
     checkArgument(
         idleDuration == null || idleDuration.toMillis() > 0,
         "--idle must be positive, got %s",
         idleDuration);
+    checkArgument(
+        cpuSlowdowns.stream().allMatch(factor -> factor >= 0 && factor <= MAX_CPU_SLOWDOWN),
+        "--cpu-slowdown must be in [0, %s], got %s",
+        MAX_CPU_SLOWDOWN,
+        cpuSlowdowns);
     BenchmarkSettings settings = workload.createSettings(nameOrFile, seed, "0");
     if (nodeCount != null) {
       settings = settings.withNodeCount(nodeCount);
@@ -59,6 +74,7 @@ final class ProfileRunOptions {
     try (RunHistory history = new RunHistory(workload.getHistoryFile(), Share.ALL)) {
       SimulatedTestbed testbed =
           new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, usesDatagrams);
+      testbed.setCpuSlowdowns(cpuSlowdowns);
       if (installsRoutes) {
         testbed.enableRouteInstallation();
       }

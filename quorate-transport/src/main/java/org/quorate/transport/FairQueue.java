@@ -5,12 +5,13 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.quorate.protocol.runtime.Counters;
 
 /**
  * Received datagrams that wait for processing, served round-robin by source address. A flood then
  * overflows its own queue instead of the socket buffer that all senders share.
  */
-final class FairQueue {
+public final class FairQueue<T> {
   static final int MAX_TOTAL_BYTES = 4 * 1024 * 1024;
 
   /**
@@ -28,11 +29,14 @@ final class FairQueue {
   /** Approximates the heap that a queued datagram uses beyond its length. */
   private static final int ENTRY_HEAP_BYTES = 256;
 
-  private record Entry(byte[] datagram, long arrivalMillis) {}
+  /** Timers and other sockets run between two batches. */
+  private static final int MAX_DATAGRAMS_PER_BATCH = 64;
 
-  private static final class Source {
+  private record Entry<T>(T datagram, int bytes, long arrivalMillis) {}
+
+  private static final class Source<T> {
     final InetSocketAddress address;
-    final ArrayDeque<Entry> datagrams = new ArrayDeque<>(2);
+    final ArrayDeque<Entry<T>> datagrams = new ArrayDeque<>(2);
     int bytes;
     int servedCount;
 
@@ -41,59 +45,71 @@ final class FairQueue {
     }
   }
 
-  private final Map<InetSocketAddress, Source> sources = new HashMap<>();
-  private final ArrayDeque<Source> serviceOrder = new ArrayDeque<>();
+  private final Counters counters;
+  private final Map<InetSocketAddress, Source<T>> sources = new HashMap<>();
+  private final ArrayDeque<Source<T>> serviceOrder = new ArrayDeque<>();
   private int totalBytes;
   private long servedDelayMillis;
 
-  boolean isEmpty() {
+  /** Creates an empty queue that reports dropped datagrams to {@code counters}. */
+  public FairQueue(Counters counters) {
+    this.counters = counters;
+  }
+
+  /** Returns whether no datagram waits. */
+  public boolean isEmpty() {
     return serviceOrder.isEmpty();
   }
 
   /** Returns how long the datagram that is being served has waited; 0 if there is none. */
-  long getServedDelayMillis() {
+  public long getServedDelayMillis() {
     return servedDelayMillis;
   }
 
   /** Returns false if the source already holds as much as is left for all others. */
-  boolean addDatagram(InetSocketAddress address, byte[] datagram, long nowMillis) {
-    Source source = sources.get(address);
-    int bytes = datagram.length + ENTRY_HEAP_BYTES;
+  public boolean addDatagram(InetSocketAddress address, T datagram, int length, long nowMillis) {
+    Source<T> source = sources.get(address);
+    int bytes = length + ENTRY_HEAP_BYTES;
     if ((source == null ? 0 : source.bytes) + bytes > MAX_TOTAL_BYTES - totalBytes) {
+      counters.increment(TransportCounters.DROPPED_OVERLOAD);
       return false;
     }
     if (source == null) {
-      source = new Source(address);
+      source = new Source<>(address);
       sources.put(address, source);
       serviceOrder.add(source);
     }
-    source.datagrams.add(new Entry(datagram, nowMillis));
+    source.datagrams.add(new Entry<>(datagram, bytes, nowMillis));
     source.bytes += bytes;
     totalBytes += bytes;
     return true;
   }
 
-  /**
-   * Removes the next datagram of a non-empty queue and passes it to {@code consumer}. Returns false
-   * if it has waited too long and is dropped instead.
-   */
-  boolean serveNext(long nowMillis, BiConsumer<InetSocketAddress, byte[]> consumer) {
-    Source source = serviceOrder.element();
-    Entry entry = source.datagrams.remove();
-    byte[] datagram = entry.datagram();
-    source.bytes -= datagram.length + ENTRY_HEAP_BYTES;
-    totalBytes -= datagram.length + ENTRY_HEAP_BYTES;
+  /** Passes a bounded number of datagrams to {@code consumer}, and drops those that are too old. */
+  public void serveBatch(long nowMillis, BiConsumer<InetSocketAddress, T> consumer) {
+    for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && !isEmpty(); ) {
+      Source<T> source = serviceOrder.element();
+      Entry<T> entry = removeEntry(source);
+      if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
+        counters.increment(TransportCounters.DROPPED_OVERLOAD);
+        continue;
+      }
+      count++;
+      servedDelayMillis = nowMillis - entry.arrivalMillis();
+      consumer.accept(source.address, entry.datagram());
+      servedDelayMillis = 0;
+    }
+  }
+
+  private Entry<T> removeEntry(Source<T> source) {
+    Entry<T> entry = source.datagrams.remove();
+    source.bytes -= entry.bytes();
+    totalBytes -= entry.bytes();
     if (source.datagrams.isEmpty()) {
       sources.remove(serviceOrder.remove().address);
     } else if (++source.servedCount % DATAGRAMS_PER_TURN == 0) {
       serviceOrder.add(serviceOrder.remove());
     }
-    if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
-      return false;
-    }
-    servedDelayMillis = nowMillis - entry.arrivalMillis();
-    consumer.accept(source.address, datagram);
-    servedDelayMillis = 0;
-    return true;
+    return entry;
   }
 }

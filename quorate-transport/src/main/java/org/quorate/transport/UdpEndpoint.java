@@ -35,8 +35,6 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   /** Reading is far cheaper than processing, so a flood is moved out of the socket buffer. */
   private static final int MAX_READS_PER_BATCH = 1_024;
 
-  private static final int MAX_DATAGRAMS_PER_BATCH = 64;
-
   private static final int MAX_DELAYED_DATAGRAMS = 65_536;
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
@@ -44,7 +42,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private final InetSocketAddress bindAddress;
   private final Counters counters;
   private final DatagramTransport transport;
-  private final FairQueue inbound = new FairQueue();
+  private final FairQueue<byte[]> inbound;
   private volatile DatagramChannel channel;
   private volatile Peer localPeer;
   private volatile @Nullable NetworkConditions conditions;
@@ -62,6 +60,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     this.loop = loop;
     this.bindAddress = bindAddress;
     counters = context.counters();
+    inbound = new FairQueue<>(counters);
     transport =
         new DatagramTransport(
             context, identity, networkSecret, this::sendDatagram, this::deliverMessage);
@@ -248,9 +247,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
         ((Buffer) buffer).flip();
         byte[] datagram = new byte[buffer.remaining()];
         buffer.get(datagram);
-        if (!inbound.addDatagram(source, datagram, nowMillis)) {
-          counters.increment(TransportCounters.DROPPED_OVERLOAD);
-        }
+        inbound.addDatagram(source, datagram, datagram.length, nowMillis);
       }
     } catch (IOException exception) {
       counters.increment(TransportCounters.SOCKET_ERRORS);
@@ -261,14 +258,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private void processBatch() {
     batchScheduled = false;
     try {
-      long nowMillis = loop.getMonotonicMillis();
-      for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && !inbound.isEmpty(); ) {
-        if (inbound.serveNext(nowMillis, transport::receiveDatagram)) {
-          count++;
-        } else {
-          counters.increment(TransportCounters.DROPPED_OVERLOAD);
-        }
-      }
+      inbound.serveBatch(loop.getMonotonicMillis(), transport::receiveDatagram);
     } finally {
       if (!inbound.isEmpty()) {
         batchScheduled = true;

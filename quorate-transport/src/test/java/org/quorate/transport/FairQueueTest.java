@@ -6,22 +6,23 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quorate.protocol.runtime.Counters;
 
 class FairQueueTest {
   @Test
   void floodFillsHalfTheQueueAndDelaysOtherSourceByOneTurn() {
-    FairQueue queue = new FairQueue();
+    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
     InetSocketAddress flooder = new InetSocketAddress("127.0.0.1", 1);
     InetSocketAddress other = new InetSocketAddress("127.0.0.1", 2);
     int acceptedCount = 0;
     for (int index = 0; index < 10_000; index++) {
-      acceptedCount += queue.addDatagram(flooder, new byte[768], 0) ? 1 : 0;
+      acceptedCount += queue.addDatagram(flooder, new byte[768], 768, 0) ? 1 : 0;
     }
 
-    assertThat(queue.addDatagram(other, new byte[768], 0)).isTrue();
+    assertThat(queue.addDatagram(other, new byte[768], 768, 0)).isTrue();
     List<InetSocketAddress> served = new ArrayList<>();
     while (!queue.isEmpty()) {
-      queue.serveNext(0, (source, datagram) -> served.add(source));
+      queue.serveBatch(0, (source, datagram) -> served.add(source));
     }
 
     assertThat(acceptedCount).isEqualTo(FairQueue.MAX_TOTAL_BYTES / 2 / 1_024);
@@ -31,11 +32,11 @@ class FairQueueTest {
 
   @Test
   void reportsDelayOfDatagramOnlyWhileItIsServed() {
-    FairQueue queue = new FairQueue();
-    queue.addDatagram(new InetSocketAddress("127.0.0.1", 1), new byte[1], 100);
+    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
+    queue.addDatagram(new InetSocketAddress("127.0.0.1", 1), new byte[1], 1, 100);
     List<Long> delays = new ArrayList<>();
 
-    queue.serveNext(350, (source, datagram) -> delays.add(queue.getServedDelayMillis()));
+    queue.serveBatch(350, (source, datagram) -> delays.add(queue.getServedDelayMillis()));
 
     assertThat(delays).containsExactly(250L);
     assertThat(queue.getServedDelayMillis()).isZero();
@@ -43,14 +44,14 @@ class FairQueueTest {
 
   @Test
   void dropsDatagramThatHasWaitedTooLong() {
-    FairQueue queue = new FairQueue();
+    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
     InetSocketAddress sender = new InetSocketAddress("127.0.0.1", 1);
-    queue.addDatagram(sender, new byte[1], 0);
-    queue.addDatagram(sender, new byte[2], 1);
+    queue.addDatagram(sender, new byte[1], 1, 0);
+    queue.addDatagram(sender, new byte[2], 2, 1);
 
     List<Integer> servedLengths = new ArrayList<>();
     while (!queue.isEmpty()) {
-      queue.serveNext(
+      queue.serveBatch(
           FairQueue.MAX_WAIT_MILLIS + 1, (source, datagram) -> servedLengths.add(datagram.length));
     }
 

@@ -233,6 +233,11 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
         : ClientHost.super.getWarmUpConcurrency();
   }
 
+  /** Charges the nodes for CPU time; see {@link SimulatedCluster#setCpuSlowdowns}. */
+  public void setCpuSlowdowns(List<Double> factors) {
+    cluster.setCpuSlowdowns(factors);
+  }
+
   /** Gives clients the shard map without a download, which takes long in a large network. */
   public void enableRouteInstallation() {
     installsRoutes = true;

@@ -180,7 +180,7 @@ public record Profile(
 
   /**
    * Multiplies nodes, records, clients and the booking rate by {@code factor}. A cluster does not
-   * shrink below the 7 owners of one shard.
+   * shrink below the 7 owners of one shard. A closed loop grows with the nodes.
    *
    * @throws IllegalArgumentException if {@code factor} or a resulting field is out of range
    */
@@ -209,7 +209,9 @@ public record Profile(
             network,
             churn,
             coordinators)
-        .withRate(load.bookingsPerSecond * factor, load.closedLoopConcurrency);
+        .withRate(
+            load.bookingsPerSecond * factor,
+            Math.toIntExact((long) load.closedLoopConcurrency * nodeCount / nodes.count));
   }
 
   /** Returns a copy with {@code nodeCount} nodes and the same workload. */

@@ -33,6 +33,7 @@ public final class Profiles {
           "hot-record",
           "sell-out",
           "loopback",
+          "scale-out",
           "standard-churn",
           "growth",
           "many-clients",

@@ -76,6 +76,7 @@ public final class SimulatedCluster {
   private final List<Operation> history = new ArrayList<>();
   private final HistoryRecorder recorder = new HistoryRecorder(queue::getMicros, history::add);
   private final DurabilityInvariant durability = new DurabilityInvariant();
+  private List<Double> cpuSlowdowns = List.of(0.0);
   private @Nullable List<SimulatedNode> bootstrapNodes;
   private @Nullable MessageTracer tracer;
 
@@ -135,6 +136,14 @@ public final class SimulatedCluster {
     SimulatedClient client = new SimulatedClient(this, host);
     clients.add(client);
     return client;
+  }
+
+  /** Passes {@code factors} in rotation to each node's {@link SimulatedHost#setCpuSlowdown}. */
+  public void setCpuSlowdowns(List<Double> factors) {
+    cpuSlowdowns = List.copyOf(factors);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getHost().setCpuSlowdown(factors.get(index % factors.size()));
+    }
   }
 
   /** Fixes the nodes that the invite names. By default it names the oldest running nodes. */
@@ -364,7 +373,7 @@ public final class SimulatedCluster {
       SimulatedHost host, SimulatedProcess process, Counters counters) {
     DatagramSettings datagrams = settings.datagrams();
     return datagrams == null
-        ? new DirectEndpoint(network, host, process)
+        ? new DirectEndpoint(network, host, process, counters)
         : new DatagramEndpoint(network, host, process, datagrams, createRandom(), counters);
   }
 
@@ -374,6 +383,7 @@ public final class SimulatedCluster {
 
   private SimulatedNode addStoppedNode(Identity identity) {
     SimulatedNode node = new SimulatedNode(this, network.addHost("node-" + nodes.size(), identity));
+    node.getHost().setCpuSlowdown(cpuSlowdowns.get(nodes.size() % cpuSlowdowns.size()));
     nodes.add(node);
     return node;
   }

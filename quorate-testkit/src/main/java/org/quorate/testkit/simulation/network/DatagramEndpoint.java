@@ -19,7 +19,6 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
   private static final long MAX_QUEUE_DELAY_MICROS = 250_000;
 
   private final DatagramSettings settings;
-  private final Counters counters;
   private final DatagramTransport transport;
 
   /** The host whose datagram the transport is handling. */
@@ -35,9 +34,8 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
       DatagramSettings settings,
       Random random,
       Counters counters) {
-    super(network, host, process);
+    super(network, host, process, counters);
     this.settings = settings;
-    this.counters = counters;
     senderHost = host;
     transport =
         new DatagramTransport(
@@ -91,7 +89,9 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
   }
 
   private void receiveDatagram(SimulatedHost sender, InetSocketAddress source, byte[] datagram) {
-    process.execute(
+    receivePacket(
+        source,
+        datagram.length,
         () -> {
           senderHost = sender;
           transport.receiveDatagram(source, datagram);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
 
@@ -37,8 +38,9 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   private final Map<Peer, Bundle> openBundles = new LinkedHashMap<>();
 
   /** Creates the socket of {@code process} on {@code host}. */
-  public DirectEndpoint(SimulatedNetwork network, SimulatedHost host, SimulatedProcess process) {
-    super(network, host, process);
+  public DirectEndpoint(
+      SimulatedNetwork network, SimulatedHost host, SimulatedProcess process, Counters counters) {
+    super(network, host, process, counters);
   }
 
   @Override
@@ -82,7 +84,9 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   private void deliverBundle(
       SimulatedEndpoint endpoint, ByteString recipientKey, Peer sender, Bundle bundle) {
     if (recipientKey.equals(endpoint.publicKey) || recipientKey.equals(Peer.UNKNOWN_KEY)) {
-      endpoint.process.execute(
+      endpoint.receivePacket(
+          sender.address(),
+          bundle.byteCount,
           () -> bundle.messages.forEach(message -> endpoint.receiveMessage(host, sender, message)));
     }
   }

@@ -7,11 +7,13 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
+import org.quorate.transport.FairQueue;
 
 /** The socket of one process. Applies the network's observers and rules to its messages. */
 public abstract class SimulatedEndpoint implements Network {
@@ -19,9 +21,15 @@ public abstract class SimulatedEndpoint implements Network {
   final SimulatedHost host;
   final SimulatedProcess process;
   final ByteString publicKey;
+  final Counters counters;
+  private final FairQueue<Runnable> inbound;
   private MessageHandler handler = (sender, message) -> {};
+  private boolean isBatchScheduled;
 
-  SimulatedEndpoint(SimulatedNetwork network, SimulatedHost host, SimulatedProcess process) {
+  SimulatedEndpoint(
+      SimulatedNetwork network, SimulatedHost host, SimulatedProcess process, Counters counters) {
+    this.counters = counters;
+    this.inbound = new FairQueue<>(counters);
     this.network = network;
     this.host = host;
     this.process = process;
@@ -52,7 +60,7 @@ public abstract class SimulatedEndpoint implements Network {
 
   @Override
   public final long getQueueDelayMillis() {
-    return host.getQueueDelayMillis();
+    return host.getQueueDelayMillis() + inbound.getServedDelayMillis();
   }
 
   abstract void transmit(Peer peer, Message message, int expectedReplyBytes);
@@ -65,6 +73,7 @@ public abstract class SimulatedEndpoint implements Network {
       InetSocketAddress destination,
       ToLongFunction<SimulatedHost> delaySampler,
       Consumer<SimulatedEndpoint> onArrival) {
+    chargeCpuTime(CpuCosts.DATAGRAM_MICROS);
     SimulatedHost recipient = network.findHost(destination);
     if (recipient == null || !process.isAlive()) {
       return;
@@ -75,9 +84,47 @@ public abstract class SimulatedEndpoint implements Network {
     for (int copy = network.sampleCopyCount(); copy > 0; copy--) {
       long delayMicros = delaySampler.applyAsLong(recipient);
       if (delayMicros != LinkModel.LOST) {
-        network.scheduleArrival(host, source, recipient, delayMicros, onArrival);
+        network.scheduleArrival(
+            host, source, recipient, process.getBusyMicros() + delayMicros, onArrival);
       }
     }
+  }
+
+  /** Runs {@code delivery} for an arriving packet, unless the inbound queue drops it. */
+  final void receivePacket(InetSocketAddress source, int byteCount, Runnable delivery) {
+    if (host.getCpuSlowdown() == 0) {
+      process.execute(delivery);
+    } else if (process.isPaused()) {
+      // The packet waits in the socket buffer, where its time is not measured.
+      process.execute(() -> receivePacket(source, byteCount, delivery));
+    } else if (process.isAlive()) {
+      inbound.addDatagram(source, delivery, byteCount, process.getMonotonicMillis());
+      scheduleBatch();
+    }
+  }
+
+  private void scheduleBatch() {
+    if (!isBatchScheduled && !inbound.isEmpty()) {
+      isBatchScheduled = true;
+      process.execute(this::processBatch);
+    }
+  }
+
+  private void processBatch() {
+    isBatchScheduled = false;
+    inbound.serveBatch(
+        process.getMonotonicMillis(),
+        (source, delivery) -> {
+          if (process.isAlive()) {
+            chargeCpuTime(CpuCosts.DATAGRAM_MICROS);
+            delivery.run();
+          }
+        });
+    scheduleBatch();
+  }
+
+  private void chargeCpuTime(double durationMicros) {
+    process.chargeCpuTime(Math.round(durationMicros * host.getCpuSlowdown()));
   }
 
   /** Delivers an arriving message unless a rule withholds it. Runs in a task of the process. */
@@ -101,6 +148,7 @@ public abstract class SimulatedEndpoint implements Network {
       observer.observeDelivery(envelope);
     }
     if (process.isAlive()) {
+      chargeCpuTime(CpuCosts.computeMessageMicros(envelope.message()));
       handler.handleMessage(sender, envelope.message());
     }
   }
@@ -114,6 +162,7 @@ public abstract class SimulatedEndpoint implements Network {
                   host, message.getBodyCase(), message.getSerializedSize(), MAX_MESSAGE_BYTES));
     }
     if (process.isAlive()) {
+      chargeCpuTime(CpuCosts.computeMessageMicros(message));
       for (MessageObserver observer : network.getObservers()) {
         observer.observeSend(host, peer, message);
       }

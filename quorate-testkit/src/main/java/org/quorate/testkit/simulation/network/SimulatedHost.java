@@ -34,6 +34,7 @@ public final class SimulatedHost {
   private long maxUplinkBytesPerSecond = Long.MAX_VALUE;
   private long clockOffsetMillis;
   private long queueDelayMillis;
+  private double cpuSlowdown;
   private @Nullable SimulatedEndpoint endpoint;
 
   SimulatedHost(
@@ -99,7 +100,20 @@ public final class SimulatedHost {
     return START_EPOCH_MILLIS + queue.getMillis() + clockOffsetMillis;
   }
 
-  /** Sets the inbound queueing delay that the host's socket reports. Delays no message. */
+  /**
+   * Makes the host's processes pay {@code factor} times the {@link CpuCosts}, and receive through
+   * the production transport's bounded queue. With 0, the default, work takes no time.
+   */
+  public void setCpuSlowdown(double factor) {
+    cpuSlowdown = factor;
+  }
+
+  /** Returns the factor of {@link #setCpuSlowdown}. */
+  public double getCpuSlowdown() {
+    return cpuSlowdown;
+  }
+
+  /** Adds to the inbound queueing delay that the host's socket reports. Delays no message. */
   public void setQueueDelay(Duration delay) {
     queueDelayMillis = delay.toMillis();
   }

@@ -9,7 +9,7 @@ import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 
-/** One event loop, from a process start to its crash. Tasks take no simulated time. */
+/** One event loop, from a process start to its crash. A task takes only the time charged to it. */
 public final class SimulatedProcess implements Scheduler {
   private final EventQueue queue;
   private final LongSupplier wallClock;
@@ -23,6 +23,8 @@ public final class SimulatedProcess implements Scheduler {
   private boolean alive = true;
   private boolean paused;
   private boolean insideTask;
+  private long busyUntilMicros;
+  private boolean isWakeUpScheduled;
 
   /** Starts a process whose monotonic clock now reads {@code monotonicMillis}. */
   public SimulatedProcess(EventQueue queue, LongSupplier wallClock, long monotonicMillis) {
@@ -48,7 +50,7 @@ public final class SimulatedProcess implements Scheduler {
     return timer;
   }
 
-  /** Runs {@code task} on the loop: now if it is idle, later if it is paused, never if crashed. */
+  /** Runs {@code task} on the loop: now if it is idle, later if it is not, never if crashed. */
   public void execute(Runnable task) {
     if (alive) {
       deferredTasks.add(task);
@@ -62,6 +64,16 @@ public final class SimulatedProcess implements Scheduler {
     if (!insideTask) {
       schedule(0, () -> {});
     }
+  }
+
+  /** Keeps the loop from its next task for {@code durationMicros} more. */
+  public void chargeCpuTime(long durationMicros) {
+    busyUntilMicros = Math.max(busyUntilMicros, queue.getMicros()) + durationMicros;
+  }
+
+  /** Returns the part of the charged time that has not passed yet. */
+  public long getBusyMicros() {
+    return Math.max(0, busyUntilMicros - queue.getMicros());
   }
 
   /** Sets what happens after a task has thrown {@link CorruptStoreException}. */
@@ -115,11 +127,27 @@ public final class SimulatedProcess implements Scheduler {
 
   private void runDeferredTasks() {
     while (!insideTask && !paused && !deferredTasks.isEmpty()) {
+      if (getBusyMicros() > 0) {
+        scheduleWakeUp();
+        return;
+      }
       try {
         runTask(deferredTasks.remove());
       } catch (CorruptStoreException exception) {
         corruptionHandler.accept(exception);
       }
+    }
+  }
+
+  private void scheduleWakeUp() {
+    if (!isWakeUpScheduled) {
+      isWakeUpScheduled = true;
+      queue.scheduleMicros(
+          getBusyMicros(),
+          () -> {
+            isWakeUpScheduled = false;
+            runDeferredTasks();
+          });
     }
   }
 

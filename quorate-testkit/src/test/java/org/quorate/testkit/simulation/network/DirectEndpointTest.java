@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
@@ -35,7 +36,9 @@ class DirectEndpointTest {
     TestPeer(String name) {
       host = network.addHost(name, Identity.generate(new Random(name.hashCode())));
       peer = host.getPeer();
-      endpoint = new DirectEndpoint(network, host, new SimulatedProcess(queue, () -> 0, 0));
+      endpoint =
+          new DirectEndpoint(
+              network, host, new SimulatedProcess(queue, () -> 0, 0), new Counters());
       endpoint.listen((sender, message) -> arrivalMillis.add(queue.getMillis()));
     }
 
