@@ -77,7 +77,7 @@ final class TransactionStarter {
   private long computeLeadMillis(ClientSession session) {
     long nowMillis =
         Math.max(
-            session.getContext().clock().getMillis(),
+            session.getContext().clock().getIdMillis(),
             connection.getScheduler().getWallClockMillis());
     return Keys.getCreationMillis(ByteString.copyFrom(id.toByteArray())) - nowMillis;
   }

@@ -6,6 +6,7 @@ import org.quorate.node.owner.LoadShedder;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RecordOwner;
 import org.quorate.node.owner.RequestGate;
+import org.quorate.node.owner.TimestampFilter;
 import org.quorate.node.shard.AddressBook;
 import org.quorate.node.shard.Availability;
 import org.quorate.node.shard.RoleTable;
@@ -41,6 +42,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final ShardManager shards;
   private final RecordOwner owner;
   private final LoadShedder shedder;
+  private final TimestampFilter timestamps;
   private final long startMillis;
   private boolean isStarted;
 
@@ -78,6 +80,12 @@ public final class NodeStateMachine implements MessageHandler {
     roles = new RoleTable(peer, store, lineage, settings.self());
     RowStore rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);
+    timestamps =
+        new TimestampFilter(
+            peer,
+            store,
+            Math.max(
+                readMarks.getBoundAtStart(), rows.getPinnedRows().getHighestRecordTimestamp()));
     shards =
         new ShardManager(
             new ShardContext(
@@ -163,6 +171,7 @@ public final class NodeStateMachine implements MessageHandler {
                   .setStatusReply(getStatus())
                   .build());
     } else if (isStarted
+        && !timestamps.rejectMessage(sender, message)
         && !shedder.rejectMessage(sender, message)
         && !owner.handleMessage(sender, message)
         && !shards.handleMessage(sender, message)

@@ -1,40 +1,81 @@
 package org.quorate.protocol;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.runtime.Scheduler;
 
 /**
  * Network time: the median of the clocks of recently heard peers, carried forward on the monotonic
  * clock so that a jump of the local wall clock changes nothing. It affects progress only.
+ *
+ * <p>If most clocks were ahead and are corrected, network time falls below watermarks and
+ * timestamps, which never do. Two bounds, which peers exchange, keep transactions going then: the
+ * <em>ID floor</em> is above every first watermark, and the <em>horizon</em> is the most advanced
+ * time that owners have had.
  */
 public final class NetworkClock {
   private static final int MAX_SAMPLE_COUNT = 15;
   private static final long MAX_DIVERGENCE_MILLIS = 5_000;
 
+  /** Half of the range of the time in a transaction ID. Higher bounds are ignored. */
+  private static final long MAX_BOUND_MILLIS = 1L << 47;
+
+  /** The offset of a peer's clock from the monotonic clock. */
+  private record Sample(Peer peer, long offsetMillis) {}
+
   private final Scheduler scheduler;
-  private final Map<ByteString, Long> offsetsByPeer = new BoundedMap<>(MAX_SAMPLE_COUNT);
+  private final Map<ByteString, Sample> samplesByKey = new BoundedMap<>(MAX_SAMPLE_COUNT);
   private long medianOffsetMillis;
   private long wallOffsetMillis;
+  private long idFloorOffsetMillis;
+  private long horizonOffsetMillis;
 
   /** Creates a clock that follows the wall clock until it has a sample. */
   public NetworkClock(Scheduler scheduler) {
     this.scheduler = scheduler;
+    idFloorOffsetMillis = -scheduler.getMonotonicMillis() / 2;
+    horizonOffsetMillis = -scheduler.getMonotonicMillis();
   }
 
   /** Records that {@code peer}'s clock read {@code peerMillis} about half a round trip ago. */
   public void addSample(Peer peer, long peerMillis, long roundTripMillis) {
     if (!isSynchronized()) {
-      offsetsByPeer.clear();
+      samplesByKey.clear();
     }
-    offsetsByPeer.put(
-        peer.publicKey(), peerMillis + roundTripMillis / 2 - scheduler.getMonotonicMillis());
-    long[] offsets = Longs.toArray(offsetsByPeer.values());
-    Arrays.sort(offsets);
-    medianOffsetMillis = offsets[(offsets.length - 1) / 2];
+    long offsetMillis = peerMillis + roundTripMillis / 2 - scheduler.getMonotonicMillis();
+    samplesByKey.put(peer.publicKey(), new Sample(peer, offsetMillis));
+    updateMedian();
     wallOffsetMillis = computeWallOffsetMillis();
+  }
+
+  /** Discards the sample of {@code peer}, unless it is the only one. */
+  public void removeSample(Peer peer) {
+    if (samplesByKey.size() > 1) {
+      samplesByKey.remove(peer.publicKey());
+      updateMedian();
+    }
+  }
+
+  /** Returns the peers whose samples count. */
+  public List<Peer> getSampledPeers() {
+    return ImmutableList.copyOf(Iterables.transform(samplesByKey.values(), Sample::peer));
+  }
+
+  /** Discards every other sample, because the network time has changed since. */
+  public void replaceSamples(Peer peer, long peerMillis, long roundTripMillis) {
+    samplesByKey.clear();
+    addSample(peer, peerMillis, roundTripMillis);
+  }
+
+  /** Returns whether {@code peerMillis} differs from this clock by more than skew and delay can. */
+  public boolean isContradicted(long peerMillis, long roundTripMillis) {
+    return Math.abs(peerMillis - getMillis()) > MAX_DIVERGENCE_MILLIS + roundTripMillis;
   }
 
   /**
@@ -42,13 +83,13 @@ public final class NetworkClock {
    * since the last one, as they do when a device sleeps.
    */
   public boolean isSynchronized() {
-    return !offsetsByPeer.isEmpty()
+    return !samplesByKey.isEmpty()
         && Math.abs(computeWallOffsetMillis() - wallOffsetMillis) < MAX_DIVERGENCE_MILLIS;
   }
 
   /** Returns the network time in milliseconds since 1970. */
   public long getMillis() {
-    return offsetsByPeer.isEmpty()
+    return samplesByKey.isEmpty()
         ? scheduler.getWallClockMillis()
         : scheduler.getMonotonicMillis() + medianOffsetMillis;
   }
@@ -56,6 +97,42 @@ public final class NetworkClock {
   /** Returns the network time in the unit of read and commit timestamps, microseconds. */
   public long getTimestamp() {
     return getMillis() * 1_000;
+  }
+
+  /** Returns the time for a new transaction ID: the network time, or the ID floor if later. */
+  public long getIdMillis() {
+    return Math.max(getMillis(), getIdFloorMillis());
+  }
+
+  /** Returns the ID floor. It advances at half speed, so that network time overtakes it. */
+  public long getIdFloorMillis() {
+    return scheduler.getMonotonicMillis() / 2 + idFloorOffsetMillis;
+  }
+
+  /** Makes the ID floor at least {@code millis}. */
+  public void raiseIdFloor(long millis) {
+    idFloorOffsetMillis += computeRise(getIdFloorMillis(), millis);
+  }
+
+  /** Returns the horizon, which advances with the monotonic clock. */
+  public long getHorizonMillis() {
+    return scheduler.getMonotonicMillis() + horizonOffsetMillis;
+  }
+
+  /** Makes the horizon at least {@code millis}. */
+  public void raiseHorizon(long millis) {
+    horizonOffsetMillis += computeRise(getHorizonMillis(), millis);
+  }
+
+  private void updateMedian() {
+    long[] offsets =
+        Longs.toArray(Collections2.transform(samplesByKey.values(), Sample::offsetMillis));
+    Arrays.sort(offsets);
+    medianOffsetMillis = offsets[(offsets.length - 1) / 2];
+  }
+
+  private static long computeRise(long boundMillis, long millis) {
+    return millis > boundMillis && millis < MAX_BOUND_MILLIS ? millis - boundMillis : 0;
   }
 
   private long computeWallOffsetMillis() {

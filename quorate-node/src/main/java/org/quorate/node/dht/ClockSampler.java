@@ -1,6 +1,9 @@
 package org.quorate.node.dht;
 
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
@@ -17,6 +20,7 @@ final class ClockSampler {
 
   private static final long AGREEMENT_MILLIS = 1_000;
   private static final long HOLD_MILLIS = 3_000;
+  private static final long RESAMPLE_INTERVAL_MILLIS = 5_000;
 
   private final Scheduler scheduler;
   private final Peer self;
@@ -26,6 +30,7 @@ final class ClockSampler {
   private final Map<Peer, Long> firstOffsetsByPeer = new LinkedHashMap<>();
 
   private boolean holding;
+  private long resampledMillis = Long.MIN_VALUE / 2;
   private Timer holdTimer = Timer.NONE;
 
   ClockSampler(Scheduler scheduler, Peer self, NetworkClock clock) {
@@ -66,6 +71,21 @@ final class ClockSampler {
     } else if (!holding) {
       holdSamples();
     }
+  }
+
+  /**
+   * Returns the peers to ask again if the clock of {@code peer} contradicts the network time: their
+   * samples may predate a correction of their clocks.
+   */
+  List<Peer> pollDoubtedPeers(Peer peer, long peerMillis, long roundTripMillis) {
+    if (!clock.isContradicted(peerMillis, roundTripMillis)
+        || scheduler.getMonotonicMillis() - resampledMillis < RESAMPLE_INTERVAL_MILLIS) {
+      return ImmutableList.of();
+    }
+    resampledMillis = scheduler.getMonotonicMillis();
+    List<Peer> peers = new ArrayList<>(clock.getSampledPeers());
+    peers.removeAll(ImmutableList.of(self, peer));
+    return peers;
   }
 
   /** Adds the held samples and this node's own. */

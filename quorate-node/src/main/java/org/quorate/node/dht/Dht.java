@@ -256,7 +256,9 @@ public final class Dht implements PeerDirectory {
     FindPeersReply.Builder reply =
         FindPeersReply.newBuilder()
             .setSender(eligibility.getState())
-            .setWallClockMillis(environment.scheduler().getWallClockMillis());
+            .setWallClockMillis(environment.scheduler().getWallClockMillis())
+            .setIdFloorMillis(clock.getIdFloorMillis())
+            .setHorizonMillis(clock.getHorizonMillis());
     if (!request.getSender().getReachable()) {
       reply.setObservedPeer(sender.encode());
     }
@@ -308,6 +310,11 @@ public final class Dht implements PeerDirectory {
     }
     recentRoundTripMillis = (recentRoundTripMillis + roundTripMillis) / 2;
     clockSampler.addSample(peer, reply.getWallClockMillis(), roundTripMillis);
+    clockSampler
+        .pollDoubtedPeers(peer, reply.getWallClockMillis(), roundTripMillis)
+        .forEach(this::resampleClock);
+    clock.raiseIdFloor(reply.getIdFloorMillis());
+    clock.raiseHorizon(reply.getHorizonMillis());
     eligibility.recordResponder(peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
       // The state changed while the request was in flight, so the announcement may have missed it.
@@ -334,6 +341,17 @@ public final class Dht implements PeerDirectory {
         queries.sendPing(entry.contact().peer());
       }
     }
+  }
+
+  private void resampleClock(Peer peer) {
+    queries.sendQuery(
+        peer,
+        FindPeersRequest.newBuilder(),
+        response -> {
+          if (response == null) {
+            clock.removeSample(peer);
+          }
+        });
   }
 
   private void runChecks() {

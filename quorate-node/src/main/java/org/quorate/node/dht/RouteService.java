@@ -182,7 +182,8 @@ final class RouteService {
       RouteUpdate.Builder update =
           RouteUpdate.newBuilder()
               .addAllRoutes(replyRoutes)
-              .setNetworkTimeMillis(clock.getMillis());
+              .setNetworkTimeMillis(clock.getMillis())
+              .setIdFloorMillis(clock.getIdFloorMillis());
       environment
           .network()
           .send(

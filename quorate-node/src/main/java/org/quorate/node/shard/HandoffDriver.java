@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.Successors;
@@ -24,6 +25,7 @@ final class HandoffDriver implements StagingRound.Listener {
   private final Role role;
   private final HandoffPlanner planner;
   private final RetentionSweep sweep;
+  private final RetentionClock retention;
 
   private boolean isRunning;
   private boolean isClosed;
@@ -35,7 +37,8 @@ final class HandoffDriver implements StagingRound.Listener {
   private HandoffPlanner.@Nullable Plan plan;
   private Runnable stopPhase = () -> {};
 
-  HandoffDriver(ShardContext context, Role role) {
+  HandoffDriver(ShardContext context, Role role, RetentionClock retention) {
+    this.retention = retention;
     this.context = context;
     this.role = role;
     this.planner = new HandoffPlanner(context, role);
@@ -126,35 +129,43 @@ final class HandoffDriver implements StagingRound.Listener {
     election.start();
   }
 
-  /** Adds the watermarks that {@code clockMillis}, the lowest clock of a majority, allows (R10). */
-  private @Nullable Successors createProposal(long clockMillis) {
+  /** Adds the watermarks that {@code elapsed}, as a majority has measured it, allows (R10). */
+  private @Nullable Successors createProposal(ClockInterval elapsed) {
+    ClockHistory history = extendHistory(elapsed);
     nextWatermarkMillis = context.getMonotonicMillis() + getWatermarkRetryMillis();
     Configuration current = role.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration planned : requireNonNull(plan).successors().getConfigurationsList()) {
       Configuration.Builder successor = planned.toBuilder();
-      if (isLockWatermarkBehind(clockMillis)) {
-        successor.setLockWatermarkMillis(clockMillis - context.genesis().getRetentionMillis());
+      if (isLockWatermarkBehind(history)) {
+        successor.setLockWatermarkMillis(history.computeWatermarkMillis());
       }
       if (sweep.isComplete()) {
         successor.setDeleteWatermarkMillis(current.getLockWatermarkMillis());
       }
-      successors.addConfigurations(successor);
+      successors.addConfigurations(
+          successor.clearClockHistory().addAllClockHistory(history.intervals()));
     }
     Configuration.Builder first = successors.getConfigurations(0).toBuilder();
     first.setRoute(first.getRoute().toBuilder().setEpoch(role.id.getEpoch()));
+    first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
     return first.build().equals(current) ? null : successors.build();
   }
 
   private boolean isWatermarkDue() {
     return context.getMonotonicMillis() >= nextWatermarkMillis
-        && (isLockWatermarkBehind(context.peer().clock().getMillis()) || sweep.hasRowsToDelete());
+        && (isLockWatermarkBehind(extendHistory(retention.measureElapsed(role)))
+            || sweep.hasRowsToDelete());
   }
 
-  private boolean isLockWatermarkBehind(long clockMillis) {
-    long retentionMillis = context.genesis().getRetentionMillis();
-    return clockMillis - retentionMillis - role.getConfiguration().getLockWatermarkMillis()
-        >= retentionMillis / 4;
+  private ClockHistory extendHistory(ClockInterval elapsed) {
+    return ClockHistory.extendHistory(
+        role.getConfiguration(), elapsed, context.genesis().getRetentionMillis());
+  }
+
+  private boolean isLockWatermarkBehind(ClockHistory history) {
+    return history.computeWatermarkMillis() - role.getConfiguration().getLockWatermarkMillis()
+        >= history.retentionMillis() / 4;
   }
 
   private long getWatermarkRetryMillis() {

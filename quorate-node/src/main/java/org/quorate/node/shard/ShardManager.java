@@ -22,6 +22,7 @@ public final class ShardManager {
   private final ShardContext context;
   private final RoleResumer resumer;
   private final HeartbeatService heartbeats;
+  private final RetentionClock retention;
   private final SuccessorAcceptor acceptor;
   private final CopyServer copyServer;
   private final CopyManager copies;
@@ -36,7 +37,8 @@ public final class ShardManager {
     this.context = context;
     resumer = new RoleResumer(context);
     heartbeats = new HeartbeatService(context, resumer);
-    acceptor = new SuccessorAcceptor(context);
+    retention = new RetentionClock(context);
+    acceptor = new SuccessorAcceptor(context, retention);
     copyServer = new CopyServer(context);
     copies = new CopyManager(context, this::handleCopyDropped);
     collector = new RowCollector(context, copies::getShards);
@@ -100,7 +102,9 @@ public final class ShardManager {
     if (role.isActive()) {
       activeRoles.computeIfAbsent(
           role.id,
-          id -> new ActiveRole(new HandoffDriver(context, role), new Reconciler(context, role)));
+          id ->
+              new ActiveRole(
+                  new HandoffDriver(context, role, retention), new Reconciler(context, role)));
     }
     if (role.getPhase() == RolePhase.ROLE_RETIRED) {
       collector.retainRecords(role);
@@ -119,6 +123,7 @@ public final class ShardManager {
       context.directory().setDraining(wasDraining);
     }
     heartbeats.handleTick();
+    retention.handleTick();
     resumer.handleTick();
     copies.handleTick();
     int runningCount =

@@ -10,11 +10,11 @@ import org.quorate.protocol.wire.SuccessorRequest;
 /** The Paxos acceptor for the successors of this node's active roles. */
 final class SuccessorAcceptor {
   private final ShardContext context;
-  private final long wallOffsetAtStartMillis;
+  private final RetentionClock retention;
 
-  SuccessorAcceptor(ShardContext context) {
+  SuccessorAcceptor(ShardContext context, RetentionClock retention) {
     this.context = context;
-    this.wallOffsetAtStartMillis = getWallClockMillis() - context.getMonotonicMillis();
+    this.retention = retention;
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -48,7 +48,7 @@ final class SuccessorAcceptor {
             .setGranted(isGranted)
             .setPromisedBallot(role.state.getPromisedBallot())
             .setAcceptedBallot(role.state.getAcceptedBallot())
-            .setClockMillis(getConservativeClockMillis());
+            .setElapsed(retention.measureElapsed(role));
     if (role.state.hasAccepted() && !request.hasSuccessors()) {
       reply.setAccepted(role.state.getAccepted());
     }
@@ -59,14 +59,5 @@ final class SuccessorAcceptor {
                 context
                     .peer()
                     .sendReply(sender, message, Message.newBuilder().setSuccessorReply(reply)));
-  }
-
-  /** Returns the wall clock without any forward jump since this process started. */
-  private long getConservativeClockMillis() {
-    return Math.min(getWallClockMillis(), context.getMonotonicMillis() + wallOffsetAtStartMillis);
-  }
-
-  private long getWallClockMillis() {
-    return context.peer().environment().scheduler().getWallClockMillis();
   }
 }

@@ -1,16 +1,18 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
@@ -24,7 +26,7 @@ final class SuccessorElection {
 
   private final ShardContext context;
   private final Role role;
-  private final LongFunction<@Nullable Successors> proposal;
+  private final Function<ClockInterval, @Nullable Successors> proposal;
   private final Runnable onFailure;
   private final long ballot;
   private final List<Timer> calls = new ArrayList<>();
@@ -34,13 +36,13 @@ final class SuccessorElection {
   /**
    * Creates an election. It ends by sealing the role, or with {@code onFailure}.
    *
-   * @param proposal gives the successors to propose, or null for none, from the lowest clock among
-   *     the owners that promised
+   * @param proposal gives the successors to propose, or null for none, from the time that every
+   *     owner that promised has seen elapse
    */
   SuccessorElection(
       ShardContext context,
       Role role,
-      LongFunction<@Nullable Successors> proposal,
+      Function<ClockInterval, @Nullable Successors> proposal,
       Runnable onFailure) {
     this.context = context;
     this.role = role;
@@ -115,8 +117,7 @@ final class SuccessorElection {
       return highest.getAccepted();
     }
     return proposal.apply(
-        Collections.min(grants, Comparator.comparingLong(SuccessorReply::getClockMillis))
-            .getClockMillis());
+        ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
   }
 
   private void announceHandoff(Successors successors) {

@@ -38,6 +38,11 @@ public final class ReadMarks {
     return Math.max(floor, marksByPosition.getOrDefault(position, 0L));
   }
 
+  /** Returns an upper bound of the marks of earlier incarnations. */
+  public long getBoundAtStart() {
+    return boundAtStart;
+  }
+
   /** Returns the highest mark of any key. */
   public long getHighestMark() {
     return highestMark;

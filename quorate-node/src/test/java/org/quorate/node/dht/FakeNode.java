@@ -51,11 +51,12 @@ final class FakeNode implements Scheduler, Network, Storage {
   int probeCount;
 
   private final FakeOverlay overlay;
-  private final NetworkClock clock = new NetworkClock(this);
+  private final NetworkClock clock;
   private @Nullable Dht dht;
 
   FakeNode(FakeOverlay overlay, Peer peer) {
     this.overlay = overlay;
+    clock = new NetworkClock(this);
     this.peer = peer;
     position = peer.computePosition();
     address = peer.address();

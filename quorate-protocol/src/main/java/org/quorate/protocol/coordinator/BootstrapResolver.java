@@ -43,6 +43,7 @@ final class BootstrapResolver implements RouteResolver {
 
   private final List<Long> queuedPositions = new ArrayList<>();
   private int waiterCount;
+  private boolean isVerifyingClock;
 
   private record Lookup(long knownEpoch, List<Runnable> callbacks) {}
 
@@ -74,8 +75,21 @@ final class BootstrapResolver implements RouteResolver {
 
   @Override
   public void observeNetworkTime(Peer peer, long networkMillis, long roundTripMillis) {
-    clock.addSample(peer, networkMillis, roundTripMillis);
     requester.rememberPeer(peer);
+    verifyClock(networkMillis, roundTripMillis);
+    clock.addSample(peer, networkMillis, roundTripMillis);
+  }
+
+  /** Asks for the network time anew if {@code networkMillis}, from an owner, contradicts it. */
+  void verifyClock(long networkMillis, long roundTripMillis) {
+    if (!isVerifyingClock && clock.isContradicted(networkMillis, roundTripMillis)) {
+      isVerifyingClock = true;
+      requester.sendRequest(
+          RouteRequest.newBuilder(),
+          REQUEST_TIMEOUT_MILLIS,
+          update -> true,
+          answered -> isVerifyingClock = false);
+    }
   }
 
   @Override

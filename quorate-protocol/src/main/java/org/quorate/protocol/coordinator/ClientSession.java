@@ -114,6 +114,10 @@ public final class ClientSession implements MessageHandler {
 
   @Override
   public void handleMessage(Peer sender, Message message) {
-    context.requester().dispatchReply(sender, message);
+    if (message.hasRejectedAtMillis()) {
+      resolver.verifyClock(message.getRejectedAtMillis(), 0);
+    } else {
+      context.requester().dispatchReply(sender, message);
+    }
   }
 }

@@ -98,6 +98,7 @@ final class RouteRequester {
   /** One route request, sent to other nodes at each retransmission. */
   private final class Request {
     private final Message message;
+    private final long startMillis = environment.getMonotonicMillis();
     private final long deadlineMillis;
     private final Predicate<RouteUpdate> isAnswered;
     private final Consumer<Boolean> callback;
@@ -156,21 +157,30 @@ final class RouteRequester {
       RouteUpdate update = reply.getRouteUpdate();
       update.getRoutesList().forEach(routes::addRoute);
       rememberPeer(sender);
+      clock.raiseIdFloor(update.getIdFloorMillis());
       // A listing spends several round trips in transfer after the node has read its clock.
-      if (!clock.isSynchronized() && !message.getRouteRequest().hasListFrom()) {
-        long roundTripMillis = environment.getMonotonicMillis() - sendMillis;
-        // The node may have spent most of that time on a lookup.
-        long transitMillis =
-            message.getRouteRequest().getTargetsCount() == 0
-                ? roundTripMillis
-                : Math.min(roundTripMillis, requester.getRoundTrip().getSlowMillis());
-        clock.addSample(sender, update.getNetworkTimeMillis(), transitMillis);
-        if (sendCount == 1) {
-          requester.getRoundTrip().addSample(transitMillis);
-        }
+      if (!message.getRouteRequest().hasListFrom()) {
+        sampleClock(sender, update.getNetworkTimeMillis());
       }
       if (isAnswered.test(update)) {
         finish(true);
+      }
+    }
+
+    private void sampleClock(Peer sender, long networkMillis) {
+      long roundTripMillis = environment.getMonotonicMillis() - sendMillis;
+      if (clock.isSynchronized()
+          && !clock.isContradicted(networkMillis, environment.getMonotonicMillis() - startMillis)) {
+        return;
+      }
+      // The node may have spent most of that time on a lookup.
+      long transitMillis =
+          message.getRouteRequest().getTargetsCount() == 0
+              ? roundTripMillis
+              : Math.min(roundTripMillis, requester.getRoundTrip().getSlowMillis());
+      clock.replaceSamples(sender, networkMillis, transitMillis);
+      if (sendCount == 1) {
+        requester.getRoundTrip().addSample(transitMillis);
       }
     }
 

@@ -89,6 +89,6 @@ final class TransactionIds {
 
   /** Returns a random ID in network time. */
   static TransactionId drawId(PeerContext context) {
-    return TransactionId.create(context.clock().getMillis(), context.environment().random());
+    return TransactionId.create(context.clock().getIdMillis(), context.environment().random());
   }
 }

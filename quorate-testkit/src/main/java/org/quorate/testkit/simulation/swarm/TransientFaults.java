@@ -2,7 +2,6 @@ package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -10,12 +9,10 @@ import org.quorate.testkit.simulation.SimulatedPeer;
 /** Faults of nodes that lose no synced write, and so may affect any number of them. */
 final class TransientFaults {
   private static final int MAX_NODE_COUNT = 60;
-  private static final int MAX_CLOCK_SKEW_MILLIS = 2_000;
 
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Choices choices;
-  private @Nullable SimulatedNode wrongClockNode;
 
   TransientFaults(FaultContext context) {
     this.context = context;
@@ -58,21 +55,15 @@ final class TransientFaults {
     choices.drawElement(cluster.getClients()).changeAddress();
   }
 
-  /**
-   * Any client's clock may be far off, but only one node's, and only where it is a minority:
-   * retention follows the clocks of a majority.
-   */
+  /** Gives a client a wrong clock, and any number of nodes the same error or one each. */
   void shiftClocks(SimulatedNode victim) {
-    boolean isMinority =
-        !context.plan.faults().contains(FaultKind.LEAVE)
-            && context.budget.getNeededConfigurations().stream()
-                .allMatch(configuration -> configuration.getRoute().getOwnersCount() > 1);
-    if (wrongClockNode == null && isMinority) {
-      wrongClockNode = victim;
+    Duration commonError = drawClockError();
+    boolean isCommon = choices.drawChance(0.5);
+    for (SimulatedNode node :
+        choices.drawChance(0.2) ? cluster.getRunningNodes() : context.drawVictims(victim)) {
+      shiftClock(node, isCommon ? commonError : drawClockError());
     }
-    long yearMillis = Duration.ofDays(365).toMillis();
-    shiftClock(victim, victim.equals(wrongClockNode) ? yearMillis : MAX_CLOCK_SKEW_MILLIS);
-    shiftClock(choices.drawElement(cluster.getClients()), yearMillis);
+    shiftClock(choices.drawElement(cluster.getClients()), drawClockError());
   }
 
   void fillDisks(SimulatedNode victim) {
@@ -115,9 +106,14 @@ final class TransientFaults {
         });
   }
 
-  private void shiftClock(SimulatedPeer peer, long maxMillis) {
+  private Duration drawClockError() {
+    long maxMillis = Duration.ofDays(365).toMillis();
     long errorMillis = choices.drawChance(0.3) ? maxMillis : choices.drawLogUniform(10, maxMillis);
-    peer.setClockOffset(Duration.ofMillis(choices.drawChance(0.5) ? errorMillis : -errorMillis));
+    return Duration.ofMillis(choices.drawChance(0.5) ? errorMillis : -errorMillis);
+  }
+
+  private void shiftClock(SimulatedPeer peer, Duration error) {
+    peer.setClockOffset(error);
     context.scheduleRepair(() -> peer.setClockOffset(Duration.ZERO));
   }
 }

@@ -1,0 +1,79 @@
+package org.quorate.node.owner;
+
+import com.google.protobuf.ByteString;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Rejects requests whose timestamp is far ahead of every time that the network has had. Read marks
+ * and commit timestamps never fall, so one such request would affect all later ones.
+ *
+ * <p>The limit follows the horizon as well as the network time, because timestamps from before a
+ * correction of the clocks stay in use, and a transaction takes them to every shard that it
+ * touches.
+ */
+public final class TimestampFilter {
+  /** Covers a daylight saving error of most clocks before the horizon has spread. */
+  private static final long MAX_LEAD_MILLIS = 2 * 3_600_000;
+
+  /** How far the horizon advances before it is stored again. */
+  private static final long STORED_STEP_MILLIS = 600_000;
+
+  private static final ByteString HORIZON_KEY = NodeStore.createMetadataKey("horizon");
+
+  private final PeerContext context;
+  private final NetworkClock clock;
+  private final NodeStore store;
+  private long storedHorizonMillis;
+
+  /** Creates a filter that admits {@code storedTimestamp}, the highest one in {@code store}. */
+  public TimestampFilter(PeerContext context, NodeStore store, long storedTimestamp) {
+    this.context = context;
+    this.clock = context.clock();
+    this.store = store;
+    storedHorizonMillis = store.getNumber(HORIZON_KEY);
+    clock.raiseHorizon(storedHorizonMillis);
+    clock.raiseHorizon(storedTimestamp / 1_000);
+  }
+
+  /** Returns true, and tells the sender the network time, if {@code message} is too far ahead. */
+  public boolean rejectMessage(Peer sender, Message message) {
+    long millis = findHighestTimestamp(message) / 1_000;
+    if (millis == 0) {
+      return false;
+    }
+    if (millis > Math.max(clock.getMillis(), clock.getHorizonMillis()) + MAX_LEAD_MILLIS) {
+      context.countEvent("timestamps_rejected");
+      context.send(sender, Message.newBuilder().setRejectedAtMillis(clock.getMillis()));
+      return true;
+    }
+    // Whatever one owner admits, all must admit once the horizon has reached them.
+    clock.raiseHorizon(millis - MAX_LEAD_MILLIS);
+    if (clock.getHorizonMillis() > storedHorizonMillis + STORED_STEP_MILLIS) {
+      storedHorizonMillis = clock.getHorizonMillis();
+      store.putNumber(HORIZON_KEY, storedHorizonMillis);
+    }
+    return false;
+  }
+
+  private static long findHighestTimestamp(Message message) {
+    return switch (message.getBodyCase()) {
+      case READ_REQUEST -> message.getReadRequest().getTimestamp();
+      case PIN_REQUEST -> message.getPinRequest().getTimestamp();
+      case LOCK_REQUEST ->
+          Math.max(
+              message.getLockRequest().getTimestamp(),
+              message.getLockRequest().getCommitTimestamp());
+      case REPAIR ->
+          message.getRepair().getRecordsList().stream()
+              .mapToLong(Record::getTimestamp)
+              .max()
+              .orElse(0);
+      default -> 0;
+    };
+  }
+}

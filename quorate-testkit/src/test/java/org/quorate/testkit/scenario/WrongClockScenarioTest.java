@@ -1,0 +1,220 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Repair;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
+
+/** Wrong clocks of most or all nodes, and wrong timestamps of clients (R1 and R10). */
+class WrongClockScenarioTest extends ShardedScenario {
+  private static final Duration WEEK = Duration.ofDays(7);
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "1, -10", "5, 10", "5, -10", "7, 3650", "7, -3650"})
+  void commitsAndKeepsOutcomesAfterWrongStart(int wrongNodeCount, int offsetDays) {
+    cluster = new SimulatedCluster(createSettings());
+    for (int index = 0; index < 7; index++) {
+      SimulatedNode node = cluster.addNode();
+      if (index < wrongNodeCount) {
+        node.crash();
+        node.setClockOffset(Duration.ofDays(offsetDays));
+        node.start();
+      }
+      runSeconds(70);
+    }
+    Call early = startCommit(createBlindPut("10"));
+    assertCommitted(early);
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setClockOffset(Duration.ZERO);
+      restartThroughHandoff(node);
+    }
+    runSeconds(150);
+
+    assertCommitted(startCommit(early.client(), createBlindPut("9")));
+    Call late = startCommit(createBlindPut("8"));
+    assertCommitted(late);
+    assertThat(getCreationMillis(late.id()) - late.client().getHost().getWallClockMillis())
+        .isBetween(-5_000L, 5_000L);
+    assertThat(resolveOutcome(early.id())).isEqualTo(Outcome.COMMITTED);
+    verifyRecord(3, "8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"365, false", "365, true", "-365, false", "-365, true"})
+  void retainsByElapsedTimeWhenClocksStayWrongBeyondRetention(int offsetDays, boolean restarts) {
+    startShardedCluster(createExpiringSettings());
+    cluster.runFor(RETENTION.multipliedBy(2));
+
+    for (Duration offset : List.of(Duration.ofDays(offsetDays), Duration.ZERO)) {
+      Call before = startCommit(createDecrement());
+      assertCommitted(before);
+      setNodeClocks(offset, restarts);
+      assertThat(resolveOutcome(before.id())).isEqualTo(Outcome.COMMITTED);
+
+      Call after = startCommit(createDecrement());
+      assertCommitted(after);
+      cluster.runFor(RETENTION.minusSeconds(5));
+      assertThat(resolveOutcome(after.id())).isEqualTo(Outcome.COMMITTED);
+      awaitDeletion(after.id());
+    }
+    verifyRecord(5, "6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAcrossShardsWhenOneHasTimestampsFromWrongClocks(boolean restarts) {
+    startShardedCluster(createSettings());
+    setNodeClocks(Duration.ofDays(10), restarts);
+    assertCommitted(startCommit(createBlindPut("9")));
+
+    setNodeClocks(Duration.ZERO, restarts);
+
+    assertCommitted(
+        startCommit(TransactionRequest.newBuilder().put(KEY, "8").put(otherKey, "12").build()));
+    verifyRecords(Map.of(KEY, createValue(3, "8"), otherKey, createValue(2, "12")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, -10})
+  void idleClientFollowsClocksThatAreCorrectedInTurn(int offsetDays) {
+    startCluster(7, createSettings());
+    setNodeClocks(Duration.ofDays(offsetDays), /* restarts= */ false);
+    runSeconds(120);
+    SimulatedClient client = addClient();
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setClockOffset(Duration.ZERO);
+      runSeconds(4);
+    }
+    runSeconds(6);
+
+    assertCommitted(startCommit(client, createBlindPut("9")));
+    runSeconds(1);
+    assertThat(getClock(client).getMillis() - client.getHost().getWallClockMillis())
+        .isBetween(-1_000L, 1_000L);
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void clientWithWrongNetworkTimeRecoversAndRaisesNoTimestamp() {
+    startCluster(3, createSettings());
+    SimulatedClient client = addClient();
+    NetworkClock clock = getClock(client);
+    clock.replaceSamples(nodeA.getHost().getPeer(), clock.getMillis() + WEEK.toMillis(), 0);
+
+    client.startSnapshot(List.of(KEY)).awaitResult();
+
+    assertCommitted(startCommit(client, createBlindPut("9")));
+    verifyCurrentTimestamp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Records.TIMESTAMP_LIMIT - 1, 1L << 52})
+  void rejectsEveryRequestWithTimestampFarAhead(long timestamp) {
+    startCluster(3, createSettings());
+    SimulatedClient client = addClient();
+    List<Message.Builder> requests = createRequests(client.createTransactionId(), timestamp);
+
+    for (SimulatedNode owner : cluster.getNodes()) {
+      for (Message.Builder request : requests) {
+        client.execute(
+            () ->
+                client
+                    .getSession()
+                    .getContext()
+                    .send(owner.getHost().getPeer(), request.setRequestId(1)));
+      }
+    }
+    runSeconds(1);
+    cluster.getNodes().forEach(this::restartThroughHandoff);
+
+    assertCommitted(startCommit(createBlindPut("9")));
+    verifyCurrentTimestamp();
+    assertThat(NodeState.getCount(nodeA, "timestamps_rejected")).isEqualTo(requests.size());
+  }
+
+  private List<Message.Builder> createRequests(TransactionId id, long timestamp) {
+    ByteString key = ByteString.copyFromUtf8(KEY);
+    long epoch = getRoute().getEpoch();
+    Change.Builder change =
+        Change.newBuilder().setReplace(Change.Replace.newBuilder().setExpectedVersion(1));
+    return List.of(
+        Message.newBuilder()
+            .setReadRequest(
+                ReadRequest.newBuilder()
+                    .setTimestamp(timestamp)
+                    .addEntries(ReadRequest.Entry.newBuilder().setKey(key).setEpoch(epoch))),
+        Message.newBuilder()
+            .setPinRequest(
+                PinRequest.newBuilder()
+                    .setPinId(1)
+                    .setRange(Shards.ROOT)
+                    .setEpoch(epoch)
+                    .setTimestamp(timestamp)
+                    .setLeaseMillis(60_000)),
+        Message.newBuilder()
+            .setLockRequest(
+                LockRequest.newBuilder()
+                    .setTransactionId(ByteString.copyFrom(id.toByteArray()))
+                    .setAttemptId(1)
+                    .setTimestamp(timestamp)
+                    .setExpiresAtMillis(timestamp / 1_000)
+                    .addEntries(
+                        LockRequest.Entry.newBuilder()
+                            .setKey(key)
+                            .setEpoch(epoch)
+                            .setChange(change))),
+        Message.newBuilder()
+            .setRepair(
+                Repair.newBuilder()
+                    .addRecords(
+                        Record.newBuilder()
+                            .setKey(key)
+                            .setVersion(2)
+                            .setValue(ByteString.copyFromUtf8("9"))
+                            .setTimestamp(timestamp))));
+  }
+
+  private void verifyCurrentTimestamp() {
+    verifyRecord(2, "9");
+    assertThat(NodeState.getStoredRecord(nodeA, KEY).getTimestamp() / 1_000)
+        .isLessThan(nodeA.getHost().getWallClockMillis() + 60_000);
+  }
+
+  private void setNodeClocks(Duration offset, boolean restarts) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setClockOffset(offset);
+      if (restarts) {
+        node.restart();
+      }
+    }
+    runSeconds(20);
+  }
+
+  private static NetworkClock getClock(SimulatedClient client) {
+    return client.getSession().getContext().clock();
+  }
+}
