@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.quorate</groupId>
   <artifactId>quorate-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Quorate</name>
   <description>A transactional key-value store for open peer-to-peer networks.</description>
@@ -33,6 +33,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Modules that run on Android set this to false. -->
     <animal.sniffer.skip>true</animal.sniffer.skip>
+    <!-- The third-party artifacts that a release copies into this module's jar. -->
+    <bundled.artifacts>none:none</bundled.artifacts>
+    <!-- Test classes run in this many JVMs for each module; C is the number of cores. -->
+    <test.forks>0.25C</test.forks>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
 
@@ -88,14 +92,47 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>${test.forks}</forkCount>
             <systemPropertyVariables>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.0</version>
+          <configuration>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>META-INF/*.SF</exclude>
+                  <exclude>META-INF/*.DSA</exclude>
+                  <exclude>META-INF/*.RSA</exclude>
+                  <exclude>META-INF/MANIFEST.MF</exclude>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>google/protobuf/**</exclude>
+                </excludes>
+              </filter>
+              <filter>
+                <artifact>org.bouncycastle:*</artifact>
+                <excludes>
+                  <exclude>META-INF/**</exclude>
+                  <exclude>**/*.properties</exclude>
+                </excludes>
+              </filter>
+              <filter>
+                <artifact>com.google.*:*</artifact>
+                <includes>
+                  <include>com/google/**</include>
+                </includes>
+              </filter>
+            </filters>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-install-plugin</artifactId>
@@ -230,11 +267,47 @@
         </plugins>
       </build>
     </profile>
+    <!-- `mvn -Pfast test` leaves out the tests that start node processes or take long. -->
+    <profile>
+      <id>fast</id>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+      </properties>
+    </profile>
     <!-- Adds the sources and Javadoc jars and the archive. release/build uses it. -->
     <profile>
       <id>release</id>
       <build>
         <plugins>
+          <!-- Renames the packages of libraries that an app may have in another version or variant. -->
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <configuration>
+              <relocations>
+                <relocation>
+                  <pattern>com.google.</pattern>
+                  <shadedPattern>org.quorate.shaded.google.</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.bouncycastle.</pattern>
+                  <shadedPattern>org.quorate.shaded.bouncycastle.</shadedPattern>
+                </relocation>
+              </relocations>
+            </configuration>
+            <executions>
+              <execution>
+                <id>relocate</id>
+                <goals>
+                  <goal>shade</goal>
+                </goals>
+                <configuration>
+                  <artifactSet>
+                    <includes>${bundled.artifacts}</includes>
+                  </artifactSet>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-source-plugin</artifactId>
             <version>3.3.1</version>

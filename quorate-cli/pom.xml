@@ -4,11 +4,16 @@
   <parent>
     <groupId>org.quorate</groupId>
     <artifactId>quorate-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>quorate-cli</artifactId>
   <name>Quorate command line</name>
   <description>The quorate command.</description>
+
+  <properties>
+    <!-- What only the simulator, the benchmarks and the fault test need. -->
+    <testkit.artifacts>org.quorate:quorate-testkit,*:jackson-databind,*:jackson-annotations,*:jackson-dataformat-toml,*:commons-rng-*</testkit.artifacts>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -48,41 +53,46 @@
 
   <build>
     <plugins>
-      <!-- One unsigned jar: the JVM verifies signed classes on each start and cannot archive them. -->
+      <!-- Unsigned jars: the JVM verifies signed classes on each start and cannot archive them. -->
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.0</version>
         <configuration>
-          <outputFile>${project.build.directory}/quorate.jar</outputFile>
           <createDependencyReducedPom>false</createDependencyReducedPom>
-          <filters>
-            <filter>
-              <artifact>*:*</artifact>
-              <excludes>
-                <exclude>META-INF/*.SF</exclude>
-                <exclude>META-INF/*.DSA</exclude>
-                <exclude>META-INF/*.RSA</exclude>
-                <exclude>META-INF/MANIFEST.MF</exclude>
-                <exclude>**/module-info.class</exclude>
-              </excludes>
-            </filter>
-          </filters>
-          <transformers>
-            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
-            <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
-              <mainClass>org.quorate.cli.QuorateCommand</mainClass>
-              <manifestEntries>
-                <Implementation-Version>${project.version}</Implementation-Version>
-                <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-              </manifestEntries>
-            </transformer>
-          </transformers>
         </configuration>
         <executions>
           <execution>
+            <id>product</id>
             <goals>
               <goal>shade</goal>
             </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/quorate.jar</outputFile>
+              <artifactSet>
+                <excludes>${testkit.artifacts}</excludes>
+              </artifactSet>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <mainClass>org.quorate.cli.QuorateCommand</mainClass>
+                  <manifestEntries>
+                    <Implementation-Version>${project.version}</Implementation-Version>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+          <execution>
+            <id>testkit</id>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/quorate-testkit.jar</outputFile>
+              <artifactSet>
+                <includes>${testkit.artifacts}</includes>
+                <excludes>org.quorate:quorate-cli</excludes>
+              </artifactSet>
+            </configuration>
           </execution>
         </executions>
       </plugin>
@@ -154,8 +164,9 @@
                 <configuration>
                   <executable>${java.home}/bin/java</executable>
                   <arguments>
-                    <argument>-jar</argument>
-                    <argument>${project.build.directory}/quorate.jar</argument>
+                    <argument>-cp</argument>
+                    <argument>${project.build.directory}/quorate.jar${path.separator}${project.build.directory}/quorate-testkit.jar</argument>
+                    <argument>org.quorate.cli.QuorateCommand</argument>
                     <argument>completion</argument>
                   </arguments>
                   <outputFile>${archive.directory}/share/bash-completion/completions/quorate</outputFile>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quorate</groupId>
     <artifactId>quorate-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>quorate-transport</artifactId>
   <name>Quorate transport</name>
@@ -12,6 +12,7 @@
 
   <properties>
     <animal.sniffer.skip>false</animal.sniffer.skip>
+    <bundled.artifacts>org.bouncycastle:*</bundled.artifacts>
   </properties>
 
   <dependencies>

@@ -15,6 +15,10 @@
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
+      <source>${project.build.directory}/quorate-testkit.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>${project.basedir}/../release/quorate-node.service</source>
       <outputDirectory>share/systemd</outputDirectory>
     </file>
@@ -32,7 +36,23 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- The rest is what the docs link to. -->
+        <include>CONTRIBUTING.md</include>
+        <include>benchmarks/**</include>
+        <include>clients/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>model/**</include>
+        <include>mutations/**</include>
+        <include>release/quorate-node.service</include>
+        <include>quorate-gateway/src/main/resources/**/openapi.json</include>
+        <include>quorate-testkit/src/main/resources/**</include>
       </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/dependency-reduced-pom.xml</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

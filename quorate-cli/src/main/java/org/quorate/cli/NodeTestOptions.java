@@ -40,7 +40,7 @@ final class NodeTestOptions {
   private boolean exitOnEndOfInput;
 
   /** Returns the injected delay and loss, or null unless the command line asks for them. */
-  @Nullable InjectedConditions createConditions() {
+  org.quorate.transport.@Nullable NetworkConditions createConditions() {
     if (networkProfile == null) {
       checkArgument(triggerFile == null, "--network-trigger needs --network-profile");
       return null;
