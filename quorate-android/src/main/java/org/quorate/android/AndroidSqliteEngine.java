@@ -1,5 +1,9 @@
 package org.quorate.android;
 
+import org.quorate.node.storage.DamagedFileException;
+import org.quorate.protocol.coordinator.TransactionBody;
+import org.quorate.protocol.wire.Row;
+import org.quorate.node.storage.SqliteEngine.Connection;
 import android.database.Cursor;
 import android.database.DatabaseUtils;
 import android.database.sqlite.SQLiteCursor;
@@ -10,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.storage.SqliteEngine;
-import org.quorate.protocol.runtime.CorruptStoreException;
 
 /**
  * The platform's SQLite, API 26 and later. Pass it to {@code NodeConfig.Builder.setStorageEngine}.
@@ -41,7 +44,7 @@ public final class AndroidSqliteEngine implements SqliteEngine {
     if (exception instanceof SQLiteDatabaseCorruptException
         || (exception.getClass() == SQLiteException.class
             && message.matches("(?s).*code 1\\b.*"))) {
-      throw new CorruptStoreException(message, exception);
+      throw new DamagedFileException(message, exception);
     }
     return new IOException(message, exception);
   }

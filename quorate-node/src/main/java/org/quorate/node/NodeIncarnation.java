@@ -36,6 +36,7 @@ final class NodeIncarnation {
   private final Consumer<StatusReply.Builder> statusExtension;
   private final Predicate<String> leaveHandler;
   private final NodeStateMachine stateMachine;
+  private final RejectionLog rejections;
 
   private NodeIncarnation(
       NodeRuntime runtime,
@@ -46,6 +47,7 @@ final class NodeIncarnation {
       throws IOException {
     this.runtime = runtime;
     this.leaveHandler = leaveHandler;
+    rejections = new RejectionLog(runtime.getLoop());
     this.statusExtension = statusExtension;
     endpoint = runtime.openEndpoint(config, invite.getSecret());
     store = runtime.openStore(invite, config.storeOptions);
@@ -130,6 +132,16 @@ final class NodeIncarnation {
     }
   }
 
+  /** Returns {@link NodeStateMachine#isRepaired}, or false if the state machine has stopped. */
+  boolean isRepaired() {
+    try {
+      return runtime.callOnLoop(stateMachine::isRepaired);
+    } catch (RuntimeException exception) {
+      LOGGER.debug("The state machine stopped before it reported its repair", exception);
+      return false;
+    }
+  }
+
   /** Starts {@link NodeStateMachine#drain}. Has no effect if the state machine has stopped. */
   void startDrain(boolean leaving, Runnable onDrained) {
     try {
@@ -167,6 +179,7 @@ final class NodeIncarnation {
   private StatusReply buildStatus() {
     StatusReply.Builder status =
         stateMachine.getStatus().toBuilder().addAllWarnings(store.getStorage().getWarnings());
+    status.addAllWarnings(rejections.getWarnings());
     statusExtension.accept(status);
     return status.build();
   }
@@ -180,11 +193,16 @@ final class NodeIncarnation {
       endpoint.send(sender, reply.setStatusReply(buildStatus()).build());
       return;
     }
+    if (store.getStorage().isBacklogFull()) {
+      // Outcomes, repairs and copies are not refused, and would fill the heap while a disk hangs.
+      runtime.getCounters().increment("messages_dropped_disk_backlog");
+      return;
+    }
     try {
       stateMachine.handleMessage(sender, message);
     } catch (IllegalArgumentException exception) {
       runtime.getCounters().increment("malformed_messages");
-      LOGGER.debug("Dropping a malformed message from {}", sender, exception);
+      rejections.reportRejection(sender, message, exception);
     }
   }
 }

@@ -9,6 +9,7 @@ import org.quorate.node.owner.RequestGate;
 import org.quorate.node.owner.TimestampFilter;
 import org.quorate.node.shard.AddressBook;
 import org.quorate.node.shard.Availability;
+import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.ShardManager;
@@ -62,7 +63,8 @@ public final class NodeStateMachine implements MessageHandler {
     requester = new Requester(forwarding);
     store = new NodeStore(storage, environment::getMonotonicMillis);
     StartLineage lineage =
-        new StartLineage(store, environment.createId(), settings.storeAuthentic());
+        new StartLineage(
+            store, environment.createId(), !store.clearLostRanges() && settings.storeAuthentic());
     routes = new RouteCache();
     NetworkClock clock = new NetworkClock(environment.scheduler());
     dht =
@@ -178,6 +180,11 @@ public final class NodeStateMachine implements MessageHandler {
         && !dht.handleMessage(sender, message)) {
       requester.dispatchReply(sender, message);
     }
+  }
+
+  /** Returns whether this node is an active owner, and waits for no role of an earlier start. */
+  public boolean isRepaired() {
+    return !roles.getRoles().isEmpty() && roles.getRoles().stream().allMatch(Role::holdsState);
   }
 
   /** Returns the recent round trip to other nodes; 0 if none has answered yet. */

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -19,7 +20,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.DataDirectory;
+import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.PeerInfo;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an incarnation running. It replaces one that fails, after an exponential backoff, and sets
- * the store aside first if it is corrupt. Thread-safe.
+ * the store aside first if no part of it can be kept. Thread-safe.
  */
 final class NodeSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeSupervisor.class);
@@ -37,6 +40,8 @@ final class NodeSupervisor {
 
   /** An incarnation that runs this long also resets the backoff. */
   private static final long MAX_BACKOFF_MILLIS = 30_000;
+
+  private static final long DAMAGED_DATA_CHECK_MILLIS = 2_000;
 
   private final DataDirectory directory;
   private final NodeConfig config;
@@ -53,6 +58,8 @@ final class NodeSupervisor {
 
   private final String leaveSecret = UUID.randomUUID().toString();
   private final CompletableFuture<Void> leaveRequested = new CompletableFuture<>();
+  private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+  private volatile boolean hasLeft;
   private final AtomicLong restartCount = new AtomicLong();
   private volatile @Nullable String failureWarning;
   private volatile @Nullable String corruptionWarning;
@@ -118,15 +125,58 @@ final class NodeSupervisor {
     }
   }
 
+  /** Hands off every shard, and then stops the node, deletes its records and marks it retired. */
+  void startLeaving() {
+    startDrain(
+        /* leaving= */ true,
+        () -> {
+          hasLeft = true;
+          requestStop();
+        });
+  }
+
+  /** Completes once the node is retired, and is cancelled if it stops before. */
+  CompletableFuture<Void> getRetirement() {
+    return retirement;
+  }
+
   /** Stops the node, unlocks the directory and waits for both. Idempotent. */
   void stop() {
-    stopRequested.countDown();
-    wakeUps.release();
+    requestStop();
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
   void awaitTermination() throws InterruptedException {
     thread.join();
+  }
+
+  private void requestStop() {
+    stopRequested.countDown();
+    wakeUps.release();
+  }
+
+  private void retireDirectory() {
+    try {
+      directory.deleteStores();
+      directory.writeText(TextFile.RETIRED, Instant.now().toString());
+      retirement.complete(null);
+    } catch (IOException exception) {
+      retirement.completeExceptionally(exception);
+    }
+  }
+
+  /** Damaged files may hold values that are deleted later, so a repaired owner keeps none. */
+  private void deleteDamagedDataIfRepaired() {
+    if (!incarnation.isRepaired()) {
+      return;
+    }
+    try {
+      directory.deleteDamagedData();
+      corruptionWarning = null;
+      LOGGER.info("The store is repaired; deleted the damaged files in {}", directory.getPath());
+    } catch (IOException exception) {
+      corruptionWarning = "Cannot delete the damaged files: " + exception + ".";
+    }
   }
 
   private boolean handleLeaveRequest(String secret) {
@@ -166,6 +216,10 @@ final class NodeSupervisor {
         }
         if (stopRequested.getCount() == 0) {
           incarnation.stop();
+          if (hasLeft) {
+            retireDirectory();
+          }
+          retirement.cancel(/* mayInterruptIfRunning= */ false);
           return;
         }
       }
@@ -178,12 +232,23 @@ final class NodeSupervisor {
   private @Nullable Throwable awaitFailure() {
     CompletableFuture<Throwable> failure = incarnation.getFailure();
     var unused = failure.thenRun(wakeUps::release);
-    wakeUps.acquireUninterruptibly();
+    boolean isAwake = false;
+    while (!isAwake && directory.hasDamagedData()) {
+      isAwake =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              wakeUps, DAMAGED_DATA_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+      deleteDamagedDataIfRepaired();
+    }
+    if (!isAwake) {
+      wakeUps.acquireUninterruptibly();
+    }
     if (!failure.isDone()) {
       return null;
     }
     incarnation.stop();
-    if (failure.join() instanceof CorruptStoreException corruption) {
+    // Opening the store finds the extent of damage to a file, but no value that fails to parse.
+    if (failure.join() instanceof CorruptStoreException corruption
+        && !(corruption instanceof DamagedFileException)) {
       pendingCorruption = corruption;
     }
     return failure.join();

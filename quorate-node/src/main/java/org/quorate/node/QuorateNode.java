@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,29 +39,27 @@ import org.quorate.protocol.wire.StatusReply;
  * }</pre>
  *
  * <p>A node runs until {@link #close}, on daemon threads, and recovers by itself. It retries writes
- * to a full or failing disk, and acknowledges nothing meanwhile. It moves a corrupt store aside and
- * continues with the same identity and an empty store, which its co-owners refill. After any other
- * internal error it restarts from its store, with backoff. {@link #getStatus} reports each case.
+ * to a full or failing disk, and acknowledges nothing meanwhile. It keeps the intact rows of a
+ * damaged store, and its co-owners replace the others. After any other internal error it restarts
+ * from its store, with backoff. {@link #getStatus} reports each case.
  */
 public final class QuorateNode implements AutoCloseable {
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long SHUTDOWN_POLL_MILLIS = 100;
 
-  private final DataDirectory directory;
   private final NodeSupervisor supervisor;
   private final Invite invite;
 
   /** Completes with true once the node holds no shard, or with false when it is closed. */
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
-  private final CompletableFuture<Void> retired = new CompletableFuture<>();
+  private QuorateNode(NodeSupervisor supervisor, Invite invite) {
 
-  private QuorateNode(DataDirectory directory, NodeSupervisor supervisor, Invite invite) {
-    this.directory = directory;
     this.supervisor = supervisor;
     this.invite = invite;
-    var unused = supervisor.getLeaveRequest().thenRun(this::startLeaving);
+    var unused = supervisor.getLeaveRequest().thenRun(supervisor::startLeaving);
+    unused = supervisor.getRetirement().thenRun(() -> drained.complete(true));
   }
 
   /** Like the other overload, with {@link Invite#DEFAULT_GENESIS}. */
@@ -141,7 +138,7 @@ public final class QuorateNode implements AutoCloseable {
       supervisor.stop();
       throw exception;
     }
-    return new QuorateNode(directory, supervisor, invite);
+    return new QuorateNode(supervisor, invite);
   }
 
   /** Like the other overload, with the default storage engine. */
@@ -234,13 +231,13 @@ public final class QuorateNode implements AutoCloseable {
   /**
    * Retires this node for good. Like {@link #drain}, but a configuration in which no other node can
    * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave.
-   * After a result of true, close the node; its data directory is marked as retired and may be
-   * deleted.
+   * After a result of true the node has stopped and its records are deleted; its data directory is
+   * marked as retired and may be deleted too.
    */
   public boolean leave(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    startLeaving();
-    return awaitCompletion(retired, timeout);
+    supervisor.startLeaving();
+    return awaitCompletion(supervisor.getRetirement(), timeout);
   }
 
   /**
@@ -248,7 +245,7 @@ public final class QuorateNode implements AutoCloseable {
    * leave}, and fails if it is closed first. Its callbacks must not block.
    */
   public CompletableFuture<Void> getRetirement() {
-    return retired.thenApply(unused -> unused);
+    return supervisor.getRetirement().thenApply(unused -> unused);
   }
 
   /** Blocks until another thread has closed this node. */
@@ -264,21 +261,6 @@ public final class QuorateNode implements AutoCloseable {
   public void close() {
     supervisor.stop();
     drained.complete(false);
-    retired.cancel(/* mayInterruptIfRunning= */ false);
-  }
-
-  private void startLeaving() {
-    supervisor.startDrain(/* leaving= */ true, this::markRetired);
-  }
-
-  private void markRetired() {
-    try {
-      directory.writeText(TextFile.RETIRED, Instant.now().toString());
-      retired.complete(null);
-    } catch (IOException exception) {
-      retired.completeExceptionally(exception);
-    }
-    drained.complete(true);
   }
 
   private static void checkTimeout(Duration timeout) {

@@ -72,6 +72,10 @@ final class LoopbackClient implements AutoCloseable {
     return reply.getStatusReply();
   }
 
+  void sendMessage(Peer peer, Message.Builder message) {
+    loop.execute(() -> session.getContext().send(peer, message));
+  }
+
   @Override
   public void close() {
     loop.close();

@@ -19,7 +19,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.TestFiles;
+import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -157,19 +160,58 @@ class QuorateNodeTest {
     QuorateNode second = joinNetwork("second", "third").get(0);
     founderFault.set(new CorruptStoreException("injected corruption", null));
     waitForStatus(founder, status -> status.getWarningsList().toString().contains("was corrupt"));
+    assertThat(root.resolve("founder/damaged-1/rows.db")).exists();
     waitForOwnership(founder, 3);
-
     second.close();
-    TestFiles.flipBits(root.resolve("second/store/redo.db"), 4096, 0xff);
+    TestFiles.flipBits(root.resolve("second/store/rows.db"), 0, 0xff);
     QuorateNode refilled = startNode(configureNode("second"));
+    assertThat(root.resolve("second/damaged-1/rows.db")).exists();
     waitForOwnership(refilled, 3);
 
-    assertThat(root.resolve("founder/damaged-1/rows.db")).exists();
-    assertThat(root.resolve("second/damaged-1/rows.db")).exists();
+    waitForStatus(founder, status -> Files.notExists(root.resolve("founder/damaged-1")));
+    waitForStatus(refilled, status -> Files.notExists(root.resolve("second/damaged-1")));
     assertThat(refilled.getPeer()).isEqualTo(second.getPeer());
     // Only the two refilled nodes remain.
     nodes.get(2).close();
     verifyRecord(refilled);
+  }
+
+  @Test
+  void nodeWhoseStoreIsDeletedRestartsAndIsRefilled() throws Exception {
+    List<QuorateNode> others = joinNetwork("second", "third");
+
+    DurableFiles.deleteDirectory(root.resolve("founder/store"));
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      client.putValue("other", "value");
+    }
+
+    waitForStatus(founder, status -> status.getCountersOrThrow("node_restarts") == 1);
+    waitForOwnership(founder, 3);
+    others.get(0).close();
+    verifyRecord(founder);
+  }
+
+  @Test
+  void replacedValueLeavesTheFilesOfAnIdleOwner() throws Exception {
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      client.putValue("key", "confidential");
+      client.putValue("key", "");
+    }
+
+    waitForStatus(
+        founder,
+        status -> !TestFiles.readAllFiles(root.resolve("founder/store")).contains("confidential"));
+  }
+
+  @Test
+  void illegalArgumentInHandlerBecomesWarning() throws Exception {
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      client.sendMessage(
+          founder.getPeer(), Message.newBuilder().setHandoff(Handoff.getDefaultInstance()));
+
+      waitForStatus(
+          founder, status -> status.getWarningsList().toString().contains("A HANDOFF message"));
+    }
   }
 
   @Test
@@ -178,6 +220,7 @@ class QuorateNodeTest {
     assertThat(founder.drain(Duration.ofSeconds(2))).isFalse();
 
     assertThat(founder.leave(TIMEOUT)).isTrue();
+    assertThat(TestFiles.readAllFiles(root.resolve("founder"))).doesNotContain("value");
     founder.close();
 
     verifyRecord(others.get(0));

@@ -154,6 +154,17 @@ public final class NodeStore {
     storage.delete(key);
   }
 
+  /** Deletes the reports of keys lost to damage, and returns whether there was one. */
+  public boolean clearLostRanges() {
+    List<ByteString> keys = new ArrayList<>();
+    storage.scan(
+        Storage.LOST_RANGE_PREFIX,
+        Storage.LOST_RANGE_PREFIX.concat(ByteString.fromHex("ffff")),
+        (key, end) -> keys.add(key));
+    keys.forEach(storage::delete);
+    return !keys.isEmpty();
+  }
+
   /** Raises the write sequence number, and runs {@code callback} once all writes are durable. */
   public void sync(Runnable callback) {
     long number = ++sequence;
@@ -185,6 +196,6 @@ public final class NodeStore {
 
   /** Returns whether so much is waiting for the disk that new work has to be refused. */
   public boolean isBacklogged() {
-    return syncStartMillis.size() > 16_384 || storage.getBacklogBytes() > 16L << 20;
+    return syncStartMillis.size() > 16_384 || storage.isBacklogged();
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +18,13 @@ import org.quorate.protocol.runtime.Scheduler;
 public final class DataDirectory implements Closeable {
 
   private static final String STORE_NAME = "store";
+  private static final String LATEST_DAMAGED_NAME = "damaged-1";
+  private static final String PREVIOUS_DAMAGED_NAME = "damaged-2";
+  private static final ImmutableList<String> DAMAGED_DATA_NAMES =
+      ImmutableList.of(
+          LATEST_DAMAGED_NAME,
+          PREVIOUS_DAMAGED_NAME,
+          STORE_NAME + "/" + RowTableOpener.DAMAGED_PAGES_NAME);
 
   /** The small text files beside the store. */
   public enum TextFile {
@@ -139,14 +147,33 @@ public final class DataDirectory implements Closeable {
    * Moves the closed store to the returned path. Keeps the previous damaged store, but no older.
    */
   public Path quarantineStore() throws IOException {
-    Path latestCopy = path.resolve("damaged-1");
-    Path previousCopy = path.resolve("damaged-2");
+    Path latestCopy = path.resolve(LATEST_DAMAGED_NAME);
+    Path previousCopy = path.resolve(PREVIOUS_DAMAGED_NAME);
     if (Files.exists(latestCopy)) {
       DurableFiles.deleteDirectory(previousCopy);
       DurableFiles.moveFile(latestCopy, previousCopy);
     }
     DurableFiles.moveFile(storeDirectory, latestCopy);
     return latestCopy;
+  }
+
+  /** Returns whether a quarantined store or the remains of damaged pages exist. */
+  public boolean hasDamagedData() {
+    return DAMAGED_DATA_NAMES.stream().anyMatch(name -> Files.exists(path.resolve(name)));
+  }
+
+  /** Deletes the quarantined stores and the remains of damaged pages. */
+  public void deleteDamagedData() throws IOException {
+    for (String name : DAMAGED_DATA_NAMES) {
+      DurableFiles.deleteDirectory(path.resolve(name));
+    }
+  }
+
+  /** Deletes every file that holds records. The store must be closed. */
+  public void deleteStores() throws IOException {
+    deleteDamagedData();
+    DurableFiles.deleteDirectory(storeDirectory);
+    DurableFiles.syncFile(path);
   }
 
   /** Releases the lock. */

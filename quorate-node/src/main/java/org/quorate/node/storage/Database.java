@@ -9,21 +9,27 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.zip.CRC32;
 import org.quorate.node.storage.SqliteEngine.Connection;
-import org.quorate.protocol.runtime.CorruptStoreException;
 
-/** Settings and integrity checks that the redo log and the row table share. */
+/** Settings and integrity checks of the store's files. */
 final class Database {
   private static final int WRITE_VERSION_OFFSET = 18;
   private static final int REWRITE_BUFFER_BYTES = 64 * 1024;
 
   private Database() {}
 
+  /** Opens {@code file}, which this process does not have open, after a stop of any kind. */
+  static Connection openRecovered(SqliteEngine engine, Path file) throws IOException {
+    verifyHeader(file);
+    rewriteFile(file.resolveSibling(file.getFileName() + "-wal"));
+    return engine.openDatabase(file);
+  }
+
   /**
    * Checks the write version in the header of {@code file}; above 2, SQLite refuses every write
    * with the error of a read-only disk. Call it before SQLite opens the file, because closing a
    * file releases all of the process's locks on it.
    */
-  static void verifyHeader(Path file) throws IOException {
+  private static void verifyHeader(Path file) throws IOException {
     if (Files.exists(file)) {
       try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "r")) {
         access.seek(WRITE_VERSION_OFFSET);
@@ -40,11 +46,10 @@ final class Database {
       "synchronous = FULL",
       // On macOS, fsync alone does not flush the drive's cache.
       "fullfsync = ON",
-      "secure_delete = OFF",
+      "secure_delete = ON",
       "cell_size_check = ON",
       "temp_store = MEMORY",
       "wal_autocheckpoint = 500",
-      "journal_size_limit = 8388608",
       "cache_size = -" + cacheKibibytes
     };
     for (String pragma : pragmas) {
@@ -53,14 +58,13 @@ final class Database {
   }
 
   /**
-   * Makes durable the commits that a killed process left in the WAL of {@code file}, before SQLite
-   * reads them. A sync alone is not enough: after a failed sync, Linux marks the pages clean
-   * although they are only in memory, so they are written again first.
+   * Makes durable what a killed process left in the log {@code file}, before it is read. A sync
+   * alone is not enough: after a failed sync, Linux marks the pages clean although they are only in
+   * memory, so they are written again first.
    */
-  static void rewriteWriteAheadLog(Path file) throws IOException {
-    Path walFile = file.resolveSibling(file.getFileName() + "-wal");
-    if (Files.exists(walFile)) {
-      try (RandomAccessFile access = new RandomAccessFile(walFile.toFile(), "rw")) {
+  static void rewriteFile(Path file) throws IOException {
+    if (Files.exists(file)) {
+      try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
         byte[] buffer = new byte[REWRITE_BUFFER_BYTES];
         for (int length = access.read(buffer); length > 0; length = access.read(buffer)) {
           access.seek(access.getFilePointer() - length);
@@ -72,12 +76,15 @@ final class Database {
   }
 
   /** Checks the b-trees and the free list, whose damage can hide rows or lose later writes. */
-  static void verifyStructure(Connection connection, Path file) throws IOException {
-    long errorCount =
-        queryLong(
-            connection,
-            "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'");
-    checkIntegrity(errorCount == 0, "%s fails SQLite's integrity check", file);
+  static boolean hasValidStructure(Connection connection) throws IOException {
+    try {
+      return queryLong(
+              connection,
+              "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check <> 'ok'")
+          == 0;
+    } catch (DamagedFileException exception) {
+      return false;
+    }
   }
 
   /** Returns the first column of the first row of {@code sql}, or 0 if there is no row. */
@@ -102,11 +109,11 @@ final class Database {
     return checksum.getValue();
   }
 
-  /** Throws {@link CorruptStoreException} unless {@code condition} holds. */
+  /** Throws {@link DamagedFileException} unless {@code condition} holds. */
   @FormatMethod
   static void checkIntegrity(boolean condition, String format, Object... arguments) {
     if (!condition) {
-      throw new CorruptStoreException(String.format(Locale.ROOT, format, arguments), null);
+      throw new DamagedFileException(String.format(Locale.ROOT, format, arguments), null);
     }
   }
 }

@@ -13,9 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.protocol.files.DurableFiles;
-import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.Row;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
@@ -87,7 +87,7 @@ public final class JdbcSqliteEngine implements SqliteEngine {
   private static IOException translateException(Path file, SQLException exception) {
     String message = file + ": " + exception.getMessage();
     if (CORRUPTION_CODES.contains(exception.getErrorCode())) {
-      throw new CorruptStoreException(message, exception);
+      throw new DamagedFileException(message, exception);
     }
     return new IOException(message, exception);
   }

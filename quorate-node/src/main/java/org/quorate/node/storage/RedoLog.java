@@ -1,135 +1,197 @@
 package org.quorate.node.storage;
 
-import static org.quorate.node.storage.Database.checkIntegrity;
-import static org.quorate.node.storage.Database.computeChecksum;
-
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
-import org.quorate.node.storage.SqliteEngine.Connection;
-import org.quorate.protocol.runtime.CorruptStoreException;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.files.DurableFiles;
 
 /**
- * The writes since the last checkpoint, as consecutively numbered segments. A batch is one
- * transaction, and one segment unless it is large. Used by one thread at a time.
+ * The writes since the last checkpoint, as consecutively numbered batches. Each checkpoint starts a
+ * file, named after its first batch, and then deletes the earlier ones. Used by one thread at a
+ * time, except for {@link #deleteFilesBefore}.
  */
-final class RedoLog {
-  /** A segment ends at the first entry past this size. Android cannot read a row above 2 MiB. */
-  private static final int SEGMENT_BYTES = 256 * 1024;
+final class RedoLog implements Closeable {
 
-  // The kinds of entries in a segment.
-  private static final int DELETION = 0;
-  private static final int PUT = 1;
-  private static final int INSERTION = 2;
+  /** Makes the data of a file durable. */
+  interface Syncer {
+    void syncData(FileChannel channel) throws IOException;
+  }
 
-  private final Connection connection;
-  private final Path file;
+  private static final Pattern FILE_NAME = Pattern.compile("redo-(\\d{1,18})\\.log");
 
-  /** The sequence number of the last durable segment; 0 if there has never been one. */
+  /** A file grows by zeros in steps between these sizes, so that most syncs write no metadata. */
+  private static final long MIN_GROWTH_BYTES = 16 * 1024;
+
+  private static final long MAX_GROWTH_BYTES = 256 * 1024;
+
+  private final Path directory;
+  private final Syncer syncer;
+
+  /** The sequence number of the last durable batch; 0 if there has never been one. */
   private long lastSequence;
 
-  /** Segments below this sequence number are deleted. */
-  private long truncatedSequence;
+  /** Null until the first append, so that opening a damaged log erases no evidence. */
+  private @Nullable OpenFile current;
 
-  RedoLog(Connection connection, Path file) throws IOException {
-    this.connection = connection;
-    this.file = file;
-    Database.configureConnection(connection, /* cacheKibibytes= */ 256);
-    connection.execute(
-        "CREATE TABLE IF NOT EXISTS segments"
-            + " (sequence INTEGER PRIMARY KEY, checksum INTEGER, entries BLOB)");
+  private static final class OpenFile {
+    final RandomAccessFile access;
+    final OpenFileGuard guard;
+
+    /** A file starts with the sequence number of its first batch. */
+    long writtenBytes = Long.BYTES;
+
+    long allocatedBytes = Long.BYTES;
+
+    OpenFile(Path file) throws IOException {
+      guard = new OpenFileGuard(file);
+      access = new RandomAccessFile(file.toFile(), "rw");
+    }
+  }
+
+  RedoLog(Path directory, Syncer syncer) {
+    this.directory = directory;
+    this.syncer = syncer;
+  }
+
+  /** Durably creates an empty file for the batches from {@code firstSequence} on. */
+  static Path createFile(Path directory, long firstSequence) throws IOException {
+    Path file = directory.resolve("redo-" + firstSequence + ".log");
+    DurableFiles.replaceFile(file, Longs.toByteArray(firstSequence));
+    return file;
   }
 
   long getLastSequence() {
     return lastSequence;
   }
 
-  /** Verifies the log, and passes the entries after {@code checkpointSequence} to the consumer. */
-  void replayEntries(long checkpointSequence, Consumer<Entry> consumer) throws IOException {
-    Database.verifyStructure(connection, file);
-    long storedSequence = Database.queryLong(connection, "SELECT max(sequence) FROM segments");
-    lastSequence = checkpointSequence;
-    connection.query(
-        "SELECT sequence, checksum, entries FROM segments WHERE sequence > ? ORDER BY sequence",
-        row -> {
-          long sequence = ++lastSequence;
-          byte[] segment = row.getBytes(2);
-          if (row.getLong(0) != sequence
-              || segment == null
-              || row.getLong(1) != computeChecksum(sequence, segment)) {
-            throw new CorruptStoreException(
-                file + ": segment " + sequence + " is missing or fails its checksum", null);
-          }
-          CodedInputStream input = CodedInputStream.newInstance(segment);
-          while (!input.isAtEnd()) {
-            ByteString key = input.readBytes();
-            int kind = input.readUInt32();
-            consumer.accept(
-                new Entry(key, kind == DELETION ? null : input.readBytes(), kind == INSERTION));
-          }
-          return true;
-        },
-        checkpointSequence);
-    checkIntegrity(
-        storedSequence == lastSequence,
-        "%s ends at segment %d, expected %d",
-        file,
-        storedSequence,
-        lastSequence);
-  }
-
   /**
-   * Appends {@code batch} with one sync, and deletes the segments below {@code checkpointSequence}.
-   * The segment at that number stays, to show where the log ended. Safe to retry after a failure.
+   * Passes the entries after {@code checkpointSequence} to {@code sink}, up to the first batch that
+   * is missing or damaged. Returns false if the log shows that a synced batch is lost.
    */
-  void appendBatch(List<Entry> batch, long checkpointSequence) throws IOException {
-    long[] sequence = {lastSequence};
-    connection.runTransaction(
-        () -> {
-          if (checkpointSequence > truncatedSequence) {
-            connection.execute("DELETE FROM segments WHERE sequence < ?", checkpointSequence);
-          }
-          int startIndex = 0;
-          int segmentBytes = 0;
-          for (int index = 0; index < batch.size(); index++) {
-            segmentBytes += computeEncodedSize(batch.get(index));
-            if (segmentBytes >= SEGMENT_BYTES || index == batch.size() - 1) {
-              insertSegment(++sequence[0], batch.subList(startIndex, index + 1), segmentBytes);
-              startIndex = index + 1;
-              segmentBytes = 0;
-            }
-          }
-        });
-    lastSequence = sequence[0];
-    truncatedSequence = checkpointSequence;
+  boolean replayEntries(long checkpointSequence, EntrySink sink) throws IOException {
+    lastSequence = checkpointSequence;
+    NavigableMap<Long, Path> files = listFiles().tailMap(checkpointSequence, false);
+    boolean isComplete = checkpointSequence == 0;
+    for (Map.Entry<Long, Path> file : files.entrySet()) {
+      if (file.getKey() != lastSequence + 1) {
+        return false;
+      }
+      Long nextFileSequence = files.higherKey(file.getKey());
+      isComplete =
+          replayFile(
+              file.getValue(), nextFileSequence == null ? Long.MAX_VALUE : nextFileSequence, sink);
+    }
+    return isComplete;
   }
 
-  private void insertSegment(long sequence, List<Entry> entries, int size) throws IOException {
-    byte[] segment = new byte[size];
-    CodedOutputStream output = CodedOutputStream.newInstance(segment);
-    for (Entry entry : entries) {
-      ByteString value = entry.value();
-      output.writeBytesNoTag(entry.key());
-      output.writeUInt32NoTag(value == null ? DELETION : entry.isInsertion() ? INSERTION : PUT);
-      if (value != null) {
-        output.writeBytesNoTag(value);
+  /** Appends batch {@code sequence} with one sync, unless it is durable. Safe to retry. */
+  void appendBatch(long sequence, List<Entry> entries) throws IOException {
+    if (sequence <= lastSequence) {
+      return;
+    }
+    OpenFile file = current == null ? startFile() : current;
+    byte[] batch = BatchCodec.encodeBatch(sequence, entries);
+    long end = file.writtenBytes + batch.length;
+    long allocatedBytes = file.allocatedBytes;
+    file.access.seek(file.writtenBytes);
+    file.access.write(batch);
+    if (end > allocatedBytes) {
+      long growthBytes = Longs.constrainToRange(end, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
+      file.access.write(new byte[(int) growthBytes]);
+      allocatedBytes = end + growthBytes;
+    }
+    syncer.syncData(file.access.getChannel());
+    file.guard.verifyFile(allocatedBytes);
+    file.allocatedBytes = allocatedBytes;
+    file.writtenBytes = end;
+    lastSequence = sequence;
+  }
+
+  /** Ends the current file, for a checkpoint of all batches so far. Safe to retry. */
+  void rotateFile() throws IOException {
+    startFile();
+  }
+
+  /** Deletes the files that start before {@code sequence}, at which a file must start. */
+  void deleteFilesBefore(long sequence) throws IOException {
+    for (Path file : listFiles().headMap(sequence).values()) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    OpenFile file = current;
+    current = null;
+    if (file != null) {
+      file.access.close();
+    }
+  }
+
+  private OpenFile startFile() throws IOException {
+    close();
+    // Files beyond a lost batch must not be replayed once the numbers reach them again.
+    for (Path file : listFiles().tailMap(lastSequence + 2).values()) {
+      Files.delete(file);
+    }
+    OpenFile file = new OpenFile(createFile(directory, lastSequence + 1));
+    current = file;
+    return file;
+  }
+
+  private boolean replayFile(Path file, long endSequence, EntrySink sink) throws IOException {
+    Database.rewriteFile(file);
+    ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (log.capacity() < Long.BYTES || log.getLong(0) != lastSequence + 1) {
+      return false;
+    }
+    int offset = Long.BYTES;
+    while (lastSequence + 1 < endSequence) {
+      int length = BatchCodec.verifyBatch(log, offset, lastSequence + 1);
+      if (length < 0) {
+        break;
+      }
+      offset += BatchCodec.HEADER_BYTES;
+      BatchCodec.decodeEntries(CodedInputStream.newInstance(log.array(), offset, length), sink);
+      offset += length;
+      lastSequence++;
+    }
+    // A power loss can tear only the last batch, because the next is written after its sync.
+    for (; offset < log.capacity(); offset++) {
+      if (BatchCodec.hasHeader(log, offset, lastSequence + 2, lastSequence + log.capacity())) {
+        return false;
       }
     }
-    connection.execute(
-        "INSERT OR REPLACE INTO segments VALUES (?, ?, ?)",
-        sequence,
-        computeChecksum(sequence, segment),
-        segment);
+    return true;
   }
 
-  private static int computeEncodedSize(Entry entry) {
-    ByteString value = entry.value();
-    return CodedOutputStream.computeBytesSizeNoTag(entry.key())
-        + 1
-        + (value == null ? 0 : CodedOutputStream.computeBytesSizeNoTag(value));
+  private NavigableMap<Long, Path> listFiles() throws IOException {
+    NavigableMap<Long, Path> files = new TreeMap<>();
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      for (Path child : children) {
+        Matcher matcher = FILE_NAME.matcher(String.valueOf(child.getFileName()));
+        if (matcher.matches()) {
+          files.put(Long.parseLong(matcher.group(1)), child);
+        }
+      }
+    } catch (NoSuchFileException exception) {
+      throw new DamagedFileException(directory + " was deleted while it was open", exception);
+    }
+    return files;
   }
 }

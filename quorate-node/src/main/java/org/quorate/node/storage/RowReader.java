@@ -1,98 +1,117 @@
 package org.quorate.node.storage;
 
-import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.storage.BlockPage.Cell;
 import org.quorate.node.storage.SqliteEngine.Connection;
-import org.quorate.node.storage.SqliteEngine.Row;
-import org.quorate.protocol.runtime.CorruptStoreException;
 
-/** Reads the row table and verifies each row's checksum. Used by one thread at a time. */
+/**
+ * Reads the row table, and verifies each page against the index. Used by one thread at a time.
+ *
+ * <p>A checkpoint overwrites pages in place while reads go on. A page that fails its checksum is
+ * therefore read again under the checkpoint's index. Both indexes give the same result for every
+ * key that the checkpoint does not change.
+ */
 final class RowReader {
-  private static final String VALUE_COLUMNS =
-      "checksum, coalesce(value, (SELECT value FROM large_values WHERE key = entries.key))";
-  private static final String SELECT_ONE =
-      "SELECT " + VALUE_COLUMNS + " FROM entries WHERE key = ?";
 
-  /** Selects every row, in the column order that {@link #decodeEntry} expects. */
-  static final String SELECT_ALL = "SELECT " + VALUE_COLUMNS + ", key FROM entries";
-
-  /** Android's cursor evaluates a whole query before it returns a row, so scans use pages. */
-  private static final int PAGE_ROW_COUNT = 128;
-
-  private static final String SELECT_PAGE =
-      SELECT_ALL + " WHERE key >= ? AND key < ? ORDER BY key LIMIT " + PAGE_ROW_COUNT;
-  private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-
-  private final Connection connection;
+  private final PageTable pages;
   private final Path file;
+  private final Supplier<BlockIndex> latestIndex;
+  private BlockIndex index;
 
-  RowReader(Connection connection, Path file) throws IOException {
-    this.connection = connection;
+  /** Creates a reader; {@code latestIndex} changes before a checkpoint commits. */
+  RowReader(Connection connection, Path file, Supplier<BlockIndex> latestIndex) throws IOException {
+    this.pages = new PageTable(connection);
     this.file = file;
+    this.latestIndex = latestIndex;
+    index = latestIndex.get();
     Database.configureConnection(connection, /* cacheKibibytes= */ 2048);
+  }
+
+  /** Returns the value of {@code cell}, or null if one of its pages fails its checksum. */
+  static @Nullable ByteString readValue(PageTable pages, int[] checksums, Cell cell)
+      throws IOException {
+    if (!cell.hasOverflow()) {
+      return cell.content();
+    }
+    byte[] value = new byte[cell.valueLength()];
+    int pageId = cell.getOverflowPageId();
+    for (int offset = 0; offset < value.length; offset += BlockPage.OVERFLOW_PAYLOAD_BYTES) {
+      byte[] page = pages.readVerifiedPage(pageId, checksums);
+      if (page == null) {
+        return null;
+      }
+      int length = Math.min(BlockPage.OVERFLOW_PAYLOAD_BYTES, value.length - offset);
+      System.arraycopy(page, BlockPage.OVERFLOW_HEADER_BYTES, value, offset, length);
+      pageId = ByteBuffer.wrap(page).getInt(1);
+    }
+    return UnsafeByteOperations.unsafeWrap(value);
+  }
+
+  /** Switches to the index of a checkpoint that has committed. */
+  void adoptLatestIndex() {
+    index = latestIndex.get();
   }
 
   /** Returns the entry of {@code key}, whose value is null if there is no such row. */
   Entry readEntry(ByteString key) throws IOException {
-    byte[] keyBytes = key.toByteArray();
+    byte[] start = key.toByteArray();
     @Nullable ByteString[] value = {null};
-    connection.query(
-        SELECT_ONE,
-        row -> {
-          value[0] = decodeValue(file, keyBytes, row);
+    scanRange(
+        start,
+        Arrays.copyOf(start, start.length + 1),
+        entry -> {
+          value[0] = entry.value();
           return false;
-        },
-        (Object) keyBytes);
+        });
     return new Entry(key, value[0]);
   }
 
   /** Visits the rows in [{@code start}, {@code end}) until {@code visitor} returns false. */
   void scanEntries(ByteString start, ByteString end, Predicate<Entry> visitor) throws IOException {
-    @Nullable ByteString[] nextStart = {start};
-    for (ByteString pageStart = start; pageStart != null; pageStart = nextStart[0]) {
-      nextStart[0] = null;
-      int[] rowCount = {0};
-      connection.query(
-          SELECT_PAGE,
-          row -> {
-            Entry entry = decodeEntry(file, row);
-            boolean continuing = visitor.test(entry);
-            if (continuing && ++rowCount[0] == PAGE_ROW_COUNT) {
-              nextStart[0] = entry.key().concat(ZERO_BYTE);
-            }
-            return continuing;
-          },
-          pageStart.toByteArray(),
-          end.toByteArray());
+    scanRange(start.toByteArray(), end.toByteArray(), visitor);
+  }
+
+  private void scanRange(byte[] start, byte[] end, Predicate<Entry> visitor) throws IOException {
+    byte[] failedKey = scanBlocks(index, start, end, visitor);
+    if (failedKey != null && scanBlocks(latestIndex.get(), failedKey, end, visitor) != null) {
+      throw new DamagedFileException(file + ": a page fails its checksum", null);
     }
   }
 
-  /** Decodes and verifies a row of {@link #SELECT_ALL}. */
-  static Entry decodeEntry(Path file, Row row) throws IOException {
-    byte[] key = row.getBytes(2);
-    if (key == null) {
-      throw new CorruptStoreException(file + " has a row with no key", null);
+  /** Returns null, or the first unvisited key if a page fails its checksum. */
+  private byte @Nullable [] scanBlocks(
+      BlockIndex blocks, byte[] start, byte[] end, Predicate<Entry> visitor) throws IOException {
+    byte[] nextKey = start;
+    for (int blockIndex = Math.max(0, blocks.findBlockIndex(start));
+        blockIndex < blocks.blocks.size() && BlockPage.KEY_ORDER.compare(nextKey, end) < 0;
+        blockIndex++) {
+      byte[] content =
+          pages.readVerifiedPage(blocks.blocks.get(blockIndex).pageId(), blocks.checksums);
+      if (content == null) {
+        return nextKey;
+      }
+      BlockPage page = new BlockPage(content);
+      for (Cell cell = page.readCell(start);
+          cell != null && BlockPage.KEY_ORDER.compare(cell.key(), end) < 0;
+          cell = page.readCell(start)) {
+        ByteString value = readValue(pages, blocks.checksums, cell);
+        if (value == null) {
+          return cell.key();
+        }
+        if (!visitor.test(new Entry(UnsafeByteOperations.unsafeWrap(cell.key()), value))) {
+          return null;
+        }
+      }
+      nextKey = page.highKey;
     }
-    return new Entry(UnsafeByteOperations.unsafeWrap(key), decodeValue(file, key, row));
-  }
-
-  /** Returns a row's checksum. It covers the key's length, the key and the value. */
-  static long computeRowChecksum(byte[] key, byte[] value) {
-    return Database.computeChecksum(key.length, key, value);
-  }
-
-  private static ByteString decodeValue(Path file, byte[] key, Row row) throws IOException {
-    byte[] value = row.getBytes(1);
-    if (value == null || row.getLong(0) != computeRowChecksum(key, value)) {
-      String keyPrefix = BaseEncoding.base16().encode(key, 0, Math.min(key.length, 9));
-      throw new CorruptStoreException(
-          file + ": the row whose key starts with 0x" + keyPrefix + " fails its checksum", null);
-    }
-    return UnsafeByteOperations.unsafeWrap(value);
+    return null;
   }
 }

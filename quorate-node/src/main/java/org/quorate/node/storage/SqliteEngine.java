@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A binding to SQLite 3.18 or later. The store supplies all SQL.
  *
- * <p>Every method throws {@link org.quorate.protocol.runtime.CorruptStoreException} if SQLite
- * reports a damaged file or schema, and {@link IOException} for any other failure, such as a full
- * disk. Statement arguments are {@code Long}, {@code byte[]} or null.
+ * <p>Every method throws {@link DamagedFileException} if SQLite reports a damaged file or schema,
+ * and {@link IOException} for any other failure, such as a full disk. Statement arguments are
+ * {@code Long}, {@code byte[]} or null.
  */
 public interface SqliteEngine {
   /** Opens or creates the database {@code file} in write-ahead-log mode. */

@@ -3,6 +3,7 @@ package org.quorate.node.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,9 +26,9 @@ import org.quorate.protocol.runtime.Timer;
  * sync.
  *
  * <p>A write enters the overlay and the open batch. Between two tasks the batch is cut, and one
- * thread appends it to the {@link RedoLog} with one sync. A full overlay is frozen at a cut; once
- * that batch is durable, a second thread checkpoints it into the {@link RowTable}. A read consults
- * the cache, the overlay, the frozen overlay and the table, in that order.
+ * thread appends it to the {@link RedoLog} with one sync. An overlay that is full or old is frozen
+ * at a cut; once that batch is durable, a second thread checkpoints it into the {@link RowTable}. A
+ * read consults the cache, the overlay, the frozen overlay and the table, in that order.
  *
  * <p>If a task throws, its writes may be incomplete: call {@link #close} before the next task.
  */
@@ -36,10 +37,13 @@ public final class SqliteStorage implements Storage, Closeable {
   private static final long UNSYNCED_DELAY_MILLIS = 1000;
 
   /** Bounds the redo log, as a multiple of the overlay's size, when writes keep coalescing. */
-  private static final int LOG_SIZE_FACTOR = 8;
+  private static final int LOG_SIZE_FACTOR = 2;
 
-  /** Approximate disk and heap cost of an entry in a batch, beyond its payload. */
-  private static final int BATCH_ENTRY_BYTES = 16;
+  /** The approximate heap cost of an entry in a batch, beyond its payload. */
+  private static final int BATCH_ENTRY_BYTES = 100;
+
+  /** The backlog always has room for a few of the largest transactions. */
+  private static final long MIN_BACKLOG_BYTES = 4 << 20;
 
   private static final int MAX_CACHED_PAYLOAD_BYTES = 512;
 
@@ -49,10 +53,17 @@ public final class SqliteStorage implements Storage, Closeable {
   /** The cache entries that are kept under a low load. */
   private static final int MIN_CACHE_ENTRY_COUNT = 4096;
 
-  /** An overlay this old is checkpointed at a fraction of its size, to keep the heap small. */
-  private static final long EARLY_CHECKPOINT_MILLIS = 10_000;
+  /**
+   * An overlay this old is checkpointed at any size. That erases replaced and deleted values from
+   * every file, and keeps the heap small.
+   */
+  private static final long MAX_OVERLAY_AGE_MILLIS = 10_000;
 
-  private static final int EARLY_CHECKPOINT_DIVISOR = 32;
+  /** Pages that nobody reads are verified at this pace: 2.2 GB a day. */
+  private static final long SCRUB_INTERVAL_MILLIS = 40_000;
+
+  private static final int SCRUB_PAGE_COUNT = 256;
+
   private static final int LOW_LOAD_DIVISOR = 8;
 
   private final Closer resources;
@@ -60,6 +71,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private final Scheduler scheduler;
   private final RowTable rowTable;
   private final RowReader rowReader;
+  private final OpenFileGuard rowsFileGuard;
   private final RedoLog redoLog;
   private final SequenceFile sequenceFile;
   private final DiskWorker logWorker;
@@ -81,8 +93,15 @@ public final class SqliteStorage implements Storage, Closeable {
   /** The size of the batches whose writes are in {@link #overlay}. */
   private long loggedBytes;
 
-  private long overlayStartMillis;
-  private long checkpointSequence;
+  /** Set from the overlay's first write until it is frozen. */
+  private Timer overlayAgeTimer = Timer.NONE;
+
+  private boolean isOverlayOld;
+  private boolean isScrubScheduled;
+
+  /** The sequence number of the last batch that was cut. */
+  private long lastSequence;
+
   private long usedBytes;
   private boolean closed;
 
@@ -93,53 +112,70 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   private SqliteStorage(
-      Closer resources, Path directory, StoreOptions options, Scheduler scheduler, Executor loop)
+      Closer resources,
+      Path directory,
+      StoreOptions options,
+      Scheduler scheduler,
+      Executor loop,
+      RedoLog.Syncer syncer)
       throws IOException {
     this.resources = resources;
     this.options = options;
     this.scheduler = scheduler;
     cache = new BoundedMap<>((int) (options.checkpointBytes() / BYTES_PER_CACHE_ENTRY));
     DurableFiles.createDirectory(directory);
-    SqliteEngine engine = options.engine();
-    Path rowsFile = directory.resolve("rows.db");
-    Path logFile = directory.resolve("redo.db");
-    for (Path file : List.of(rowsFile, logFile)) {
-      Database.verifyHeader(file);
-      Database.rewriteWriteAheadLog(file);
-    }
-    rowTable = new RowTable(resources.register(engine.openDatabase(rowsFile)), rowsFile);
-    checkpointSequence = rowTable.verifyRows();
-    usedBytes = rowTable.readUsedBytes();
-    rowReader = new RowReader(resources.register(engine.openDatabase(rowsFile)), rowsFile);
-    redoLog = new RedoLog(resources.register(engine.openDatabase(logFile)), logFile);
-    redoLog.replayEntries(
-        checkpointSequence,
-        entry -> {
-          overlay.putEntry(entry);
-          loggedBytes += entry.getPayloadBytes() + BATCH_ENTRY_BYTES;
-        });
+    Path rowsFile = directory.resolve(RowTableOpener.FILE_NAME);
+    rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
+    usedBytes = rowTable.getLatestIndex().countUsedBytes();
+    rowReader =
+        new RowReader(
+            resources.register(options.engine().openDatabase(rowsFile)),
+            rowsFile,
+            rowTable::getLatestIndex);
+    rowsFileGuard = new OpenFileGuard(rowsFile);
+    redoLog = resources.register(new RedoLog(directory, syncer));
+    boolean isLogComplete =
+        redoLog.replayEntries(
+            rowTable.readCheckpoint().sequence(),
+            entry -> {
+              overlay.putEntry(entry);
+              loggedBytes += entry.getPayloadBytes() + BATCH_ENTRY_BYTES;
+            });
+    lastSequence = redoLog.getLastSequence();
     sequenceFile = resources.register(new SequenceFile(directory));
-    rolledBack = sequenceFile.readSequence() > redoLog.getLastSequence();
-
+    rolledBack = !isLogComplete || sequenceFile.readSequence() > lastSequence;
     DurableFiles.syncFile(directory);
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop));
   }
 
   /**
-   * Opens or creates the store in {@code directory} and verifies all of it. May be called from any
+   * Opens or creates the store in {@code directory} and verifies all of it. Migrates an earlier
+   * format, and reports damaged rows under {@link #LOST_RANGE_PREFIX}. May be called from any
    * thread. The caller ensures that nothing else has the store open.
    *
    * @param scheduler the timers of the event loop
    * @param loop runs a task on the event loop; thread-safe
-   * @throws org.quorate.protocol.runtime.CorruptStoreException if the store is damaged
+   * @throws org.quorate.protocol.runtime.CorruptStoreException if no part of the store can be
+   *     verified
    * @throws IOException if the store is inaccessible or has an unsupported format version
    */
   public static SqliteStorage open(
       Path directory, StoreOptions options, Scheduler scheduler, Executor loop) throws IOException {
+    // Without metadata, this is fdatasync.
+    return open(directory, options, scheduler, loop, channel -> channel.force(false));
+  }
+
+  static SqliteStorage open(
+      Path directory,
+      StoreOptions options,
+      Scheduler scheduler,
+      Executor loop,
+      RedoLog.Syncer syncer)
+      throws IOException {
     Closer resources = Closer.create();
     try {
-      return new SqliteStorage(resources, directory, options, scheduler, loop);
+      return new SqliteStorage(resources, directory, options, scheduler, loop, syncer);
     } catch (IOException | RuntimeException exception) {
       try {
         throw resources.rethrow(exception);
@@ -245,6 +281,16 @@ public final class SqliteStorage implements Storage, Closeable {
     return openBatch.sizeBytes + (committingBatch == null ? 0 : committingBatch.sizeBytes);
   }
 
+  @Override
+  public boolean isBacklogged() {
+    return getBacklogBytes() > getBacklogLimitBytes();
+  }
+
+  /** Returns whether the backlog is twice its limit, so that nothing more may cause a write. */
+  public boolean isBacklogFull() {
+    return getBacklogBytes() > 2 * getBacklogLimitBytes();
+  }
+
   /**
    * Closes the store like a crash: writes that are not durable may be lost, and no further callback
    * runs. May also be called from another thread once the loop has stopped.
@@ -257,6 +303,10 @@ public final class SqliteStorage implements Storage, Closeable {
 
   boolean isCheckpointing() {
     return frozenOverlay != null;
+  }
+
+  private long getBacklogLimitBytes() {
+    return Longs.constrainToRange(options.checkpointBytes(), MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES);
   }
 
   private void scanRows(ByteString start, ByteString end, Predicate<Entry> visitor) {
@@ -275,6 +325,15 @@ public final class SqliteStorage implements Storage, Closeable {
 
   private void writeEntry(Entry entry) {
     checkState(!closed, "the store is closed");
+    checkState(
+        entry.key().size() <= BlockPage.MAX_KEY_BYTES
+            && Overlay.compareKeys(entry.key(), BlockPage.KEY_LIMIT) < 0,
+        "a key of %s bytes is too long or starts with 0xFFFF",
+        entry.key().size());
+    if (overlayAgeTimer == Timer.NONE) {
+      overlayAgeTimer = scheduler.schedule(MAX_OVERLAY_AGE_MILLIS, this::expireOverlay);
+      scheduleScrub();
+    }
     if (openBatch.entries.isEmpty() && openBatch.callbacks.isEmpty() && committingBatch == null) {
       scheduleCut(UNSYNCED_DELAY_MILLIS);
     }
@@ -295,9 +354,31 @@ public final class SqliteStorage implements Storage, Closeable {
     return overlay.getHeapBytes() >= limitBytes || loggedBytes >= LOG_SIZE_FACTOR * limitBytes;
   }
 
-  private boolean isEarlyCheckpointDue() {
-    return exceedsCheckpointSize(options.checkpointBytes() / EARLY_CHECKPOINT_DIVISOR)
-        && scheduler.getMonotonicMillis() - overlayStartMillis >= EARLY_CHECKPOINT_MILLIS;
+  private void expireOverlay() {
+    isOverlayOld = true;
+    cutBatch();
+  }
+
+  private void scheduleScrub() {
+    if (!isScrubScheduled) {
+      isScrubScheduled = true;
+      scheduler.schedule(SCRUB_INTERVAL_MILLIS, this::startScrub);
+    }
+  }
+
+  private void startScrub() {
+    if (closed) {
+      return;
+    }
+    checkpointWorker.submitOperation(
+        () -> {
+          rowsFileGuard.verifyFile(/* minSize= */ 1);
+          return rowTable.verifyNextPages(SCRUB_PAGE_COUNT);
+        },
+        unused -> {
+          isScrubScheduled = false;
+          scheduleScrub();
+        });
   }
 
   private void scheduleCut(long delayMillis) {
@@ -316,24 +397,28 @@ public final class SqliteStorage implements Storage, Closeable {
     cutTimer.cancel();
     Batch batch = openBatch;
     openBatch = new Batch();
-    if (batch.entries.isEmpty()) {
-      runCallbacks(batch);
-      return;
-    }
-    committingBatch = batch;
     loggedBytes += batch.sizeBytes;
     // Above the disk limit, only a checkpoint shows whether deletions have freed enough space.
     boolean checkpointDue =
         exceedsCheckpointSize(options.checkpointBytes())
-            || isEarlyCheckpointDue()
-            || exceedsDiskLimit();
+            || isOverlayOld
+            || (exceedsDiskLimit() && loggedBytes > 0);
     Overlay checkpointOverlay = frozenOverlay == null && checkpointDue ? freezeOverlay() : null;
-    long truncationSequence = checkpointSequence;
+    if (batch.entries.isEmpty() && checkpointOverlay == null) {
+      runCallbacks(batch);
+      return;
+    }
+    committingBatch = batch;
+    long batchSequence = batch.entries.isEmpty() ? lastSequence : ++lastSequence;
     logWorker.submitOperation(
         () -> {
-          redoLog.appendBatch(batch.entries, truncationSequence);
-          sequenceFile.writeSequence(redoLog.getLastSequence());
-          return redoLog.getLastSequence();
+          redoLog.appendBatch(batchSequence, batch.entries);
+          rowsFileGuard.verifyFile(/* minSize= */ 1);
+          sequenceFile.writeSequence(batchSequence);
+          if (checkpointOverlay != null) {
+            redoLog.rotateFile();
+          }
+          return batchSequence;
         },
         sequence -> {
           committingBatch = null;
@@ -351,7 +436,7 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   private void scheduleNextCut() {
-    if (!openBatch.callbacks.isEmpty()) {
+    if (!openBatch.callbacks.isEmpty() || (isOverlayOld && frozenOverlay == null)) {
       scheduleCut(0);
     } else if (!openBatch.entries.isEmpty()) {
       scheduleCut(UNSYNCED_DELAY_MILLIS);
@@ -374,7 +459,9 @@ public final class SqliteStorage implements Storage, Closeable {
     Overlay frozen = overlay;
     frozenOverlay = frozen;
     overlay = new Overlay();
-    overlayStartMillis = scheduler.getMonotonicMillis();
+    overlayAgeTimer.cancel();
+    overlayAgeTimer = Timer.NONE;
+    isOverlayOld = false;
     loggedBytes = 0;
     return frozen;
   }
@@ -382,12 +469,16 @@ public final class SqliteStorage implements Storage, Closeable {
   private void startCheckpoint(Overlay frozen, long sequence) {
     checkpointWorker.submitOperation(
         () -> {
-          rowTable.writeEntries(frozen.sortEntries(), sequence);
-          return rowTable.readUsedBytes();
+          if (rowTable.readCheckpoint().sequence() < sequence) {
+            rowTable.writeEntries(frozen.sortEntries(), sequence);
+          }
+          rowTable.flushWriteAheadLog();
+          redoLog.deleteFilesBefore(sequence + 1);
+          return rowTable.getLatestIndex().countUsedBytes();
         },
         tableBytes -> {
           usedBytes = tableBytes;
-          checkpointSequence = sequence;
+          rowReader.adoptLatestIndex();
           frozenOverlay = null;
           cutBatch();
         });

@@ -9,7 +9,7 @@ import com.google.common.primitives.Longs;
  *
  * @param engine the SQLite binding
  * @param checkpointBytes the heap size of the overlay at which a checkpoint starts; overlays use up
- *     to three times as much, and the read cache as much again
+ *     to three times as much, the backlog twice as much or 8 MiB, and the read cache as much again
  * @param diskLimitBytes the size of the row table above which the store makes its caller shed load
  */
 public record StoreOptions(SqliteEngine engine, long checkpointBytes, long diskLimitBytes) {
@@ -19,11 +19,11 @@ public record StoreOptions(SqliteEngine engine, long checkpointBytes, long diskL
     checkArgument(diskLimitBytes > 0, "diskLimitBytes must be positive, got %s", diskLimitBytes);
   }
 
-  /** Creates options whose {@code checkpointBytes} is 1/16 of the heap limit, from 1 to 64 MiB. */
+  /** Creates options whose {@code checkpointBytes} is 1/16 of the heap limit, from 1 to 16 MiB. */
   public StoreOptions(SqliteEngine engine, long diskLimitBytes) {
     this(
         engine,
-        Longs.constrainToRange(Runtime.getRuntime().maxMemory() / 16, 1L << 20, 64L << 20),
+        Longs.constrainToRange(Runtime.getRuntime().maxMemory() / 16, 1L << 20, 16L << 20),
         diskLimitBytes);
   }
 }

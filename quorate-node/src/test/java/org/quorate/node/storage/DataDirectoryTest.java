@@ -159,7 +159,8 @@ class DataDirectoryTest {
   }
 
   private OpenedStore openStore(ByteString networkId) throws IOException {
-    StoreOptions options = new StoreOptions(new JdbcSqliteEngine(), Long.MAX_VALUE);
+    StoreOptions options =
+        new StoreOptions(new JdbcSqliteEngine(), /* checkpointBytes= */ 1, Long.MAX_VALUE);
     return directory.openStore(networkId, options, loop, loop);
   }
 
@@ -173,7 +174,8 @@ class DataDirectoryTest {
     store.recordIdentity();
     store.getStorage().put(KEY, copyFromUtf8(value));
     store.getStorage().sync(() -> {});
-    loop.waitUntil(() -> store.getStorage().getBacklogBytes() == 0);
+    loop.waitUntil(
+        () -> store.getStorage().getBacklogBytes() == 0 && !store.getStorage().isCheckpointing());
   }
 
   private String readPermissions(String relativePath) throws IOException {

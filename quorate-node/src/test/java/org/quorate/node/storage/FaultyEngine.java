@@ -1,16 +1,28 @@
 package org.quorate.node.storage;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import org.quorate.node.storage.SqliteEngine.Connection;
+import org.quorate.protocol.coordinator.TransactionBody;
 
-/** Real SQLite, with a page limit or blocked commits on demand. */
-final class FaultyEngine implements SqliteEngine {
-  /** The database that cannot grow: SQLite itself then fails with SQLITE_FULL. */
+/** Real SQLite and real syncs, with a full file or blocked syncs on demand. */
+final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
+  /** "redo.log", or the database that cannot grow: SQLite then fails with SQLITE_FULL. */
   volatile String fullFileName = "";
 
-  /** Each transaction of the redo log takes one permit. */
+  /** Each sync of the redo log takes one permit. */
   volatile Semaphore logCommitPermits = new Semaphore(Integer.MAX_VALUE);
+
+  @Override
+  public void syncData(FileChannel channel) throws IOException {
+    if (fullFileName.equals("redo.log")) {
+      throw new IOException("redo.log: the disk is full");
+    }
+    logCommitPermits.acquireUninterruptibly();
+    channel.force(false);
+  }
 
   @Override
   public Connection openDatabase(Path file) throws IOException {
@@ -30,13 +42,7 @@ final class FaultyEngine implements SqliteEngine {
       public void runTransaction(TransactionBody body) throws IOException {
         int maxPageCount = file.endsWith(fullFileName) ? 1 : 1_000_000;
         delegate.query("PRAGMA max_page_count = " + maxPageCount, row -> true);
-        delegate.runTransaction(
-            () -> {
-              body.executeStatements();
-              if (file.endsWith("redo.db")) {
-                logCommitPermits.acquireUninterruptibly();
-              }
-            });
+        delegate.runTransaction(body);
       }
 
       @Override

@@ -20,6 +20,7 @@ public final class ManualLoop implements Scheduler, Executor {
   private final BlockingQueue<Runnable> postedTasks = new LinkedBlockingQueue<>();
   private final PriorityQueue<TimedTask> timers =
       new PriorityQueue<>(Comparator.comparingLong(TimedTask::dueNanos));
+  private long offsetNanos;
 
   @Override
   public void execute(Runnable task) {
@@ -28,7 +29,7 @@ public final class ManualLoop implements Scheduler, Executor {
 
   @Override
   public long getMonotonicMillis() {
-    return NANOSECONDS.toMillis(System.nanoTime());
+    return NANOSECONDS.toMillis(getNanos());
   }
 
   @Override
@@ -38,7 +39,7 @@ public final class ManualLoop implements Scheduler, Executor {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    TimedTask timer = new TimedTask(System.nanoTime() + MILLISECONDS.toNanos(delayMillis), task);
+    TimedTask timer = new TimedTask(getNanos() + MILLISECONDS.toNanos(delayMillis), task);
     timers.add(timer);
     return () -> timers.remove(timer);
   }
@@ -55,10 +56,19 @@ public final class ManualLoop implements Scheduler, Executor {
     runUntil(() -> false, duration);
   }
 
+  /** Makes every pending timer due {@code duration} earlier. */
+  public void advanceTimers(Duration duration) {
+    offsetNanos += duration.toNanos();
+  }
+
+  private long getNanos() {
+    return System.nanoTime() + offsetNanos;
+  }
+
   private boolean runUntil(BooleanSupplier condition, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = getNanos() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = getNanos();
       long dueNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNanos();
       if (nowNanos >= deadlineNanos) {
         return false;

@@ -53,7 +53,10 @@ public abstract class SqliteStorageContract extends StorageContract {
   protected final void crashAndReopen() {
     try {
       closeStorage();
-      storage = SqliteStorage.open(directory, options, loop, loop);
+      storage =
+          options.engine() instanceof RedoLog.Syncer syncer
+              ? SqliteStorage.open(directory, options, loop, loop, syncer)
+              : SqliteStorage.open(directory, options, loop, loop);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

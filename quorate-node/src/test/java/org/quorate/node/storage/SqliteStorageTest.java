@@ -38,7 +38,7 @@ class SqliteStorageTest extends SqliteStorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"redo.db", "rows.db"})
+  @ValueSource(strings = {"redo.log", "rows.db"})
   void fullDatabaseWithholdsCallbacksUntilSpaceReturns(String fileName) {
     engine.fullFileName = fileName;
     List<Integer> syncedIndexes = new ArrayList<>();
@@ -109,20 +109,21 @@ class SqliteStorageTest extends SqliteStorageContract {
     }
     closeStorage();
 
-    assertThat(Files.size(directory.resolve("redo.db"))).isLessThan(2_000_000);
+    assertThat(TestFiles.readAllFiles(directory)).hasSizeLessThan(2_000_000);
   }
 
   @Test
   void refusesNewerFormatVersionWithoutCallingItCorrupt() throws IOException {
     closeStorage();
-    long checksum = Database.computeChecksum(2, Longs.toByteArray(0), Longs.toByteArray(0));
+    long checksum = Database.computeChecksum(3, Longs.toByteArray(0), Longs.toByteArray(0));
     try (Connection connection = engine.openDatabase(directory.resolve("rows.db"))) {
-      connection.execute("UPDATE checkpoint SET format_version = 2, checksum = ?", checksum);
+      connection.execute(
+          "UPDATE checkpoint SET format_version = 3, digest = 0, checksum = ?", checksum);
     }
 
     assertThatThrownBy(this::crashAndReopen)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("has format version 2, but this release reads only version 1");
+        .hasMessageContaining("has format version 3, but this release reads only versions up to 2");
   }
 
   @Test
@@ -130,7 +131,7 @@ class SqliteStorageTest extends SqliteStorageContract {
     closeStorage();
     try (Stream<Path> files = Files.list(directory)) {
       assertThat(files.map(file -> file.getFileName().toString()))
-          .containsExactlyInAnyOrder("redo.db", "rows.db", "sequence");
+          .containsExactlyInAnyOrder("rows.db", "sequence");
     }
   }
 
@@ -141,9 +142,82 @@ class SqliteStorageTest extends SqliteStorageContract {
     FileTime earlierTime = FileTime.fromMillis(0);
     Files.setLastModifiedTime(walFile, earlierTime);
 
-    Database.rewriteWriteAheadLog(directory.resolve("other.db"));
+    Database.rewriteFile(walFile);
 
     assertThat(walFile).hasBinaryContent(content);
     assertThat(Files.getLastModifiedTime(walFile)).isGreaterThan(earlierTime);
+  }
+
+  @Test
+  void idleStoreErasesDeletedAndReplacedValuesFromEveryFile() throws IOException {
+    openStorage(directory, new StoreOptions(engine, Long.MAX_VALUE));
+    for (int round = 0; round < 4; round++) {
+      writeAndWait(
+          storage -> {
+            for (int index = 0; index < 2000; index++) {
+              ByteString key = createBytes(random, 12);
+              String text = random.nextInt(10) == 0 ? "retained" : "confidential";
+              model.put(
+                  key, copyFromUtf8(text.repeat(1 + random.nextInt(index % 50 == 0 ? 900 : 20))));
+              storage.put(key, model.get(key));
+            }
+          });
+      waitForTimedCheckpoint();
+    }
+    assertThat(TestFiles.readAllFiles(directory).contains("confidential")).isTrue();
+
+    writeAndWait(
+        storage ->
+            model.forEach(
+                (key, value) -> {
+                  if (value.byteAt(0) == 'c' && random.nextInt(4) == 0) {
+                    storage.put(key, ByteString.EMPTY);
+                  } else if (value.byteAt(0) == 'c') {
+                    storage.delete(key);
+                  }
+                }));
+    waitForTimedCheckpoint();
+
+    String content = TestFiles.readAllFiles(directory);
+    assertThat(content.contains("retained")).isTrue();
+    assertThat(content.indexOf("confid")).isEqualTo(-1);
+  }
+
+  @Test
+  void repacksBlocksThatNoLongerChange() throws IOException {
+    openStorage(directory, new StoreOptions(engine, /* diskLimitBytes= */ 1_120_000));
+    for (int round = 0; round < 200; round++) {
+      for (int index = 0; index < 50; index++) {
+        getStorage().put(copyFromUtf8("a").concat(createBytes(random, 7)), createBytes(random, 92));
+      }
+      waitForTimedCheckpoint();
+    }
+    assertThat(getStorage().exceedsDiskLimit()).isTrue();
+
+    for (int round = 0; round < 80; round++) {
+      getStorage().put(copyFromUtf8("b"), createBytes(random, 8));
+      waitForTimedCheckpoint();
+    }
+
+    assertThat(getStorage().getWarnings()).isEmpty();
+    assertThat(readAllEntries(getStorage())).hasSize(10_001);
+  }
+
+  @Test
+  void backlogOfSmallEntriesIsFullBeforeItExhaustsTheHeap() {
+    engine.fullFileName = "redo.log";
+
+    for (int index = 0; index < 100_000; index++) {
+      getStorage().put(copyFromUtf8("key " + index), ByteString.EMPTY);
+    }
+
+    assertThat(getStorage().isBacklogged()).isTrue();
+    assertThat(getStorage().isBacklogFull()).isTrue();
+  }
+
+  private void waitForTimedCheckpoint() {
+    loop.advanceTimers(Duration.ofSeconds(10));
+    waitUntil(getStorage()::isCheckpointing);
+    waitUntil(() -> !getStorage().isCheckpointing());
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Random;
-import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.transport.EventLoop;
@@ -53,9 +52,9 @@ final class StorageBenchmark {
     versions = new int[rowCount];
   }
 
-  /** Arguments: write-back or write-through, row count, keys per booking, bookings per second. */
+  /** Arguments: row count, keys per booking, bookings per second. */
   public static void main(String[] arguments) throws Exception {
-    int rowCount = Integer.parseInt(arguments[1]);
+    int rowCount = Integer.parseInt(arguments[0]);
     Path directory = Files.createTempDirectory("quorate-storage-benchmark");
     try (EventLoop loop = EventLoop.start("benchmark")) {
       loop.setExceptionHandler(
@@ -66,10 +65,7 @@ final class StorageBenchmark {
       loadRows(directory.resolve("rows.db"), rowCount);
       long openNanos = System.nanoTime();
       StoreOptions options = new StoreOptions(new JdbcSqliteEngine(), Long.MAX_VALUE);
-      Storage storage =
-          arguments[0].equals("write-back")
-              ? SqliteStorage.open(directory, options, loop, loop)
-              : new WriteThroughStorage(directory, loop);
+      Storage storage = SqliteStorage.open(directory, options, loop, loop);
       System.out.printf(
           "%s: open %d ms, ",
           String.join(" ", arguments), (System.nanoTime() - openNanos) / 1_000_000);
@@ -77,8 +73,8 @@ final class StorageBenchmark {
               loop,
               storage,
               rowCount,
-              Integer.parseInt(arguments[2]),
-              Integer.parseInt(arguments[3]))
+              Integer.parseInt(arguments[1]),
+              Integer.parseInt(arguments[2]))
           .measureBookings();
       DurableFiles.deleteDirectory(directory);
       System.exit(0);
@@ -152,8 +148,8 @@ final class StorageBenchmark {
   }
 
   private static void loadRows(Path file, int rowCount) throws IOException {
-    try (Connection connection = new JdbcSqliteEngine().openDatabase(file)) {
-      RowTable table = new RowTable(connection, file);
+    try (RowTable table = new RowTable(new JdbcSqliteEngine(), file)) {
+      table.readCheckpoint();
       for (int startIndex = 0; startIndex < rowCount; startIndex += 50_000) {
         Overlay rows = new Overlay();
         for (int index = startIndex; index < Math.min(rowCount, startIndex + 50_000); index++) {

@@ -1,7 +1,6 @@
 package org.quorate.node.storage;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quorate.node.storage.StorageContract.createModel;
@@ -12,8 +11,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.runtime.Storage;
 
 /** Damages the files of a stopped store. {@code -Dquorate.flipCount=N} runs more flips per file. */
 class StoreCorruptionTest {
@@ -36,11 +38,12 @@ class StoreCorruptionTest {
 
   private enum Result {
     INTACT,
+    RANGES_LOST,
     CORRUPT,
     ROLLED_BACK
   }
 
-  /** Holds "closed", a store after a clean shutdown, and "killed", one whose WAL files remain. */
+  /** Holds "closed", a store with checkpointed rows and a redo log. */
   @TempDir private static Path images;
 
   private final ManualLoop loop = new ManualLoop();
@@ -60,7 +63,6 @@ class StoreCorruptionTest {
     }
     try (SqliteStorage storage = openStorage(images.resolve("closed"), 1 << 20, loop)) {
       writeBatches(storage, loop, random, 5);
-      TestFiles.copyDirectory(images.resolve("closed"), images.resolve("killed"));
     }
   }
 
@@ -70,10 +72,12 @@ class StoreCorruptionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"closed, rows.db", "closed, redo.db", "killed, rows.db-wal", "killed, redo.db-wal"})
-  void flippedByteIsDetectedOrHarmless(String image, String fileName) throws IOException {
+  @ValueSource(strings = {"rows.db", "redo-*.log"})
+  void flippedByteIsDetectedOrHarmless(String glob) throws IOException {
     Random random = new Random(7);
-    int size = (int) Files.size(images.resolve(image).resolve(fileName));
+    Path original = TestFiles.findFile(images.resolve("closed"), glob);
+    Path fileName = original.getFileName();
+    int size = (int) Files.size(original);
     Map<Result, Integer> resultCounts = new EnumMap<>(Result.class);
     for (int index = 0; index < FLIP_COUNT; index++) {
       // Most flips aim at the file header, the schema and the page headers, which have no checksum.
@@ -84,7 +88,7 @@ class StoreCorruptionTest {
             default -> random.nextInt(size / PAGE_BYTES) * PAGE_BYTES + random.nextInt(24);
           };
       int mask = random.nextBoolean() ? 1 << random.nextInt(8) : 1 + random.nextInt(255);
-      restoreImage(image);
+      restoreImage();
       TestFiles.flipBits(directory.resolve(fileName), offset, mask);
       resultCounts.merge(verifyStore("offset " + offset + ", mask " + mask), 1, Integer::sum);
     }
@@ -93,21 +97,19 @@ class StoreCorruptionTest {
     assertThat(resultCounts.getOrDefault(Result.INTACT, 0)).isLessThan(FLIP_COUNT);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"rows.db", "redo.db"})
-  void damagedWriteVersionIsDetected(String fileName) throws IOException {
-    restoreImage("closed");
-    TestFiles.flipBits(directory.resolve(fileName), /* offset= */ 18, /* mask= */ 16);
+  @Test
+  void damagedWriteVersionIsDetected() throws IOException {
+    restoreImage();
+    TestFiles.flipBits(directory.resolve("rows.db"), /* offset= */ 18, /* mask= */ 16);
 
-    assertThat(verifyStore(fileName)).isEqualTo(Result.CORRUPT);
+    assertThat(verifyStore("write version")).isEqualTo(Result.CORRUPT);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"closed", "killed"})
-  void undamagedImageIsIntact(String image) throws IOException {
-    restoreImage(image);
+  @Test
+  void undamagedImageIsIntact() throws IOException {
+    restoreImage();
 
-    assertThat(verifyStore(image)).isEqualTo(Result.INTACT);
+    assertThat(verifyStore("undamaged")).isEqualTo(Result.INTACT);
   }
 
   @ParameterizedTest
@@ -115,46 +117,112 @@ class StoreCorruptionTest {
       delimiter = '|',
       textBlock =
           """
-          rows.db | CORRUPT     | DELETE FROM entries WHERE key = (SELECT max(key) FROM entries)
-          rows.db | CORRUPT     | DELETE FROM large_values
-          redo.db | CORRUPT     | DELETE FROM segments WHERE sequence = (SELECT max(sequence) - 1 FROM segments)
-          redo.db | CORRUPT     | DELETE FROM segments
-          redo.db | ROLLED_BACK | DELETE FROM segments WHERE sequence = (SELECT max(sequence) FROM segments)
+          RANGES_LOST | DELETE FROM pages WHERE id = 5
+          RANGES_LOST | UPDATE pages SET data = (SELECT data FROM pages WHERE id = 4) WHERE id = 5
+          RANGES_LOST | DELETE FROM pages
+          CORRUPT     | DELETE FROM checksums
           """)
-  void deletedRowIsDetected(String fileName, Result expected, String sql) throws IOException {
-    restoreImage("closed");
-    try (Connection connection = new JdbcSqliteEngine().openDatabase(directory.resolve(fileName))) {
-      connection.execute(sql);
-    }
+  void changedRowIsDetected(Result expected, String sql) throws IOException {
+    restoreImage();
+    executeStatement(sql);
 
     assertThat(verifyStore(sql)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rows.db", "redo.db"})
-  void missingDatabaseIsDetected(String fileName) throws IOException {
-    restoreImage("closed");
-    Files.delete(directory.resolve(fileName));
+  @CsvSource({"rows.db, true", "rows.db, false", "redo-*.log, true", "redo-*.log, false"})
+  void missingOrEmptyFileIsDetectedWithoutTheSequenceFile(String glob, boolean isDeleted)
+      throws IOException {
+    restoreImage();
+    Files.delete(directory.resolve("sequence"));
+    Path file = Files.write(TestFiles.findFile(directory, glob), new byte[0]);
+    if (isDeleted) {
+      Files.delete(file);
+    }
 
-    assertThat(verifyStore(fileName)).isEqualTo(Result.CORRUPT);
+    assertThat(verifyStore(glob)).isEqualTo(Result.ROLLED_BACK);
   }
 
   @Test
-  void rowDamagedAfterOpeningIsNeverServed() throws IOException {
-    restoreImage("closed");
-    Path file = directory.resolve("rows.db");
-    String content = Files.readString(file, ISO_8859_1);
-    String value = PROBE_VALUE.toStringUtf8();
+  void damagedBatchBeforeTheLastIsDetectedWithoutTheSequenceFile() throws IOException {
+    restoreImage();
+    Files.delete(directory.resolve("sequence"));
+    TestFiles.flipBits(
+        TestFiles.findFile(directory, "redo-*.log"), /* offset= */ 100, /* mask= */ 1);
+
+    assertThat(verifyStore("first batch")).isEqualTo(Result.ROLLED_BACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"robe", "a distinctive value"})
+  void keyOrValueDamagedAfterOpeningIsNeverServedOrReportedAbsent(String text) throws IOException {
+    restoreImage();
+
     try (SqliteStorage storage = openStorage(directory, 1 << 20, loop)) {
-      // Unused space may hold stale copies of the row.
-      for (int offset = content.indexOf(value);
-          offset >= 0;
-          offset = content.indexOf(value, offset + 1)) {
-        TestFiles.flipBits(file, offset, 1);
-      }
+      TestFiles.flipBitsOfText(directory.resolve("rows.db"), text);
 
       assertThatThrownBy(() -> storage.get(PROBE_KEY)).isInstanceOf(CorruptStoreException.class);
       assertThatThrownBy(() -> readAllEntries(storage)).isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
+  void pageThatRevertsAfterOpeningIsNeverServed() throws IOException {
+    restoreImage();
+    executeStatement("CREATE TABLE earlier AS SELECT * FROM pages");
+
+    try (SqliteStorage storage = openStorage(directory, 1, loop)) {
+      storage.put(copyFromUtf8("probe 2"), PROBE_VALUE);
+      storage.sync(() -> {});
+      loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
+      executeStatement("INSERT OR REPLACE INTO pages SELECT * FROM earlier");
+
+      assertThatThrownBy(() -> storage.get(copyFromUtf8("probe 2")))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
+  void scrubFindsDamageThatNoReadMeets() throws IOException {
+    restoreImage();
+
+    try (SqliteStorage storage = openStorage(directory, 1, loop)) {
+      storage.put(PROBE_KEY, PROBE_VALUE);
+      storage.sync(() -> {});
+      loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
+      executeStatement("DELETE FROM pages WHERE id = 5");
+      loop.advanceTimers(Duration.ofMinutes(1));
+
+      assertThatThrownBy(() -> loop.waitUntil(() -> false))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rows.db, true", "rows.db, false", "redo-*.log, true", "redo-*.log, false"})
+  void writeIsNotAcknowledgedAfterOpenFileIsDeletedOrTruncated(String glob, boolean isDeleted)
+      throws IOException {
+    try (SqliteStorage storage = openStorage(directory, 1 << 20, loop)) {
+      storage.put(PROBE_KEY, PROBE_VALUE);
+      storage.sync(() -> {});
+      loop.waitUntil(() -> storage.getBacklogBytes() == 0);
+      Path file = Files.write(TestFiles.findFile(directory, glob), new byte[0]);
+      if (isDeleted) {
+        Files.delete(file);
+      }
+      boolean[] isSynced = {false};
+      storage.delete(PROBE_KEY);
+      storage.sync(() -> isSynced[0] = true);
+
+      assertThatThrownBy(() -> loop.waitUntil(() -> isSynced[0]))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  private void executeStatement(String sql) throws IOException {
+    try (Connection connection =
+        new JdbcSqliteEngine().openDatabase(directory.resolve("rows.db"))) {
+      connection.execute(sql);
     }
   }
 
@@ -164,8 +232,22 @@ class StoreCorruptionTest {
       if (storage.isRolledBack()) {
         return Result.ROLLED_BACK;
       }
-      assertThat(readAllEntries(storage).equals(EXPECTED)).as(description).isTrue();
-      EXPECTED.forEach(
+      NavigableMap<ByteString, ByteString> expected = createModel();
+      expected.putAll(EXPECTED);
+      Map<ByteString, ByteString> actual = readAllEntries(storage);
+      Result[] result = {Result.INTACT};
+      ByteString prefix = Storage.LOST_RANGE_PREFIX;
+      storage.scan(
+          prefix,
+          BlockPage.KEY_LIMIT,
+          (key, end) -> {
+            result[0] = Result.RANGES_LOST;
+            // The redo log restores the keys that it has.
+            expected.subMap(key.substring(prefix.size()), end).keySet().retainAll(actual.keySet());
+            return true;
+          });
+      assertThat(actual.equals(expected)).as(description).isTrue();
+      expected.forEach(
           (key, value) -> assertThat(storage.get(key)).as(description).isEqualTo(value));
       storage.put(PROBE_KEY, PROBE_VALUE);
       storage.sync(() -> {});
@@ -174,7 +256,7 @@ class StoreCorruptionTest {
               !storage.getWarnings().isEmpty()
                   || (storage.getBacklogBytes() == 0 && !storage.isCheckpointing()));
       assertThat(storage.getWarnings()).as(description).isEmpty();
-      return Result.INTACT;
+      return result[0];
     } catch (CorruptStoreException exception) {
       return Result.CORRUPT;
     } catch (IOException exception) {
@@ -182,9 +264,9 @@ class StoreCorruptionTest {
     }
   }
 
-  private void restoreImage(String image) throws IOException {
+  private void restoreImage() throws IOException {
     DurableFiles.deleteDirectory(directory);
-    TestFiles.copyDirectory(images.resolve(image), directory);
+    TestFiles.copyDirectory(images.resolve("closed"), directory);
   }
 
   private static void writeBatches(

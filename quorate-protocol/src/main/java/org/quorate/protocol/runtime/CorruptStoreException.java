@@ -3,7 +3,7 @@ package org.quorate.protocol.runtime;
 import org.jspecify.annotations.Nullable;
 
 /** The store failed an integrity check. The node must stop using it. */
-public final class CorruptStoreException extends RuntimeException {
+public class CorruptStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /** Creates an exception whose {@code message} names the failed check. */

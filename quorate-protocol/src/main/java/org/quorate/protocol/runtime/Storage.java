@@ -13,6 +13,16 @@ import org.jspecify.annotations.Nullable;
  * and never return damaged data.
  */
 public interface Storage {
+
+  /**
+   * Starts the key of an entry that reports a range of keys lost to damage. The rest of the key is
+   * the range's start, and the value its end. The caller deletes the entry once it has acted on it.
+   */
+  ByteString LOST_RANGE_PREFIX = ByteString.copyFrom(new byte[] {-1, 'l'});
+
+  /** The backlog above which no storage takes new work. */
+  long MAX_BACKLOG_BYTES = 16L << 20;
+
   /** Returns the value of {@code key}, or null. */
   @Nullable ByteString get(ByteString key);
 
@@ -22,7 +32,7 @@ public interface Storage {
    */
   void scan(ByteString start, ByteString end, BiPredicate<ByteString, ByteString> visitor);
 
-  /** Sets the value of {@code key}. */
+  /** Sets the value of {@code key}, which has at most 1,000 bytes and is below 0xFFFF. */
   void put(ByteString key, ByteString value);
 
   /** Like {@link #put}, for a key that is absent. If it is deleted soon, it leaves no tombstone. */
@@ -42,6 +52,11 @@ public interface Storage {
 
   /** Returns the size of the writes that are not durable yet, so that callers can shed load. */
   long getBacklogBytes();
+
+  /** Returns whether so much is waiting for the disk that new work has to be refused. */
+  default boolean isBacklogged() {
+    return getBacklogBytes() > MAX_BACKLOG_BYTES;
+  }
 
   /** Returns whether the store is larger than its operator allows. Writes still succeed. */
   default boolean exceedsDiskLimit() {

@@ -1,0 +1,58 @@
+package org.quorate.node.storage;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The state of the row table at one checkpoint, held in memory and never modified.
+ *
+ * <p>Invariant: the blocks tile the key space, each from its low key to that of the next. A page
+ * that matches its checksum therefore proves the absence of a key as well as its value.
+ */
+final class BlockIndex {
+
+  /**
+   * One page of sorted entries.
+   *
+   * @param freeBytes the space that repacking would recover
+   * @param generation the {@link BlockIndex#generation} that wrote the page
+   */
+  @SuppressWarnings("ArrayRecordComponent") // A ByteString would add half to the index's size.
+  record Block(byte[] lowKey, int pageId, int freeBytes, int generation) {}
+
+  static final BlockIndex EMPTY = new BlockIndex(List.of(), new int[0], 0);
+
+  final List<Block> blocks;
+
+  /** The checksum of each page, by ID; 0 for a free page, which holds only zeros. */
+  final int[] checksums;
+
+  /** The number of checkpoints since the table was opened. */
+  final int generation;
+
+  BlockIndex(List<Block> blocks, int[] checksums, int generation) {
+    this.blocks = blocks;
+    this.checksums = checksums;
+    this.generation = generation;
+  }
+
+  /** Returns the index of the block that covers {@code key}, or -1 if there is no block. */
+  int findBlockIndex(byte[] key) {
+    int low = 0;
+    int high = blocks.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (BlockPage.KEY_ORDER.compare(blocks.get(middle).lowKey(), key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
+  }
+
+  long countUsedBytes() {
+    return Arrays.stream(checksums).filter(checksum -> checksum != 0).count()
+        * PageTable.DISK_PAGE_BYTES;
+  }
+}

@@ -1,0 +1,152 @@
+package org.quorate.node.storage;
+
+import static org.quorate.node.storage.Database.checkIntegrity;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.quorate.protocol.files.DurableFiles;
+import org.quorate.protocol.runtime.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the row table. One of format 1, or one with damaged pages, is first rebuilt in a new file
+ * that then replaces it, so a crash at any point leaves one of the two.
+ */
+final class RowTableOpener {
+
+  static final String FILE_NAME = "rows.db";
+
+  /** Holds the remains of damaged pages, for an operator, until their rows are repaired. */
+  static final String DAMAGED_PAGES_NAME = "damaged-pages";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowTableOpener.class);
+
+  /** The heap size of the entries that a rebuild writes in one transaction. */
+  private static final long REBUILD_CHUNK_BYTES = 16 << 20;
+
+  /** Passes entries to a sink, and returns the last batch that they include. */
+  private interface EntrySource {
+    long readEntries(EntrySink sink) throws IOException;
+  }
+
+  private final SqliteEngine engine;
+  private final Path directory;
+  private final Path file;
+  private final Path rebuiltFile;
+
+  RowTableOpener(SqliteEngine engine, Path directory) {
+    this.engine = engine;
+    this.directory = directory;
+    file = directory.resolve(FILE_NAME);
+    rebuiltFile = directory.resolve("rebuilt.db");
+  }
+
+  /** Returns an intact table with its index loaded, and registers it with {@code resources}. */
+  RowTable openTable(Closer resources) throws IOException {
+    deleteDatabase(rebuiltFile);
+    RowTable table = resources.register(new RowTable(engine, file));
+    Checkpoint checkpoint = table.readCheckpoint();
+    if (checkpoint.formatVersion() == FormatOneReader.FORMAT_VERSION) {
+      table.close();
+      migrateRows();
+      table = installRebuiltTable(resources);
+    } else if (checkpoint.formatVersion() != RowTable.FORMAT_VERSION) {
+      throw new IOException(
+          file
+              + " has format version "
+              + checkpoint.formatVersion()
+              + ", but this release reads only versions up to "
+              + RowTable.FORMAT_VERSION);
+    } else if (!table.loadIndex(checkpoint)) {
+      salvageRows(table, checkpoint.sequence());
+      table.close();
+      table = installRebuiltTable(resources);
+    }
+    deleteDatabase(directory.resolve(FormatOneReader.LOG_FILE_NAME));
+    return table;
+  }
+
+  private void migrateRows() throws IOException {
+    LOGGER.info("Migrating the store in {} to format {}", directory, RowTable.FORMAT_VERSION);
+    long sequence = rebuildTable(sink -> FormatOneReader.readEntries(engine, file, sink));
+    RedoLog.createFile(directory, sequence + 1);
+  }
+
+  private void salvageRows(RowTable damaged, long sequence) throws IOException {
+    List<Entry> lostRanges = new ArrayList<>();
+    rebuildTable(
+        sink -> {
+          damaged.salvageEntries(
+              sink,
+              (start, end) ->
+                  lostRanges.add(new Entry(Storage.LOST_RANGE_PREFIX.concat(start), end)));
+          for (Entry lostRange : lostRanges) {
+            sink.addEntry(lostRange);
+          }
+          return sequence;
+        });
+    try (OutputStream output =
+        Files.newOutputStream(
+            directory.resolve(DAMAGED_PAGES_NAME),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.APPEND)) {
+      damaged.copyDamagedPages(output);
+    }
+    LOGGER.error(
+        "{} was damaged and has lost {} ranges of keys; the other rows are kept",
+        file,
+        lostRanges.size());
+  }
+
+  private long rebuildTable(EntrySource source) throws IOException {
+    try (RowTable rebuilt = new RowTable(engine, rebuiltFile)) {
+      rebuilt.readCheckpoint();
+      Overlay[] chunk = {new Overlay()};
+      long sequence =
+          source.readEntries(
+              entry -> {
+                chunk[0].putEntry(new Entry(entry.key(), entry.value()));
+                if (chunk[0].getHeapBytes() >= REBUILD_CHUNK_BYTES) {
+                  rebuilt.writeEntries(chunk[0].sortEntries(), /* sequence= */ 0);
+                  chunk[0] = new Overlay();
+                }
+              });
+      rebuilt.writeEntries(chunk[0].sortEntries(), sequence);
+      rebuilt.flushWriteAheadLog();
+      if (!rebuilt.loadIndex(rebuilt.readCheckpoint())) {
+        throw new IOException(rebuiltFile + " differs from what was written; the disk is failing");
+      }
+      return sequence;
+    }
+  }
+
+  private RowTable installRebuiltTable(Closer resources) throws IOException {
+    // SQLite would apply a WAL of the old file to the new one.
+    deleteSideFiles(file);
+    DurableFiles.syncFile(directory);
+    DurableFiles.moveFile(rebuiltFile, file);
+    deleteSideFiles(rebuiltFile);
+    RowTable table = resources.register(new RowTable(engine, file));
+    checkIntegrity(
+        table.loadIndex(table.readCheckpoint()), "%s is damaged after its rebuild", file);
+    return table;
+  }
+
+  private static void deleteDatabase(Path database) throws IOException {
+    deleteSideFiles(database);
+    Files.deleteIfExists(database);
+  }
+
+  private static void deleteSideFiles(Path database) throws IOException {
+    for (String suffix : List.of("-wal", "-shm", "-journal")) {
+      Files.deleteIfExists(database.resolveSibling(database.getFileName() + suffix));
+    }
+  }
+}
