@@ -1,65 +1,144 @@
 package org.quorate.protocol.files;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The exclusive use of a directory, until {@link #close} or the end of the process. */
+/**
+ * The exclusive use of a directory, until {@link #close} or the end of the process.
+ *
+ * <p>POSIX drops a process's lock when the process closes any descriptor of the file, as an
+ * application does when it reads its own files for a backup. So the file also names its {@link
+ * LockHolder}, and the holder renews the lock for contenders that cannot inspect its process.
+ */
 public final class DirectoryLock implements Closeable {
-  /** Closing any channel of a file drops the process's lock on it, so none is opened twice. */
-  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLock.class);
+  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
-  private final Path path;
+  /** Keeps a second attempt of this process from opening and closing the lock file. */
+  private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+  private final Path file;
   private final FileChannel channel;
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
 
-  private DirectoryLock(Path path, FileChannel channel) {
-    this.path = path;
+  /** Covers byte 0 or byte 1. A contender needs both, so a renewal leaves no gap. */
+  private FileLock fileLock;
+
+  private DirectoryLock(Path file, FileChannel channel, FileLock fileLock) {
+    this.file = file;
     this.channel = channel;
+    this.fileLock = fileLock;
   }
 
   /**
    * Locks the file {@code lock} in the existing {@code directory}; returns null if it is in use.
+   * Takes 2 s if the previous holder did not release it and cannot be inspected.
    */
   public static @Nullable DirectoryLock tryLockDirectory(Path directory) throws IOException {
-    Path path = directory.toRealPath();
-    if (!LOCKED_DIRECTORIES.add(path)) {
+    Path file = directory.toRealPath().resolve("lock");
+    if (!LOCKED_FILES.add(file)) {
       return null;
     }
     FileChannel channel = null;
     DirectoryLock lock = null;
     try {
-      channel =
-          FileChannel.open(
-              path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      lock = channel.tryLock() == null ? null : new DirectoryLock(path, channel);
+      channel = FileChannel.open(file, CREATE, READ, WRITE);
+      FileLock fileLock = tryLockUnusedFile(file, channel);
+      if (fileLock != null) {
+        LockHolder.recordHolder(file, channel);
+        lock = new DirectoryLock(file, channel, fileLock);
+        Thread renewer = new Thread(lock::renewUntilClosed, "quorate-directory-lock");
+        renewer.setDaemon(true);
+        renewer.start();
+      }
       return lock;
     } finally {
       if (lock == null) {
-        releaseLock(path, channel);
+        releaseLock(file, channel);
       }
     }
   }
 
   /** Releases the lock. Idempotent. */
   @Override
-  public void close() throws IOException {
-    if (channel.isOpen()) {
-      releaseLock(path, channel);
+  public synchronized void close() throws IOException {
+    if (closeSignal.getCount() == 0) {
+      return;
+    }
+    closeSignal.countDown();
+    try {
+      channel.truncate(0);
+    } catch (IOException exception) {
+      LOGGER.debug("Cannot clear the holder in {}", file, exception);
+    }
+    releaseLock(file, channel);
+  }
+
+  private static @Nullable FileLock tryLockUnusedFile(Path file, FileChannel channel)
+      throws IOException {
+    FileLock fileLock = tryLockBothBytes(channel);
+    if (fileLock == null) {
+      return null;
+    }
+    return switch (LockHolder.inspectHolder(file, channel)) {
+      case NONE -> fileLock;
+      case RUNNING -> null;
+      case UNKNOWN -> {
+        fileLock.release();
+        Uninterruptibles.sleepUninterruptibly(2 * RENEWAL_INTERVAL_MILLIS, MILLISECONDS);
+        yield tryLockBothBytes(channel);
+      }
+    };
+  }
+
+  private static @Nullable FileLock tryLockBothBytes(FileChannel channel) throws IOException {
+    try (FileLock firstByte = channel.tryLock(0, 1, /* shared= */ false)) {
+      return firstByte == null ? null : channel.tryLock(1, 1, /* shared= */ false);
     }
   }
 
-  private static void releaseLock(Path path, @Nullable FileChannel channel) throws IOException {
+  private void renewUntilClosed() {
+    while (!Uninterruptibles.awaitUninterruptibly(
+        closeSignal, RENEWAL_INTERVAL_MILLIS, MILLISECONDS)) {
+      renewLock();
+    }
+  }
+
+  private synchronized void renewLock() {
+    try {
+      FileLock next =
+          channel.isOpen() ? channel.tryLock(1 - fileLock.position(), 1, /* shared= */ false) : null;
+      if (next != null) {
+        fileLock.release();
+        fileLock = next;
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot renew the lock on {}: {}", file, exception.toString());
+    }
+  }
+
+  private static void releaseLock(Path file, @Nullable FileChannel channel) throws IOException {
     try {
       if (channel != null) {
         channel.close();
       }
     } finally {
-      LOCKED_DIRECTORIES.remove(path);
+      LOCKED_FILES.remove(file);
     }
   }
 }
