@@ -6,15 +6,11 @@ import {
   retryUntil,
   waitForBackoff,
 } from "./http.js";
+import { runInScope, runUnnested } from "./nesting.js";
 import { Execution, type Transaction } from "./transaction.js";
 import type { Outcome, Snapshot, TransactionRequest, TransactionResult } from "./types.js";
-import {
-  decodeSnapshot,
-  encodeKeys,
-  encodeRequest,
-  readEvents,
-  type SnapshotJson,
-} from "./wire.js";
+import { Watches } from "./watch.js";
+import { decodeSnapshot, encodeKeys, encodeRequest, type SnapshotJson } from "./wire.js";
 
 export interface RunOptions {
   /**
@@ -24,19 +20,18 @@ export interface RunOptions {
   readonly onTransactionId?: (id: string) => void | Promise<void>;
 }
 
-/** The gateway writes to a watch at least every 2 s, so a longer gap means a dead connection. */
-const WATCH_IDLE_TIMEOUT_MS = 15_000;
-
 /**
  * A client of a Quorate gateway. Each call retries network errors and overload until its timeout.
  * Bad input and a wrong token reject at once with a `GatewayError`.
  */
 export class QuorateClient {
   readonly #http: Http;
+  readonly #watches: Watches;
   readonly #timeoutMs: number;
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
+    this.#watches = new Watches(this.#http);
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
       throw new RangeError(`timeoutMs must be from 1 to 86400000, got ${this.#timeoutMs}`);
@@ -58,32 +53,33 @@ export class QuorateClient {
    * the outcome is unknown. If it rejects, this call has changed nothing.
    */
   commit(id: string, request: TransactionRequest): Promise<TransactionResult> {
-    return this.#commit(id, request, this.#computeDeadline());
+    return runUnnested(() => this.#commit(id, request, this.#computeDeadline()));
   }
 
   /**
    * Runs `body`, and commits its writes provided that no record it read has changed. After a
    * conflict it runs `body` again under a new ID. If it rejects, as it does with an exception of
-   * `body`, nothing was committed.
+   * `body`, nothing was committed. `body` must not start another transaction.
    */
-  async runTransaction(
+  runTransaction(
     body: (transaction: Transaction) => void | Promise<void>,
     options: RunOptions = {},
+  ): Promise<TransactionResult> {
+    return runUnnested(() => this.#runFunction(body, { ...options }));
+  }
+
+  async #runFunction(
+    body: (transaction: Transaction) => void | Promise<void>,
+    options: RunOptions,
   ): Promise<TransactionResult> {
     const deadline = this.#computeDeadline();
     for (let retryCount = 0; ; retryCount++) {
       const execution = new Execution((keys) => this.#readSnapshot(keys, deadline));
-      const runBody = async () => {
-        try {
-          await body(execution);
-        } catch (error) {
-          if (!execution.isStale) {
-            throw error;
-          }
-        }
-      };
       // The ID arrives while the function reads, so it costs no round trip.
-      const [id] = await Promise.all([this.#createId(deadline), runBody()]);
+      const [id, canRerun] = await Promise.all([
+        this.#createId(deadline),
+        runInScope(() => execution.runFunction(body)),
+      ]);
       let result: TransactionResult;
       if (execution.isStale) {
         result = {
@@ -96,7 +92,7 @@ export class QuorateClient {
         await options.onTransactionId?.(id);
         result = await this.#commit(id, execution.buildRequest(), deadline);
       }
-      if (result.outcome !== "refused" || result.reason !== "conflict") {
+      if (result.outcome !== "refused" || result.reason !== "conflict" || !canRerun) {
         return result;
       }
       await waitForBackoff(retryCount);
@@ -120,40 +116,8 @@ export class QuorateClient {
    * Yields a snapshot of `keys`, and then a newer one after each change, until the loop ends or
    * `signal` aborts. Versions never decrease but may be skipped. It reconnects indefinitely.
    */
-  async *watch(keys: readonly string[], signal?: AbortSignal): AsyncGenerator<Snapshot, void> {
-    const target = `watch?${encodeKeys(keys)}`;
-    let previous: Snapshot = new Map();
-    for (let retryCount = 0; !signal?.aborted; retryCount++) {
-      const connection = new AbortController();
-      const disconnect = () => connection.abort();
-      signal?.addEventListener("abort", disconnect);
-      let timer = setTimeout(disconnect, WATCH_IDLE_TIMEOUT_MS);
-      const restartTimer = () => {
-        clearTimeout(timer);
-        timer = setTimeout(disconnect, WATCH_IDLE_TIMEOUT_MS);
-      };
-      try {
-        const response = await this.#http.openStream(target, connection.signal);
-        for await (const data of readEvents(response, restartTimer)) {
-          retryCount = 0;
-          const snapshot = decodeSnapshot(JSON.parse(data));
-          // A new connection starts with the current state, which may be the previous one.
-          if ([...snapshot].some(([key, { version }]) => version !== previous.get(key)?.version)) {
-            previous = snapshot;
-            yield snapshot;
-          }
-        }
-      } catch (error) {
-        if (isPermanent(error)) {
-          throw error;
-        }
-      } finally {
-        clearTimeout(timer);
-        signal?.removeEventListener("abort", disconnect);
-        disconnect();
-      }
-      await waitForBackoff(retryCount);
-    }
+  watch(keys: readonly string[], signal?: AbortSignal): AsyncGenerator<Snapshot, void> {
+    return this.#watches.streamSnapshots([...keys], signal);
   }
 
   async #commit(
@@ -185,7 +149,11 @@ export class QuorateClient {
 
   async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
     const target = `snapshot?${encodeKeys(keys)}&`;
-    return decodeSnapshot(await this.#fetchWithRetries<SnapshotJson>("GET", target, deadline));
+    const snapshot = decodeSnapshot(
+      await this.#fetchWithRetries<SnapshotJson>("GET", target, deadline),
+    );
+    this.#watches.recordRead(snapshot);
+    return snapshot;
   }
 
   async #createId(deadline: number): Promise<string> {

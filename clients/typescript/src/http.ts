@@ -1,5 +1,7 @@
 // Requests to the gateway, and their retries.
 
+import { parseJson } from "./wire.js";
+
 export interface ClientOptions {
   /** The gateway's root URL, such as `http://127.0.0.1:8080`. */
   readonly url: string | URL;
@@ -81,7 +83,7 @@ export class Http {
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
     const response = await this.#send(target, { method, body, signal });
-    return response.ok ? response.json() : readFailure(response);
+    return response.ok ? parseJson(await response.text()) : readFailure(response);
   }
 
   async openStream(target: string, signal: AbortSignal): Promise<Response> {

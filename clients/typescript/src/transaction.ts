@@ -3,7 +3,8 @@ import type { Addition, Snapshot, TransactionRequest, Value, VersionedValue } fr
 /**
  * The reads and writes of one execution of a transaction function. All reads come from one
  * snapshot; a read that would break this rejects, and the function runs again. Writes are buffered
- * until the function returns. Each key takes one write, and cannot be read after it.
+ * until the function returns. Each key takes one write, and cannot be read after it. A function
+ * that returns before one of its reads commits nothing.
  */
 export interface Transaction {
   get(key: string): Promise<VersionedValue>;
@@ -18,11 +19,22 @@ export interface Transaction {
   append(key: string, suffix: Value): void;
 }
 
+const UNAWAITED_MESSAGE =
+  "the transaction function returned before its reads and writes had finished, so nothing was " +
+  "committed; await each of them, as in a for...of loop in place of forEach(async ...)";
+
+function copyValue(value: Value): Value {
+  return value instanceof Uint8Array ? new Uint8Array(value) : value;
+}
+
 export class Execution implements Transaction {
   /** Whether a record changed between two reads, which voids this execution. */
   isStale = false;
 
   readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
+  #phase: "running" | "returned" | "sent" = "running";
+  #pendingReadCount = 0;
+  #hasUnawaitedCall = false;
   #snapshot: Snapshot = new Map();
   #latestRead: Promise<unknown> = Promise.resolve();
   readonly #writtenKeys = new Set<string>();
@@ -35,22 +47,46 @@ export class Execution implements Transaction {
     this.#readSnapshot = readSnapshot;
   }
 
+  /** Runs `body`. Unless the execution is stale, rejects if `body` or one of its reads does. */
+  async runFunction(body: (transaction: Transaction) => void | Promise<void>): Promise<void> {
+    try {
+      await body(this);
+      this.#phase = "returned";
+      this.#hasUnawaitedCall = this.#pendingReadCount > 0;
+      await this.#latestRead;
+      if (this.#snapshot.size > 0) {
+        // Lets the callbacks of finished reads run, in case the function has not awaited them.
+        await new Promise((resolve) => (globalThis.setImmediate ?? setTimeout)(resolve));
+      }
+    } catch (error) {
+      if (!this.isStale) {
+        throw error;
+      }
+    }
+    this.#checkAwaited();
+  }
+
   async get(key: string): Promise<VersionedValue> {
     return (await this.getAll(key))[0];
   }
 
   async getAll<const Keys extends readonly string[]>(...keys: Keys) {
     for (const key of keys) {
-      this.#checkUnwritten(key);
+      this.#checkAccess(key);
     }
     // Concurrent reads run in turn, so that each revalidates all earlier ones.
     this.#latestRead = this.#latestRead.then(() => this.#extendSnapshot(keys));
-    await this.#latestRead;
+    this.#pendingReadCount++;
+    try {
+      await this.#latestRead;
+    } finally {
+      this.#pendingReadCount--;
+    }
     return keys.map((key) => this.#snapshot.get(key)) as { [Index in keyof Keys]: VersionedValue };
   }
 
   put(key: string, value: Value): void {
-    this.#puts.set(this.#markWritten(key), value);
+    this.#puts.set(this.#markWritten(key), copyValue(value));
   }
 
   delete(key: string): void {
@@ -58,14 +94,16 @@ export class Execution implements Transaction {
   }
 
   add(key: string, addition: Addition): void {
-    this.#additions.set(this.#markWritten(key), addition);
+    this.#additions.set(this.#markWritten(key), { ...addition });
   }
 
   append(key: string, suffix: Value): void {
-    this.#suffixes.set(this.#markWritten(key), suffix);
+    this.#suffixes.set(this.#markWritten(key), copyValue(suffix));
   }
 
   buildRequest(): TransactionRequest {
+    this.#checkAwaited();
+    this.#phase = "sent";
     return {
       expect: Object.fromEntries([...this.#snapshot].map(([key, record]) => [key, record.version])),
       put: Object.fromEntries(this.#puts),
@@ -90,12 +128,22 @@ export class Execution implements Transaction {
   }
 
   #markWritten(key: string): string {
-    this.#checkUnwritten(key);
+    this.#checkAccess(key);
     this.#writtenKeys.add(key);
     return key;
   }
 
-  #checkUnwritten(key: string): void {
+  #checkAwaited(): void {
+    if (this.#hasUnawaitedCall) {
+      throw new Error(UNAWAITED_MESSAGE);
+    }
+  }
+
+  #checkAccess(key: string): void {
+    if (this.#phase === "sent") {
+      throw new Error(`"${key}" is not part of the transaction, whose function has returned`);
+    }
+    this.#hasUnawaitedCall ||= this.#phase === "returned";
     if (this.#writtenKeys.has(key)) {
       throw new Error(`the transaction has already written "${key}"`);
     }

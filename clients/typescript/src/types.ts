@@ -1,12 +1,20 @@
 /** A string is stored as UTF-8. */
 export type Value = string | Uint8Array;
 
-/** One committed version of a record. */
+/** A number, except from 2^53 on, which only an import can cause. */
+export type Version = number | bigint;
+
+/**
+ * One committed version of a record. The store keeps bytes and no type, so the reader chooses
+ * between `value` and `bytes`. Both are null if the record is absent or deleted.
+ */
 export interface VersionedValue {
   /** 0 if the record never existed, and higher after every commit. */
-  readonly version: number;
-  /** A string if the bytes are UTF-8, and null if the record is absent or deleted. */
-  readonly value: Value | null;
+  readonly version: Version;
+  /** The value as text. Throws a `TypeError` if it is not UTF-8. */
+  readonly value: string | null;
+  /** A copy of the value's bytes. */
+  readonly bytes: Uint8Array | null;
 }
 
 /** Records by key. It never shows part of a transaction. */
@@ -21,7 +29,7 @@ export interface Addition {
 
 /** The writes of a transaction, and the versions that it expects. Each key takes one write. */
 export interface TransactionRequest {
-  readonly expect?: Readonly<Record<string, number>>;
+  readonly expect?: Readonly<Record<string, Version>>;
   readonly put?: Readonly<Record<string, Value>>;
   readonly delete?: readonly string[];
   readonly add?: Readonly<Record<string, Addition>>;

@@ -1,9 +1,21 @@
 // The gateway's JSON forms.
 
-import type { Addition, Snapshot, TransactionRequest, Value } from "./types.js";
+import type { Addition, Snapshot, TransactionRequest, Value, VersionedValue } from "./types.js";
+
+interface RecordJson {
+  key: string;
+  version: number | string;
+  value?: string | null;
+  value_base64?: string;
+}
 
 export interface SnapshotJson {
-  records: { key: string; version: number; value?: string | null; value_base64?: string }[];
+  records: RecordJson[];
+}
+
+/** Keeps a long version as a string, which JSON.parse would round. No JSON string can match. */
+export function parseJson<T>(text: string): T {
+  return JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
 }
 
 /** Unlike URLSearchParams, this throws on an unpaired surrogate instead of changing the key. */
@@ -12,12 +24,27 @@ export function encodeKeys(keys: readonly string[]): string {
 }
 
 export function decodeSnapshot(json: SnapshotJson): Snapshot {
-  return new Map(
-    json.records.map(({ key, version, value = null, value_base64: base64 }) => [
-      key,
-      { version, value: base64 === undefined ? value : decodeBase64(base64) },
-    ]),
-  );
+  return new Map(json.records.map((record) => [record.key, decodeRecord(record)]));
+}
+
+function decodeRecord(json: RecordJson): VersionedValue {
+  const { key, value = null, value_base64: base64 } = json;
+  const isSafe = Number.isSafeInteger(Number(json.version));
+  const record = { version: isSafe ? Number(json.version) : BigInt(json.version) };
+  const rejectText = () => {
+    throw new TypeError(`the value of "${key}" is not UTF-8; read its "bytes"`);
+  };
+  const properties =
+    base64 === undefined
+      ? {
+          value: { value, enumerable: true },
+          bytes: { get: () => (value === null ? null : new TextEncoder().encode(value)) },
+        }
+      : {
+          value: { get: rejectText },
+          bytes: { get: () => decodeBase64(base64), enumerable: true },
+        };
+  return Object.freeze(Object.defineProperties(record, properties)) as VersionedValue;
 }
 
 /** JSON.stringify cannot write a bigint, so this assembles the objects itself. */
@@ -38,6 +65,10 @@ export function encodeRequest(request: TransactionRequest): string {
 }
 
 function encodeObject<T>(object: Record<string, T>, encodeField: (value: T) => string): string {
+  // A Map has no fields, so its writes would be dropped.
+  if (Symbol.iterator in object) {
+    throw new TypeError(`expected a plain object, got a ${object.constructor.name}`);
+  }
   const fields = Object.entries(object).map(
     ([name, value]) => `${JSON.stringify(name)}:${encodeField(value)}`,
   );

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
 import { after, before, describe, test } from "node:test";
 import type { Snapshot, Transaction } from "../src/index.js";
 import { stopService, TestNetwork } from "./network.js";
@@ -42,8 +43,90 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
       transaction.delete("gone");
     });
 
-    const values = await readValues("__proto__", "a&key=b +%", "sum", "log", "gone");
-    assert.deepEqual(values, ["é😀\n", bytes, "4611686018427387905", "x", null]);
+    const values = await readValues("__proto__", "sum", "log", "gone");
+    assert.deepEqual(values, ["é😀\n", "4611686018427387905", "x", null]);
+    const [record] = (await network.createClient().getSnapshot(["a&key=b +%"])).values();
+    assert.deepEqual(record?.bytes, bytes);
+    assert.throws(() => record?.value, /not UTF-8; read its "bytes"/);
+  });
+
+  test("copies arguments, and returns bytes that happen to be UTF-8", async () => {
+    const client = network.createClient();
+    await client.runTransaction((transaction) => {
+      const bytes = Buffer.from([1, 2, 3]);
+      const addition = { delta: 1 };
+      transaction.put("copied/put", bytes);
+      transaction.append("copied/append", bytes);
+      transaction.add("copied/add", addition);
+      bytes.fill(9);
+      addition.delta = 9;
+    });
+    const keys = ["copied/put", "copied/append", "copied/add"];
+    const watch = client.watch(keys);
+    keys.pop();
+    const { value: snapshot } = await watch.next();
+    await watch.return();
+
+    assert.deepEqual(
+      [...(snapshot?.values() ?? [])].map((record) => record.bytes),
+      [[1, 2, 3], [1, 2, 3], [0x31]].map((bytes) => new Uint8Array(bytes)),
+    );
+  });
+
+  for (const isCached of [false, true]) {
+    test(`commits nothing before a ${isCached ? "cached" : "remote"} read has finished`, async () => {
+      const bookTools = async (transaction: Transaction) => {
+        if (isCached) {
+          await transaction.getAll("saw", "axe");
+        }
+        ["saw", "axe"].forEach(async (tool) => {
+          await transaction.get(tool);
+          transaction.put(tool, "ada");
+        });
+        transaction.add("paid", { delta: 40 });
+      };
+
+      await assert.rejects(network.createClient().runTransaction(bookTools), /await each/);
+      assert.deepEqual(await readValues("saw", "paid"), [null, null]);
+    });
+  }
+
+  test("refuses a transaction inside a transaction function", async () => {
+    const client = network.createClient({ timeoutMs: 5_000 });
+    const nestTransaction = async (transaction: Transaction) => {
+      await transaction.get("nested");
+      await client.runTransaction(createIncrement("nested"));
+    };
+
+    await assert.rejects(client.runTransaction(nestTransaction), /another transaction/);
+    assert.deepEqual(await readValues("nested"), [null]);
+  });
+
+  test("keeps versions above 2^53 exact", async () => {
+    const versions = [2n ** 53n, 2n ** 53n + 1n];
+    const events = versions.map(
+      (version) => `data: {"records":[{"key":"a","version":${version},"value":""}]}\n\n`,
+    );
+    const client = network.createClient({ fetch: async () => new Response(events.join("")) });
+    const watch = client.watch(["a"]);
+
+    for (const version of versions) {
+      assert.equal((await watch.next()).value?.get("a")?.version, version);
+    }
+    await watch.return();
+  });
+
+  test("yields no version below one that the client has read", async () => {
+    const client = network.createClient();
+    const watch = client.watch(["ordered"]);
+    await watch.next();
+    for (let index = 0; index < 20; index++) {
+      await client.runTransaction(createIncrement("ordered"));
+    }
+    await client.getSnapshot(["ordered"]);
+
+    assert.equal((await watch.next()).value?.get("ordered")?.value, "20");
+    await watch.return();
   });
 
   test("loses no concurrent increment", async () => {
@@ -106,10 +189,14 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
   test("never shows half a transaction to a function", async () => {
     const client = network.createClient();
     const observed: unknown[] = [];
+    // The binding makes it a concurrent transaction, and not one of the function.
+    const commitBoth = AsyncResource.bind(async () =>
+      client.commit(await client.createTransactionId(), { put: { left: "1", right: "1" } }),
+    );
     await client.runTransaction(async (transaction) => {
       const left = await transaction.get("left");
       if (left.version === 0) {
-        await client.commit(await client.createTransactionId(), { put: { left: "1", right: "1" } });
+        await commitBoth();
       }
       observed.push([left.value, (await transaction.get("right")).value]);
     });
