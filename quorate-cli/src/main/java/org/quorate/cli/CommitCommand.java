@@ -29,16 +29,26 @@ abstract class CommitCommand extends ClientCommand {
   private int commitRequest(QuorateClient client, TransactionRequest request) {
     TransactionId id =
         givenId != null ? givenId : client.createTransactionId(request.getWrites().keySet());
-    TransactionResult result = client.withTimeout(getRemainingTimeout()).commit(id, request);
-    printResult(() -> JsonForms.formatResult(result), () -> TextForms.formatResult(result));
+    TransactionResult result;
+    try (ShutdownHook unused = new ShutdownHook(() -> reportUnknownOutcome(id))) {
+      result = client.withTimeout(getRemainingTimeout()).commit(id, request);
+      printResult(() -> JsonForms.formatResult(result), () -> TextForms.formatResult(result));
+    }
+    if (isOutputClosed()) {
+      printError(TextForms.formatResult(result));
+    }
     if (result instanceof TransactionResult.Committed) {
       return ExitCodes.SUCCESS;
     }
     if (result instanceof TransactionResult.Unknown) {
-      printError(
-          "the transaction may still commit: run 'quorate outcome %s', or retry with --id %s"
-              .formatted(id, id));
+      reportUnknownOutcome(id);
     }
     return result instanceof TransactionResult.Refused ? ExitCodes.REFUSED : ExitCodes.UNKNOWN;
+  }
+
+  private void reportUnknownOutcome(TransactionId id) {
+    printError(
+        "the transaction may still commit: run 'quorate outcome %s', or retry with --id %s"
+            .formatted(id, id));
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.io.InputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -52,11 +53,25 @@ final class ExportCommand extends ClientCommand {
         });
   }
 
-  private void writeFile(QuorateClient client) throws IOException {
+  /** A mistyped FILE may be an invite or a node's file, of which there may be no other copy. */
+  private void checkReplaceable() throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
     checkArgument(
-        !Files.exists(file) || Files.isRegularFile(file),
+        Files.isRegularFile(file),
         "%s is not a regular file; omit FILE to write to standard output",
         file);
+    try (InputStream input = ImportFile.openFile(file)) {
+      checkArgument(
+          RecordLineWriter.isEmptyOrExport(input),
+          "%s exists and is not an export, so it is not replaced; choose another FILE",
+          file);
+    }
+  }
+
+  private void writeFile(QuorateClient client) throws IOException {
+    checkReplaceable();
     Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
     Path directory = target.resolveSibling(".").normalize();
     checkArgument(Files.isDirectory(directory), "directory %s does not exist", directory);

@@ -1,5 +1,9 @@
 package org.quorate.cli;
 
+import java.util.List;
+import java.util.ArrayList;
+import org.quorate.client.ImportMode;
+import org.quorate.gateway.json.JsonForms;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.FileInputStream;
@@ -10,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.QuorateClient;
-import org.quorate.gateway.json.RecordLineReader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,18 +22,29 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = "Write the records in a JSON Lines file, such as an export.",
     footer = {
-      "%nEach line is like {\"key\": \"deposit/ada\", \"value\": \"50\"}. A line with a \"version\"",
-      "restores that version, unless the store has it or a newer one. The whole input is checked",
-      "before the first write. An import is safe to interrupt and to run again.",
+      "%nEach line is like {\"key\": \"deposit/ada\", \"value\": \"50\"}. By default only keys that",
+      "were never written are imported, so an import is safe to interrupt and to run again. The",
+      "whole input is checked before the first write. Skipped and repeated keys are named.",
       "%nExample:",
       "  quorate import --invite network/invite backup.jsonl"
     })
 final class ImportCommand extends ClientCommand {
   private static final int BAR_WIDTH = 30;
+  private static final int MAX_JSON_KEY_COUNT = 1_000;
   private static final long REDRAW_INTERVAL_NANOS = 100_000_000;
 
-  @Parameters(paramLabel = "FILE", description = "The input, or - for standard input.")
+  @Parameters(paramLabel = "FILE", defaultValue = "-", description = "Default: standard input.")
   private Path file;
+
+  @Option(
+      names = "--overwrite",
+      description = "Replace every stored record that differs, and restore deleted ones.")
+  private boolean overwritesAll;
+
+  @Option(
+      names = "--overwrite-older",
+      description = "Replace only the stored records whose version is below that of their line.")
+  private boolean overwritesOlder;
 
   @Option(
       names = "--progress",
@@ -38,12 +52,16 @@ final class ImportCommand extends ClientCommand {
       description = "Draw a progress bar on standard error. Default: only on a terminal.")
   private boolean showsProgress = System.console() != null;
 
+  private final List<String> skippedKeys = new ArrayList<>();
+  private final List<String> repeatedKeys = new ArrayList<>();
   private long totalCount;
+  private long repeatedCount;
   private long redrawNanos = System.nanoTime();
   private volatile ImportCounts counts = ImportCounts.ZERO;
 
   @Override
   public Integer call() throws IOException {
+    checkArgument(!(overwritesAll && overwritesOlder), "pass only one of --overwrite and --overwrite-older");
     return runWithClient(
         client -> {
           if (Files.isRegularFile(file) && !isStandardInput()) {
@@ -52,7 +70,7 @@ final class ImportCommand extends ClientCommand {
           // The input is read twice, which a pipe does not allow.
           Path copy = Files.createTempFile("quorate-import", ".jsonl");
           copy.toFile().deleteOnExit();
-          try (InputStream input = isStandardInput() ? System.in : openFile(file);
+          try (InputStream input = isStandardInput() ? System.in : ImportFile.openFile(file);
               OutputStream output = Files.newOutputStream(copy)) {
             input.transferTo(output);
             return importFile(client, copy);
@@ -69,41 +87,70 @@ final class ImportCommand extends ClientCommand {
   private int importFile(QuorateClient client, Path path) throws IOException {
     checkArgument(
         Files.size(path) > 0, "the input is empty; even the export of an empty store has 2 lines");
-    try (InputStream input = openFile(path)) {
-      new RecordLineReader(input).forEachRemaining(record -> totalCount++);
+    ImportFile input;
+    try {
+      input = new ImportFile(path);
+      totalCount = input.getRecordCount();
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "nothing was imported: " + exception.getMessage(), exception);
     }
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
-    Thread stopHook = new Thread(this::reportStop);
-    Runtime.getRuntime().addShutdownHook(stopHook);
-    try (InputStream input = openFile(path)) {
-      client.importRecords(new RecordLineReader(input), this::reportProgress);
+    try (ShutdownHook unused = new ShutdownHook(this::reportStop)) {
+      input.readRecords(
+          records -> client.importRecords(records, getMode(), this::reportProgress, this::reportSkippedKey),
+          this::reportRepeatedKey);
     } catch (RuntimeException exception) {
       reportStop();
       throw exception;
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(stopHook);
     }
     printResult(
+        () -> JsonForms.formatImport(counts, repeatedCount, skippedKeys, repeatedKeys),
         () ->
-            "{\"written_count\":%s,\"unchanged_count\":%s,\"skipped_count\":%s}"
-                .formatted(counts.writtenCount(), counts.unchangedCount(), counts.skippedCount()),
-        () ->
-            "%s records: %s written, %s unchanged, %s skipped for a newer record"
+            "%s records: %s written, %s unchanged, %s skipped, %s repeated"
                 .formatted(
                     totalCount,
                     counts.writtenCount(),
                     counts.unchangedCount(),
-                    counts.skippedCount()));
+                    counts.skippedCount(),
+                    repeatedCount));
+    if (counts.skippedCount() > 0) {
+      printError("the skipped keys have other values or are deleted; --overwrite replaces them");
+    }
     return ExitCodes.SUCCESS;
+  }
+
+  private ImportMode getMode() {
+    if (overwritesAll) {
+      return ImportMode.OVERWRITE;
+    }
+    return overwritesOlder ? ImportMode.OVERWRITE_OLDER : ImportMode.CREATE;
+  }
+
+  private void reportSkippedKey(String key) {
+    reportKey(skippedKeys, "skipped key", key);
+  }
+
+  private void reportRepeatedKey(String key, long lineNumber) {
+    repeatedCount++;
+    reportKey(repeatedKeys, "ignored line " + lineNumber + " of repeated key", key);
+  }
+
+  private void reportKey(List<String> jsonKeys, String description, String key) {
+    if (jsonKeys.size() < MAX_JSON_KEY_COUNT) {
+      jsonKeys.add(key);
+    }
+    if (showsProgress) {
+      // Erases the progress bar.
+      getErrors().print("\r\033[K");
+    }
+    printError(description + " \"" + TextForms.escapeText(key) + "\"");
   }
 
   private void reportProgress(ImportCounts latest) {
     counts = latest;
-    long doneCount = latest.getTotalCount();
+    long doneCount = latest.getTotalCount() + repeatedCount;
     if (showsProgress && (doneCount == totalCount || System.nanoTime() - redrawNanos >= 0)) {
       redrawNanos = System.nanoTime() + REDRAW_INTERVAL_NANOS;
       int filledWidth = (int) Math.min(BAR_WIDTH * doneCount / Math.max(totalCount, 1), BAR_WIDTH);
@@ -125,13 +172,5 @@ final class ImportCommand extends ClientCommand {
     printError(
         "the import stopped with at least %s of %s records done; run it again to finish"
             .formatted(counts.getTotalCount(), totalCount));
-  }
-
-  private static InputStream openFile(Path path) {
-    try {
-      return new FileInputStream(path.toFile());
-    } catch (IOException exception) {
-      throw new IllegalArgumentException("cannot read " + exception.getMessage(), exception);
-    }
   }
 }

@@ -73,6 +73,8 @@ public final class QuorateCommand {
           CompletionCommand.class,
           CommandLine.HelpCommand.class);
 
+  private static final String DASH_ADVICE = "put -- before a key or value that starts with a dash";
+
   private QuorateCommand() {}
 
   /** Runs the command and exits with its exit code. */
@@ -93,14 +95,33 @@ public final class QuorateCommand {
             .registerConverter(TransactionId.class, QuorateCommand::convertId)
             .registerConverter(String.class, QuorateCommand::convertText)
             .setExpandAtFiles(false)
+            .setPosixClusteredShortOptionsAllowed(false)
+            .setExecutionStrategy(QuorateCommand::executeParsedCommand)
             .setOut(output)
             .setErr(errors)
             .setParameterExceptionHandler((exception, unused) -> reportUsageError(exception))
             .setExecutionExceptionHandler(QuorateCommand::reportFailure)
             .execute(arguments);
-    output.flush();
+    if (output.checkError()) {
+      errors.println("quorate: cannot write to standard output");
+      exitCode = exitCode == ExitCodes.SUCCESS ? ExitCodes.ERROR : exitCode;
+    }
     errors.flush();
     return exitCode;
+  }
+
+  /** A key or value such as {@code -h} must not turn a command into a successful help request. */
+  private static int executeParsedCommand(ParseResult root) {
+    ParseResult command = root.subcommand();
+    if (command != null
+        && (command.isUsageHelpRequested() || command.isVersionHelpRequested())
+        && !command.commandSpec().positionalParameters().isEmpty()
+        && root.originalArgs().size() > 2) {
+      throw new ParameterException(
+          command.commandSpec().commandLine(),
+          "-h, --help, -V and --version take no other argument; " + DASH_ADVICE);
+    }
+    return new CommandLine.RunLast().execute(root);
   }
 
   /** Returns only the named subcommand if there is one, because each costs start-up time. */
@@ -139,6 +160,12 @@ public final class QuorateCommand {
     PrintWriter errors = command.getErr();
     errors.println("quorate: " + exception.getMessage());
     UnmatchedArgumentException.printSuggestions(exception, errors);
+    if (!command.getCommandSpec().positionalParameters().isEmpty()) {
+      command.getUnmatchedArguments().stream()
+          .filter(argument -> argument.startsWith("-"))
+          .findFirst()
+          .ifPresent(argument -> errors.println("'" + argument + "' is not an option; " + DASH_ADVICE + "."));
+    }
     errors.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
     return ExitCodes.USAGE;
   }

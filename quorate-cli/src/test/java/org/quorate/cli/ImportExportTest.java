@@ -1,5 +1,8 @@
 package org.quorate.cli;
 
+import com.google.common.collect.ObjectArrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -54,7 +57,34 @@ class ImportExportTest {
   }
 
   @Test
-  void overwritesOnlyWithHigherVersionOrWithoutVersion() throws IOException {
+  void undoesCommitsOnlyWithOverwrite() throws IOException {
+    String invite = startNetwork();
+    List<String> lines =
+        List.of(
+            "{\"key\":\"deposit\",\"value\":\"50\"}",
+            "{\"key\":\"hold\",\"version\":1,\"value\":\"ada\"}");
+    importLines(invite, lines);
+    runCommand("put", invite, "deposit", "30");
+    runCommand("delete", invite, "hold");
+
+    assertThat(importLines(invite, lines).errors())
+        .contains("skipped key \"deposit\"", "skipped key \"hold\"", "--overwrite");
+    assertThat(runCommand("get", invite, "deposit", "hold").output())
+        .isEqualTo("deposit\t2\t30\nhold\t2\t(absent)\n");
+
+    assertThat(importLines(invite, lines, "--overwrite").output()).contains("2 written");
+    assertThat(runCommand("get", invite, "deposit", "hold").output())
+        .isEqualTo("deposit\t3\t50\nhold\t3\tada\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--json,            0, a 5 old b 5 old c 5 old d 5 old",
+    "--overwrite-older, 1, a 5 old b 5 old c 8 new d 5 old",
+    "--overwrite,       4, a 6 new b 6 new c 8 new d 6 new"
+  })
+  void replacesOnlyRecordsThatOptionAllows(String option, int writtenCount, String expectedRecords)
+      throws IOException {
     String invite = startNetwork();
     importLines(
         invite,
@@ -69,13 +99,28 @@ class ImportExportTest {
             "{\"key\":\"d\",\"value\":\"first\"}",
             "{\"key\":\"d\",\"value\":\"new\"}");
 
-    CommandResult result = importLines(invite, lines);
-    importLines(invite, lines);
+    CommandResult result = importLines(invite, lines, option);
+    importLines(invite, lines, option);
 
-    assertThat(result.output()).contains("2 written, 0 unchanged, 3 skipped");
-    assertThat(result.errors()).endsWith("#] 5 of 5 records\n");
+    assertThat(result.errors().lines().filter(line -> line.contains("skipped key \"")))
+        .hasSize(4 - writtenCount);
+    assertThat(result.errors()).contains("#] 5 of 5 records\n", "line 4 of repeated key \"d\"");
     assertThat(runCommand("get", invite, "a", "b", "c", "d").output())
-        .isEqualTo("a\t5\told\nb\t5\told\nc\t8\tnew\nd\t6\tnew\n");
+        .isEqualToNormalizingWhitespace(expectedRecords);
+  }
+
+  @Test
+  void replacesNoFileButAnExport() throws IOException {
+    String invite = startNetwork();
+
+    for (Path file : List.of(Path.of(invite), Path.of(invite).resolveSibling("identity"))) {
+      String content = Files.readString(file);
+      assertThat(runCommand("export", invite, file.toString()).exitCode()).isEqualTo(ExitCodes.USAGE);
+      assertThat(file).hasContent(content);
+    }
+    String backup = directory.resolve("backup.jsonl").toString();
+    assertThat(runCommand("export", invite, backup).exitCode()).isZero();
+    assertThat(runCommand("export", invite, backup).exitCode()).isZero();
   }
 
   @Test
@@ -95,8 +140,9 @@ class ImportExportTest {
   void keepsPreviousFileAndSaysWhatIsDoneWhenNetworkIsDown() throws IOException {
     String invite = startNetwork();
     Path backup = directory.resolve("backup.jsonl");
-    String previousContent = "{\"key\":\"a\",\"value\":\"1\"}";
-    Files.writeString(backup, previousContent);
+    runCommand("put", invite, "a", "1");
+    runCommand("export", invite, backup.toString());
+    String previousContent = Files.readString(backup);
     nodes.forEach(QuorateNode::close);
 
     CommandResult exported = runCommand("export", invite, "--timeout=300ms", backup.toString());
@@ -110,19 +156,20 @@ class ImportExportTest {
   }
 
   @Test
-  void appliesLinesOfOneKeyInOrderWhenOnlyOneHasVersion() throws IOException {
+  void appliesLastLineOfRepeatedKeyUnlessItsVersionIsLower() throws IOException {
     String invite = startNetwork();
 
-    importLines(
+    CommandResult result = importLines(
         invite,
         List.of(
             "{\"key\":\"a\",\"version\":5,\"value\":\"first\"}",
+            "{\"key\":\"b\",\"version\":2,\"value\":\"first\"}",
             "{\"key\":\"a\",\"value\":\"second\"}",
-            "{\"key\":\"b\",\"value\":\"first\"}",
-            "{\"key\":\"b\",\"version\":1,\"value\":\"second\"}"));
+            "{\"key\":\"b\",\"version\":1,\"value\":\"second\"}"), "--json");
 
+    assertThat(result.output()).contains("\"repeated_count\":2", "\"repeated_keys\":[\"a\",\"b\"]");
     assertThat(runCommand("get", invite, "a", "b").output())
-        .isEqualTo("a\t6\tsecond\nb\t1\tfirst\n");
+        .isEqualTo("a\t1\tsecond\nb\t2\tfirst\n");
   }
 
   /** Returns the path of the invite. */
@@ -138,9 +185,9 @@ class ImportExportTest {
     return dataDirectory.resolve("invite").toString();
   }
 
-  private CommandResult importLines(String invite, List<String> lines) throws IOException {
+  private CommandResult importLines(String invite, List<String> lines, String... options) throws IOException {
     Path file = Files.write(directory.resolve("input.jsonl"), lines);
-    return runCommand("import", invite, "--progress", file.toString());
+    return runCommand("import", invite, ObjectArrays.concat(options, new String[] {"--progress", file.toString()}, String.class));
   }
 
   private static CommandResult runCommand(String name, String invite, String... arguments) {

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
@@ -88,6 +90,11 @@ class UsageTest {
           stauts                                  | Did you mean: quorate status
           get                                     | Missing required parameter: 'KEY'
           put a 1 2                               | Unmatched argument at index 3
+          put a -hello                            | put -- before a key or value
+          put a -Very                             | put -- before a key or value
+          put a -h                                | put -- before a key or value
+          put --version 1                         | put -- before a key or value
+          delete --invite DIR/invite --help       | put -- before a key or value
           put caf\uFFFD 1                         | invalid UTF-8
           get a --timeout 20                      | expected a number and a unit
           leave --data-directory DIR --timeout 999999d     | expected at most 36500d
@@ -141,6 +148,18 @@ class UsageTest {
 
     assertThat(result.exitCode()).isEqualTo(ExitCodes.ERROR);
     assertThat(result.errors()).contains("UDP port " + silentSocket.getLocalPort());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--help", "completion"})
+  void failsIfOutputCannotBeWritten(String argument) {
+    PrintWriter closedOutput = new PrintWriter(new StringWriter());
+    closedOutput.close();
+    StringWriter errors = new StringWriter();
+
+    assertThat(QuorateCommand.executeCommand(closedOutput, new PrintWriter(errors), argument))
+        .isEqualTo(ExitCodes.ERROR);
+    assertThat(errors.toString()).contains("cannot write to standard output");
   }
 
   @Test

@@ -5,8 +5,7 @@ package org.quorate.client;
  *
  * @param writtenCount records that it committed
  * @param unchangedCount records that the store already had
- * @param skippedCount records that it left out for a newer one in the store or in the input, or for
- *     another value at the same version
+ * @param skippedCount records that differ from a stored one, which the {@link ImportMode} keeps
  */
 public record ImportCounts(long writtenCount, long unchangedCount, long skippedCount) {
   /** The counts before the first record. */

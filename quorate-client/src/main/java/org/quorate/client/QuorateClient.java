@@ -348,24 +348,33 @@ public final class QuorateClient implements AutoCloseable {
     return new RecordExporter(connection).exportRecords(getTimeoutMillis(), consumer);
   }
 
+  /** Imports {@code records} with {@link ImportMode#CREATE}, which replaces no stored record. */
+  public ImportCounts importRecords(
+      Iterator<Map.Entry<String, VersionedValue>> records,
+      Consumer<ImportCounts> progressListener) {
+    return importRecords(records, ImportMode.CREATE, progressListener, key -> {});
+  }
+
   /**
-   * Writes {@code records} in transactions of up to 64 records each, so not atomically. It is safe
-   * to call again with the same records. A record of version 0 sets the value, unless the store has
-   * that value. Any other record is restored with its version, unless the store has that version or
-   * a higher one. The timeout limits each transaction. The call opens up to 4 sockets of its own,
-   * and does not use the outbox.
+   * Writes {@code records} in transactions of up to 64 records each, so not atomically. Records of
+   * one key apply in order. A written record gets its own version, or the next version of the key
+   * if that is higher. The timeout limits each transaction. The call opens up to 4 sockets of its
+   * own, and does not use the outbox.
    *
    * @param progressListener gets the counts so far on the calling thread, after a failure too
+   * @param skippedKeyListener gets the key of each skipped record on the calling thread
    * @throws IllegalArgumentException if a record breaks one of the {@link Limits}; earlier ones may
    *     have been written
    * @throws UnavailableException if a transaction does not commit; others may have
    */
   public ImportCounts importRecords(
       Iterator<Map.Entry<String, VersionedValue>> records,
-      Consumer<ImportCounts> progressListener) {
+      ImportMode mode,
+      Consumer<ImportCounts> progressListener,
+      Consumer<String> skippedKeyListener) {
     connection.checkCallable();
     ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout());
-    return new RecordImporter(connection, workerOptions, progressListener).importRecords(records);
+    return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener).importRecords(records);
   }
 
   /**

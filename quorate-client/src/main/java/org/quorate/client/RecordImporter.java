@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import com.google.common.collect.ImmutableList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -50,15 +51,23 @@ final class RecordImporter {
     int getSize() {
       return key.length() + (value == null ? 0 : value.size());
     }
+
+    boolean hasValueOf(VersionedValue record) {
+      return record.equals(new VersionedValue(record.getVersion(), value));
+    }
   }
 
-  private record PendingBatch(CompletableFuture<ImportCounts> counts, int byteCount) {}
+  private record BatchResult(int writtenCount, int unchangedCount, List<String> skippedKeys) {}
+
+  private record PendingBatch(CompletableFuture<BatchResult> result, int byteCount) {}
 
   private final Connection connection;
   private final ClientOptions workerOptions;
   private final List<QuorateClient> workers = new ArrayList<>();
   private final long timeoutMillis;
+  private final ImportMode mode;
   private final Consumer<ImportCounts> progressListener;
+  private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long pendingBytes;
   private long batchCount;
@@ -70,11 +79,13 @@ final class RecordImporter {
   private volatile boolean expectsNewKeys;
 
   RecordImporter(
-      Connection connection, ClientOptions workerOptions, Consumer<ImportCounts> progressListener) {
+      Connection connection, ClientOptions workerOptions, ImportMode mode, Consumer<ImportCounts> progressListener, Consumer<String> skippedKeyListener) {
     this.connection = connection;
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
+    this.mode = mode;
     this.progressListener = progressListener;
+    this.skippedKeyListener = skippedKeyListener;
   }
 
   ImportCounts importRecords(Iterator<Map.Entry<String, VersionedValue>> input) {
@@ -104,7 +115,7 @@ final class RecordImporter {
     } finally {
       // After a failure, the listener still learns about every batch that committed.
       for (PendingBatch batch : pendingBatches) {
-        addCounts(batch.counts().exceptionally(failure -> ImportCounts.ZERO).join());
+        reportResult(batch.result().exceptionally(failure -> new BatchResult(0, 0, ImmutableList.of())).join());
       }
       workers.forEach(QuorateClient::close);
     }
@@ -129,8 +140,9 @@ final class RecordImporter {
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
-        && records.hasNext()) {
-      Map.Entry<String, VersionedValue> record = requireNonNull(records.peek());
+        && records.hasNext()
+        && !window.containsKey(requireNonNull(records.peek()).getKey())) {
+      Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
       Limits.checkImportedRecord(record.getKey(), record.getValue());
       byte[] bytes = record.getValue().getBytes();
       Item item =
@@ -138,19 +150,8 @@ final class RecordImporter {
               record.getKey(),
               record.getValue().getVersion(),
               bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes));
-      Item earlier = window.get(item.key());
-      if (earlier != null && (earlier.version() == 0) != (item.version() == 0)) {
-        // The result depends on the version that the earlier record leaves in the store.
-        break;
-      }
-      records.next();
       byteCount += item.getSize();
-      if (earlier == null || item.version() == 0 || item.version() > earlier.version()) {
-        window.put(item.key(), item);
-      }
-      if (earlier != null) {
-        addCounts(new ImportCounts(0, 0, 1));
-      }
+      window.put(item.key(), item);
     }
     return window.values();
   }
@@ -159,12 +160,13 @@ final class RecordImporter {
     while (pendingBatches.size() > maxBatchCount || pendingBytes > MAX_PENDING_BYTES) {
       PendingBatch batch = pendingBatches.remove();
       pendingBytes -= batch.byteCount();
-      addCounts(Connection.waitForResult(batch.counts()));
+      reportResult(Connection.waitForResult(batch.result()));
     }
   }
 
-  private void addCounts(ImportCounts added) {
-    counts = counts.addCounts(added);
+  private void reportResult(BatchResult result) {
+    result.skippedKeys().forEach(skippedKeyListener);
+    counts = counts.addCounts(new ImportCounts(result.writtenCount(), result.unchangedCount(), result.skippedKeys().size()));
     progressListener.accept(counts);
   }
 
@@ -174,8 +176,15 @@ final class RecordImporter {
     return stored;
   }
 
+  private boolean shouldWrite(Item item, VersionedValue current) {
+    if (mode == ImportMode.OVERWRITE || current.getVersion() == 0) {
+      return item.version() > current.getVersion() || !item.hasValueOf(current);
+    }
+    return mode == ImportMode.OVERWRITE_OLDER && item.version() > current.getVersion();
+  }
+
   /** A retry may take a new ID even after an unknown result: the version checks admit only one. */
-  private ImportCounts importBatch(QuorateClient client, List<Item> batch) {
+  private BatchResult importBatch(QuorateClient client, List<Item> batch) {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     // Only a write checks the guess, and deleting a new key is not one.
     boolean writesAll = Iterables.all(batch, item -> item.version() > 0 || item.value() != null);
@@ -183,13 +192,10 @@ final class RecordImporter {
       Map<String, VersionedValue> stored =
           skipsRead ? ImmutableMap.of() : readRecords(client, batch);
       TransactionRequest.Builder builder = TransactionRequest.newBuilder();
-      int unchangedCount = 0;
+      List<String> skippedKeys = new ArrayList<>();
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
-        long version = item.version() == 0 ? current.getVersion() : item.version();
-        if (current.equals(new VersionedValue(version, item.value()))) {
-          unchangedCount++;
-        } else if (item.version() == 0 || item.version() > current.getVersion()) {
+        if (shouldWrite(item, current)) {
           ByteString value = item.value();
           builder
               .expect(item.key(), current.getVersion())
@@ -198,6 +204,8 @@ final class RecordImporter {
                   value == null
                       ? new Write.Delete(item.version())
                       : new Write.Put(value, item.version()));
+        } else if (!item.hasValueOf(current)) {
+          skippedKeys.add(item.key());
         }
       }
       TransactionRequest request = builder.build();
@@ -205,8 +213,7 @@ final class RecordImporter {
       TransactionResult result =
           writtenCount == 0 ? null : client.commit(client.createTransactionId(), request);
       if (result == null || result instanceof TransactionResult.Committed) {
-        return new ImportCounts(
-            writtenCount, unchangedCount, batch.size() - writtenCount - unchangedCount);
+        return new BatchResult(writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new UnavailableException(

@@ -71,7 +71,8 @@ public final class Gateway implements AutoCloseable {
         guard.requireToken(watchLimit.limitEndpoint(new WatchEndpoint(client))));
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
-    MonitoringEndpoints.addHealthRoutes(router, cacheResult(() -> probeNetwork(client)));
+    Supplier<Optional<String>> networkProblem = cacheResult(() -> probeNetwork(client));
+    MonitoringEndpoints.addHealthRoutes(router, () -> requestLimit.isDraining() ? Optional.of("the gateway is stopping") : networkProblem.get());
     StaticFiles.addRoutes(router);
 
     server =
@@ -88,9 +89,10 @@ public final class Gateway implements AutoCloseable {
     return server.getUri();
   }
 
-  /** Closes every connection. Transactions in flight still settle; their callers retry by ID. */
+  /** Refuses new requests, answers those in flight within their timeouts, and ends the watches. */
   @Override
   public void close() {
+    requestLimit.drainRequests();
     server.close();
   }
 

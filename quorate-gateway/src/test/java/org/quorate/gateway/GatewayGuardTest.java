@@ -1,5 +1,7 @@
 package org.quorate.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -139,6 +141,24 @@ class GatewayGuardTest {
 
       waitUntil(() -> gateway.sendRequest("POST", "/v1/ids", "").status() == 200);
       waitUntil(() -> gateway.sendGet("/metrics").body().contains("{kind=\"watch\"} 0.0"));
+    }
+  }
+
+  @Test
+  void answersTransactionInFlightBeforeItStops() throws Exception {
+    String body = "{\"put\": {\"drained\": \"x\"}}";
+    TestGateway gateway = startGateway(LONG_TIMEOUT);
+    try (Socket socket =
+        gateway.sendRaw(POST_HEADERS + "Content-Length: " + body.length() + "\r\n\r\n")) {
+      waitUntil(() -> gateway.sendGet("/metrics").body().contains("{kind=\"request\"} 1.0"));
+      CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close);
+      waitUntil(() -> gateway.sendRequest("POST", "/v1/transactions", "").status() == 503);
+      assertThat(gateway.sendGet("/health/ready").status()).isEqualTo(503);
+
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(socket.getInputStream()).asString(UTF_8).contains("\"committed\"");
+      stop.join();
     }
   }
 

@@ -8,6 +8,7 @@ public final class ConcurrencyLimit {
   private final int maxCount;
   private final String description;
   private final Semaphore permits;
+  private volatile boolean isDraining;
 
   /** Creates a limit whose error calls the requests {@code description}, such as "watches". */
   public ConcurrencyLimit(int maxCount, String description) {
@@ -19,6 +20,9 @@ public final class ConcurrencyLimit {
   /** Returns {@code endpoint} under this limit. */
   public Endpoint limitEndpoint(Endpoint endpoint) {
     return exchange -> {
+      if (isDraining) {
+        throw new HttpError(Code.UNAVAILABLE, "the server is stopping");
+      }
       if (!permits.tryAcquire()) {
         throw new HttpError(
             Code.OVERLOADED,
@@ -30,6 +34,18 @@ public final class ConcurrencyLimit {
         permits.release();
       }
     };
+  }
+
+  /** Refuses all further requests, and waits until those in flight have sent their responses. */
+  public void drainRequests() {
+    if (!isDraining) {
+      isDraining = true;
+      permits.acquireUninterruptibly(maxCount);
+    }
+  }
+
+  public boolean isDraining() {
+    return isDraining;
   }
 
   public int getActiveCount() {

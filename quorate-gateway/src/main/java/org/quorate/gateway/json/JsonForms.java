@@ -1,5 +1,7 @@
 package org.quorate.gateway.json;
 
+import java.util.List;
+import org.quorate.client.ImportCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -118,6 +120,20 @@ public final class JsonForms {
         });
   }
 
+  /** Returns the counts of an import, and the keys that it has left out. */
+  public static String formatImport(
+      ImportCounts counts, long repeatedCount, List<String> skippedKeys, List<String> repeatedKeys) {
+    return formatObject(
+        json -> {
+          json.writeNumberField("written_count", counts.writtenCount());
+          json.writeNumberField("unchanged_count", counts.unchangedCount());
+          json.writeNumberField("skipped_count", counts.skippedCount());
+          json.writeNumberField("repeated_count", repeatedCount);
+          writeStrings(json, "skipped_keys", skippedKeys);
+          writeStrings(json, "repeated_keys", repeatedKeys);
+        });
+  }
+
   /** Returns {@code {"error", "message"}}. */
   public static String formatError(String code, String message) {
     return formatObject(
@@ -188,9 +204,13 @@ public final class JsonForms {
     json.writeBooleanField("eligible", node.isEligible());
     json.writeNumberField("uptime_ms", reply.getUptimeMillis());
     json.writeNumberField("lock_count", reply.getLockCount());
-    json.writeArrayFieldStart("warnings");
-    for (String warning : reply.getWarningsList()) {
-      json.writeString(warning);
+    writeStrings(json, "warnings", reply.getWarningsList());
+  }
+
+  static void writeStrings(JsonGenerator json, String name, List<String> texts) throws IOException {
+    json.writeArrayFieldStart(name);
+    for (String text : texts) {
+      json.writeString(text);
     }
     json.writeEndArray();
   }

@@ -57,6 +57,11 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     this.input = input;
   }
 
+  /** Returns the number of the latest line that was read, from 1. */
+  public long getLineNumber() {
+    return lineNumber;
+  }
+
   @Override
   protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
     try {

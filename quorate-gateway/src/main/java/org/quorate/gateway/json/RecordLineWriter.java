@@ -1,5 +1,8 @@
 package org.quorate.gateway.json;
 
+import java.io.InputStream;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +23,13 @@ public final class RecordLineWriter {
           json.writeNumberField(RecordLineReader.FORMAT_FIELD, RecordLineReader.FORMAT_VERSION);
         });
     output.flush();
+  }
+
+  /** Returns whether {@code input} is empty or starts as an export does. */
+  public static boolean isEmptyOrExport(InputStream input) throws IOException {
+    byte[] expected = ("{\"" + RecordLineReader.MARKER_FIELD + "\"").getBytes(UTF_8);
+    byte[] start = input.readNBytes(expected.length);
+    return start.length == 0 || Arrays.equals(start, expected);
   }
 
   /** Writes one record, and throws {@link UncheckedIOException} if the output fails. */
