@@ -52,7 +52,7 @@ next start. This follows from the source and was not reproduced.
 
 | Assumption | Source | Verdict |
 |---|---|---|
-| Closing any descriptor of a file drops the process's locks on it | fcntl(2), Javadoc of `FileLock` | Respected. `DirectoryLock` never opens a lock file twice, and the store reads a database's header before SQLite opens it. |
+| Closing any descriptor of a file drops the process's locks on it | fcntl(2), Javadoc of `FileLock` | We respected it, but an application's backup did not: see [directory-lock.md](directory-lock.md). Also, the store reads a database's header before SQLite opens it. |
 | The WAL file may be opened beside SQLite | `wal.c` | Holds: the locks are on the database and the `-shm` file. |
 
 ## Sockets

@@ -1,19 +1,18 @@
 package org.quorate.cli;
 
-import java.util.List;
-import java.util.ArrayList;
-import org.quorate.client.ImportMode;
-import org.quorate.gateway.json.JsonForms;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.quorate.client.ImportCounts;
+import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
+import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -61,7 +60,8 @@ final class ImportCommand extends ClientCommand {
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(!(overwritesAll && overwritesOlder), "pass only one of --overwrite and --overwrite-older");
+    checkArgument(
+        !(overwritesAll && overwritesOlder), "pass only one of --overwrite and --overwrite-older");
     return runWithClient(
         client -> {
           if (Files.isRegularFile(file) && !isStandardInput()) {
@@ -99,7 +99,9 @@ final class ImportCommand extends ClientCommand {
     client.createTransactionId();
     try (ShutdownHook unused = new ShutdownHook(this::reportStop)) {
       input.readRecords(
-          records -> client.importRecords(records, getMode(), this::reportProgress, this::reportSkippedKey),
+          records ->
+              client.importRecords(
+                  records, getMode(), this::reportProgress, this::reportSkippedKey),
           this::reportRepeatedKey);
     } catch (RuntimeException exception) {
       reportStop();

@@ -1,8 +1,9 @@
 package org.quorate.cli;
 
-import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.collect.Iterators;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.FileInputStream;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.RecordLineReader;
 
@@ -81,21 +83,22 @@ final class ImportFile {
     readLines(
         lines ->
             consumer.accept(
-                Iterators.filter(
-                    lines,
-                    record -> {
-                      Line selected = selectedLines.get(hashKey(record));
-                      if (selected == null || selected.number() == lines.getLineNumber()) {
-                        return true;
-                      }
-                      repeatedKeyListener.accept(record.getKey(), lines.getLineNumber());
-                      return false;
-                    })));
+                Streams.stream(lines)
+                    .filter(
+                        record -> {
+                          Line selected = selectedLines.get(hashKey(record));
+                          if (selected == null || selected.number() == lines.getLineNumber()) {
+                            return true;
+                          }
+                          repeatedKeyListener.accept(record.getKey(), lines.getLineNumber());
+                          return false;
+                        })
+                    .iterator()));
   }
 
   private void selectLines(RecordLineReader lines, long[] repeatedHashes) {
     while (lines.hasNext()) {
-      Map.Entry<String, VersionedValue> record = lines.next();
+      Map.Entry<String, VersionedValue> record = requireNonNull(lines.next());
       HashCode hash = hashKey(record);
       if (Arrays.binarySearch(repeatedHashes, hash.asLong()) >= 0) {
         Line line = new Line(lines.getLineNumber(), record.getValue().getVersion());

@@ -164,7 +164,9 @@ public final class QuorateCommand {
       command.getUnmatchedArguments().stream()
           .filter(argument -> argument.startsWith("-"))
           .findFirst()
-          .ifPresent(argument -> errors.println("'" + argument + "' is not an option; " + DASH_ADVICE + "."));
+          .ifPresent(
+              argument ->
+                  errors.println("'" + argument + "' is not an option; " + DASH_ADVICE + "."));
     }
     errors.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
     return ExitCodes.USAGE;

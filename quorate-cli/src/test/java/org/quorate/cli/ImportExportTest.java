@@ -1,10 +1,8 @@
 package org.quorate.cli;
 
-import com.google.common.collect.ObjectArrays;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 
@@ -115,7 +115,8 @@ class ImportExportTest {
 
     for (Path file : List.of(Path.of(invite), Path.of(invite).resolveSibling("identity"))) {
       String content = Files.readString(file);
-      assertThat(runCommand("export", invite, file.toString()).exitCode()).isEqualTo(ExitCodes.USAGE);
+      assertThat(runCommand("export", invite, file.toString()).exitCode())
+          .isEqualTo(ExitCodes.USAGE);
       assertThat(file).hasContent(content);
     }
     String backup = directory.resolve("backup.jsonl").toString();
@@ -159,13 +160,15 @@ class ImportExportTest {
   void appliesLastLineOfRepeatedKeyUnlessItsVersionIsLower() throws IOException {
     String invite = startNetwork();
 
-    CommandResult result = importLines(
-        invite,
-        List.of(
-            "{\"key\":\"a\",\"version\":5,\"value\":\"first\"}",
-            "{\"key\":\"b\",\"version\":2,\"value\":\"first\"}",
-            "{\"key\":\"a\",\"value\":\"second\"}",
-            "{\"key\":\"b\",\"version\":1,\"value\":\"second\"}"), "--json");
+    CommandResult result =
+        importLines(
+            invite,
+            List.of(
+                "{\"key\":\"a\",\"version\":5,\"value\":\"first\"}",
+                "{\"key\":\"b\",\"version\":2,\"value\":\"first\"}",
+                "{\"key\":\"a\",\"value\":\"second\"}",
+                "{\"key\":\"b\",\"version\":1,\"value\":\"second\"}"),
+            "--json");
 
     assertThat(result.output()).contains("\"repeated_count\":2", "\"repeated_keys\":[\"a\",\"b\"]");
     assertThat(runCommand("get", invite, "a", "b").output())
@@ -185,9 +188,13 @@ class ImportExportTest {
     return dataDirectory.resolve("invite").toString();
   }
 
-  private CommandResult importLines(String invite, List<String> lines, String... options) throws IOException {
+  private CommandResult importLines(String invite, List<String> lines, String... options)
+      throws IOException {
     Path file = Files.write(directory.resolve("input.jsonl"), lines);
-    return runCommand("import", invite, ObjectArrays.concat(options, new String[] {"--progress", file.toString()}, String.class));
+    return runCommand(
+        "import",
+        invite,
+        ObjectArrays.concat(options, new String[] {"--progress", file.toString()}, String.class));
   }
 
   private static CommandResult runCommand(String name, String invite, String... arguments) {

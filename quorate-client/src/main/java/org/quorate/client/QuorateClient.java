@@ -374,7 +374,8 @@ public final class QuorateClient implements AutoCloseable {
       Consumer<String> skippedKeyListener) {
     connection.checkCallable();
     ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout());
-    return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener).importRecords(records);
+    return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener)
+        .importRecords(records);
   }
 
   /**

@@ -1,8 +1,8 @@
 package org.quorate.client;
 
-import com.google.common.collect.ImmutableList;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -79,7 +79,11 @@ final class RecordImporter {
   private volatile boolean expectsNewKeys;
 
   RecordImporter(
-      Connection connection, ClientOptions workerOptions, ImportMode mode, Consumer<ImportCounts> progressListener, Consumer<String> skippedKeyListener) {
+      Connection connection,
+      ClientOptions workerOptions,
+      ImportMode mode,
+      Consumer<ImportCounts> progressListener,
+      Consumer<String> skippedKeyListener) {
     this.connection = connection;
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
@@ -115,7 +119,11 @@ final class RecordImporter {
     } finally {
       // After a failure, the listener still learns about every batch that committed.
       for (PendingBatch batch : pendingBatches) {
-        reportResult(batch.result().exceptionally(failure -> new BatchResult(0, 0, ImmutableList.of())).join());
+        reportResult(
+            batch
+                .result()
+                .exceptionally(failure -> new BatchResult(0, 0, ImmutableList.of()))
+                .join());
       }
       workers.forEach(QuorateClient::close);
     }
@@ -166,7 +174,10 @@ final class RecordImporter {
 
   private void reportResult(BatchResult result) {
     result.skippedKeys().forEach(skippedKeyListener);
-    counts = counts.addCounts(new ImportCounts(result.writtenCount(), result.unchangedCount(), result.skippedKeys().size()));
+    counts =
+        counts.addCounts(
+            new ImportCounts(
+                result.writtenCount(), result.unchangedCount(), result.skippedKeys().size()));
     progressListener.accept(counts);
   }
 
@@ -213,7 +224,8 @@ final class RecordImporter {
       TransactionResult result =
           writtenCount == 0 ? null : client.commit(client.createTransactionId(), request);
       if (result == null || result instanceof TransactionResult.Committed) {
-        return new BatchResult(writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
+        return new BatchResult(
+            writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new UnavailableException(

@@ -72,7 +72,12 @@ public final class Gateway implements AutoCloseable {
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
     Supplier<Optional<String>> networkProblem = cacheResult(() -> probeNetwork(client));
-    MonitoringEndpoints.addHealthRoutes(router, () -> requestLimit.isDraining() ? Optional.of("the gateway is stopping") : networkProblem.get());
+    MonitoringEndpoints.addHealthRoutes(
+        router,
+        () ->
+            requestLimit.isDraining()
+                ? Optional.of("the gateway is stopping")
+                : networkProblem.get());
     StaticFiles.addRoutes(router);
 
     server =

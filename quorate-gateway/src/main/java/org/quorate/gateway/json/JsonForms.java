@@ -1,7 +1,5 @@
 package org.quorate.gateway.json;
 
-import java.util.List;
-import org.quorate.client.ImportCounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -13,11 +11,13 @@ import com.google.common.base.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.ImportCounts;
 import org.quorate.client.status.NetworkActivity;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
@@ -122,7 +122,10 @@ public final class JsonForms {
 
   /** Returns the counts of an import, and the keys that it has left out. */
   public static String formatImport(
-      ImportCounts counts, long repeatedCount, List<String> skippedKeys, List<String> repeatedKeys) {
+      ImportCounts counts,
+      long repeatedCount,
+      List<String> skippedKeys,
+      List<String> repeatedKeys) {
     return formatObject(
         json -> {
           json.writeNumberField("written_count", counts.writtenCount());

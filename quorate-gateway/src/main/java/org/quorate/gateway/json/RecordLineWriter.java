@@ -1,12 +1,13 @@
 package org.quorate.gateway.json;
 
-import java.io.InputStream;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.util.Arrays;
 import org.quorate.api.VersionedValue;
 
 /** Writes an export as JSON Lines: a header, a line for each record, and a trailer. */

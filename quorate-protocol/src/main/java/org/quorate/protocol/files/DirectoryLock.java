@@ -122,7 +122,9 @@ public final class DirectoryLock implements Closeable {
   private synchronized void renewLock() {
     try {
       FileLock next =
-          channel.isOpen() ? channel.tryLock(1 - fileLock.position(), 1, /* shared= */ false) : null;
+          channel.isOpen()
+              ? channel.tryLock(1 - fileLock.position(), 1, /* shared= */ false)
+              : null;
       if (next != null) {
         fileLock.release();
         fileLock = next;
