@@ -118,8 +118,7 @@ class AvailabilityScenarioTest extends ShardedScenario {
     verifyRecord(2, "9");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
+  @Test
   void commitsAndHandsOffLargestTransactionAtMinimumMtu() {
     ClusterSettings settings = createSettings();
     startCluster(

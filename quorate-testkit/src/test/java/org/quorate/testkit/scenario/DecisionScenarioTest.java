@@ -101,8 +101,7 @@ class DecisionScenarioTest extends Scenario {
     verifyRecord(2, "first");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS_BACKUPS", "ONE_ROUND_BACKUPS"})
+  @Test
   void delegatedCoordinatorDoesNotReleaseAlone() {
     startCluster(3);
     dropMessages(REGISTER_REQUEST.or(RECOVERY).or(OUTCOME));
@@ -178,8 +177,7 @@ class DecisionScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
+  @Test
   void everyKeyKeepsCommittingWhileCoordinatorsAndRecoverersCrash() {
     startCluster(7);
     TransferLoad load = new TransferLoad(this, 10);

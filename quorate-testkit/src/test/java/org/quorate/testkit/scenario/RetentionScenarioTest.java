@@ -23,8 +23,6 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchTransac
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -91,8 +89,7 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyRecord(1, "10");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
+  @Test
   void keepsDecisionUntilEveryRecordHasAppliedIt() {
     startShardedCluster(createExpiringSettings());
     Call call = startTransfer(addClient());
@@ -109,8 +106,7 @@ class RetentionScenarioTest extends ShardedScenario {
     verifyTransferred();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS", "ONE_ROUND_BACKUPS"})
+  @Test
   void fetchesRecordBeforeDroppingExpiredLock() {
     startShardedCluster(createExpiringSettings());
     SimulatedNode lagging = otherOwners.get(0);

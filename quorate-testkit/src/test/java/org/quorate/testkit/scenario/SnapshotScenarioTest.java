@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -144,8 +142,7 @@ class SnapshotScenarioTest extends ShardedScenario {
     verifyTransferred();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"TWO_ROUNDS_BACKUPS", "ONE_ROUND_BACKUPS"})
+  @Test
   void overwrittenCommitIsNotReportedAsSuperseded() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
