@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.quorate.testkit.bench.ShareResult;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.NodeLauncher;
 
+@Tag("slow")
 class BenchCommandTest {
   /**
    * No coordinator vanishes before its decision, so that the run need not wait for abort timers.

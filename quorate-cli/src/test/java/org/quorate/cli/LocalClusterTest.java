@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.protocol.Peer;
@@ -16,6 +17,7 @@ import org.quorate.testkit.cluster.LocalCluster;
 import org.quorate.testkit.cluster.NodeLauncher;
 
 /** Lives in this module because the nodes run its main class. */
+@Tag("slow")
 class LocalClusterTest {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
   private static final NodeLauncher LAUNCHER =

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import org.quorate.testkit.cluster.NodeLauncher;
 
 /** 6 of 20 node processes get SIGKILL at once, while a client keeps writing. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class MassDepartureProcessTest {
   private static final int CLUSTER_SIZE = 20;
   private static final int KILLED_COUNT = 6;
