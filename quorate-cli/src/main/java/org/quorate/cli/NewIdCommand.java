@@ -10,7 +10,8 @@ import picocli.CommandLine.Command;
     name = "new-id",
     description = "Print a fresh transaction ID.",
     footer = {
-      "%nThe ID holds the network's time if an invite is given, and this machine's otherwise.",
+      "%nWith an invite, the ID names the network and holds its time. Without one, it holds this"
+          + " machine's time, and each use costs one more round trip.",
       "%nExample:",
       "  id=$(quorate new-id)",
       "  quorate put --id \"$id\" calendar/drill booked || quorate outcome \"$id\""
@@ -19,7 +20,7 @@ final class NewIdCommand extends ClientCommand {
   @Override
   public Integer call() throws IOException {
     return inviteOption.findInvite() != null
-        ? runWithClient(client -> printId(client.createTransactionId()))
+        ? runWithClient(client -> printId(client.createPortableTransactionId()))
         : printId(TransactionId.create(System.currentTimeMillis(), new SecureRandom()));
   }
 

@@ -108,7 +108,8 @@ class ClientEndToEndTest {
     assertThat(client.runTransaction(id, function)).isEqualTo(new TransactionResult.Committed(id));
 
     try (QuorateClient other = QuorateClient.connect(invite)) {
-      assertThat(other.runTransaction(id, function)).isEqualTo(new TransactionResult.Committed(id));
+      assertThat(other.runTransaction(id, function))
+          .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
       assertThat(other.resolveOutcomeAsync(id).join()).isEqualTo(Outcome.COMMITTED);
     }
     assertThat(readText("once")).isEqualTo("1");
@@ -127,7 +128,9 @@ class ClientEndToEndTest {
             transaction -> {
               long leftVersion = transaction.get("left").getVersion();
               if (executionCount.incrementAndGet() == 1) {
-                commitRequest(concurrentRequest);
+                CompletableFuture.runAsync(
+                        () -> commitRequest(concurrentRequest), task -> new Thread(task).start())
+                    .join();
               }
               seenVersions.add(List.of(leftVersion, transaction.get("right").getVersion()));
             });
@@ -151,7 +154,7 @@ class ClientEndToEndTest {
     TransactionId id = commitRequest(TransactionRequest.newBuilder().put("earlier", "1").build());
 
     assertThat(client.runTransaction(id, failingFunction))
-        .isEqualTo(new TransactionResult.Committed(id));
+        .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
     assertThat(readText("cancelled")).isNull();
   }
 

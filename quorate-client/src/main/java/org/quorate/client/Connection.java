@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Route;
+import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
 import org.quorate.transport.UdpEndpoint;
@@ -50,7 +52,7 @@ final class Connection {
   private final EventLoop loop;
   private final boolean ownsLoop;
   private final Scheduler scheduler = new ClosableScheduler();
-  private final List<Peer> bootstrapPeers;
+  private final BootstrapAddresses bootstrapAddresses;
   private final long retentionMillis;
   private final @Nullable RouteFile routeFile;
   private final UdpEndpoint endpoint;
@@ -70,11 +72,10 @@ final class Connection {
         stateDirectory == null ? null : new RouteFile(stateDirectory, invite.getNetworkId());
     List<Route> savedRoutes = routeFile == null ? ImmutableList.of() : routeFile.readRoutes();
     retentionMillis = invite.getGenesis().getRetentionMillis();
-    bootstrapPeers = invite.resolveBootstrapPeers();
-    if (bootstrapPeers.isEmpty() && savedRoutes.isEmpty()) {
-      throw new UnknownHostException(
-          "no bootstrap address of the invite resolves: " + invite.getBootstrapAddresses());
+    if (invite.getBootstrapAddresses().isEmpty() && savedRoutes.isEmpty()) {
+      throw new UnknownHostException("the invite has no bootstrap address, and no route is cached");
     }
+    bootstrapAddresses = new BootstrapAddresses(invite.getBootstrapAddresses());
     EventLoop sharedLoop = options.eventLoop();
     ownsLoop = sharedLoop == null;
     loop = sharedLoop == null ? EventLoop.start("quorate-client") : sharedLoop;
@@ -89,7 +90,7 @@ final class Connection {
     }
     SilenceDetector network = new SilenceDetector(endpoint, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
-    session = new ClientSession(environment, bootstrapPeers);
+    session = new ClientSession(environment, bootstrapAddresses::getPeers, invite.getNetworkId());
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     endpoint.start(
         (sender, message) -> {
@@ -175,6 +176,21 @@ final class Connection {
     return future;
   }
 
+  /** Waits for the network's time. The result is empty if no node tells it in time. */
+  Optional<Instant> readNetworkTime(long timeoutMillis) {
+    return waitForResult(
+        this.<Instant>startOptionalOperation(
+            timeoutMillis,
+            (unused, callback) ->
+                session.synchronizeClock(
+                    timeoutMillis,
+                    isKnown ->
+                        callback.accept(
+                            isKnown
+                                ? Instant.ofEpochMilli(session.getContext().clock().getMillis())
+                                : null))));
+  }
+
   /** Runs {@code task} on the loop, unless the connection is closed first. */
   void executeTask(Runnable task) {
     submitTask(task, () -> {});
@@ -208,7 +224,7 @@ final class Connection {
   }
 
   List<Peer> getBootstrapPeers() {
-    return bootstrapPeers;
+    return bootstrapAddresses.getPeers();
   }
 
   long getRetentionMillis() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,9 +17,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
+import org.quorate.protocol.coordinator.FailedCondition;
 import org.quorate.protocol.coordinator.WritePreview;
 
 /** One execution of a transaction function: its cached reads and its buffered writes. */
@@ -27,6 +32,9 @@ final class Execution implements Transaction {
   interface Reader {
     /** Reads {@code keys} in one snapshot with the earlier reads, or returns null if discarded. */
     @Nullable Map<String, VersionedValue> readRecords(List<String> keys);
+
+    /** Returns the network's time, or null if no node has answered within the timeout. */
+    @Nullable Instant readNetworkTime();
   }
 
   private final Reader reader;
@@ -36,7 +44,9 @@ final class Execution implements Transaction {
 
   // Kept beside the exception that unwinds the function, because the function may swallow that.
   private boolean isDiscarded;
-  private @Nullable String guardViolation;
+  private @Nullable FailedCondition guardViolation;
+  private @Nullable String declineDetail;
+  private @Nullable Instant networkTime;
   private boolean isFinished;
 
   Execution(Reader reader) {
@@ -46,7 +56,7 @@ final class Execution implements Transaction {
   /**
    * Runs {@code function}, and propagates an exception of its own.
    *
-   * @return the writes to commit, or null if a read was discarded or a guard was violated
+   * @return the writes to commit, or null if a read was discarded or the execution is refused
    */
   @Nullable TransactionRequest runFunction(TransactionFunction function) {
     try {
@@ -58,7 +68,7 @@ final class Execution implements Transaction {
     } finally {
       isFinished = true;
     }
-    if (isUnwinding()) {
+    if (isUnwinding() || declineDetail != null) {
       return null;
     }
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
@@ -66,9 +76,46 @@ final class Execution implements Transaction {
     return request.build();
   }
 
-  /** Returns the description of the guard that this execution's own values violated, or null. */
-  @Nullable String getGuardViolation() {
-    return guardViolation;
+  /** Returns the refusal if the function declined or its own values violated a guard, or null. */
+  TransactionResult.@Nullable Refused findRefusal(TransactionId id) {
+    if (declineDetail != null) {
+      return new TransactionResult.Refused(id, RefusalReason.DECLINED, declineDetail);
+    }
+    return guardViolation == null ? null : guardViolation.createRefusal(id);
+  }
+
+  Set<String> getReadKeys() {
+    return reads.keySet();
+  }
+
+  Set<String> getTouchedKeys() {
+    return touchedKeys;
+  }
+
+  @Override
+  public Instant getNetworkTime() {
+    touchKeys(ImmutableList.of());
+    if (networkTime == null) {
+      networkTime = requireResult(reader.readNetworkTime());
+    }
+    return networkTime;
+  }
+
+  @Override
+  public void decline(String detail) {
+    Objects.requireNonNull(detail, "detail");
+    touchKeys(ImmutableList.of());
+    if (declineDetail == null) {
+      declineDetail = detail;
+    }
+  }
+
+  private <T> T requireResult(@Nullable T result) {
+    if (result == null) {
+      isDiscarded = true;
+      throw new UnwindException();
+    }
+    return result;
   }
 
   @Override
@@ -77,12 +124,7 @@ final class Execution implements Transaction {
     List<String> missingKeys =
         ImmutableList.copyOf(Sets.difference(Sets.newLinkedHashSet(keys), reads.keySet()));
     if (!missingKeys.isEmpty()) {
-      Map<String, VersionedValue> fetched = reader.readRecords(missingKeys);
-      if (fetched == null) {
-        isDiscarded = true;
-        throw new UnwindException();
-      }
-      reads.putAll(fetched);
+      reads.putAll(requireResult(reader.readRecords(missingKeys)));
     }
     Map<String, VersionedValue> records = new LinkedHashMap<>();
     for (String key : keys) {

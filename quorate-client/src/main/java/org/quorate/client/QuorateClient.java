@@ -4,10 +4,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
@@ -39,12 +42,13 @@ import org.quorate.protocol.routing.ShardRoute;
  *
  * <pre>{@code
  * try (QuorateClient client = QuorateClient.connect(Invite.parse(text))) {
- *   TransactionId id = client.createTransactionId(); // Store it first; a retry with it is safe.
- *   TransactionResult result = client.runTransaction(id, transaction -> {
- *     if (!transaction.get("calendar/drill").isPresent()) {
- *       transaction.put("calendar/drill", "ada");
- *       transaction.add("deposit/ada", -20, 0, Long.MAX_VALUE);
+ *   TransactionResult result = client.runTransaction(transaction -> {
+ *     if (transaction.get("calendar/drill").isPresent()) {
+ *       transaction.decline("the drill is taken");
+ *       return;
  *     }
+ *     transaction.put("calendar/drill", "ada");
+ *     transaction.add("deposit/ada", -20, 0, Long.MAX_VALUE);
  *   });
  * }
  * }</pre>
@@ -57,11 +61,12 @@ import org.quorate.protocol.routing.ShardRoute;
  * <ul>
  *   <li>{@link TransactionResult.Committed}: this call or an earlier one with the ID is applied,
  *       and is durable at a quorum of every record.
- *   <li>{@link TransactionResult.Refused}: no call made with the ID so far has committed or can
- *       commit. Retry with a new ID.
+ *   <li>{@link TransactionResult.Refused}: the ID has not committed and never will. If the refusal
+ *       is retryable, retry with a new ID.
  *   <li>{@link TransactionResult.Unknown}: the timeout expired or the client was closed first.
  *       Retry with the <em>same</em> ID, or call {@link #resolveOutcome}.
- *   <li>{@link TransactionResult.Expired}: the ID is older than the network's retention period.
+ *   <li>{@link TransactionResult.Expired}: the ID is older than the network's retention period, or
+ *       belongs to a network whose export was imported here.
  * </ul>
  *
  * <h2>Outbox</h2>
@@ -109,8 +114,9 @@ public final class QuorateClient implements AutoCloseable {
 
   /**
    * Resolves the host names in the invite, opens a socket, and returns without waiting for a node.
+   * A name is resolved again whenever it is needed, so it may fail for a while or change.
    *
-   * @throws IOException if the socket cannot be opened, no host resolves and no route is cached, or
+   * @throws IOException if the socket cannot be opened, no address is in the invite or cached, or
    *     the outbox is unreadable or in use by another client
    */
   public static QuorateClient connect(Invite invite, ClientOptions options) throws IOException {
@@ -142,16 +148,19 @@ public final class QuorateClient implements AutoCloseable {
    * Returns a new ID in network time. Waits up to 3 s, or half the timeout, if no node has told the
    * time yet, and then uses the local clock.
    *
-   * <p>Make the ID's first call on this client. Because it knows that the ID is unused, it can
-   * report {@code Refused} in place of {@code Unknown} when the network is unreachable.
+   * <p>The ID is bound to this client, which can therefore report {@code Refused} in place of
+   * {@code Unknown} when the network is unreachable. On any other client, as after a restart, a
+   * call with the ID only resolves it: it returns the earlier commit, or is refused as {@code
+   * ABORTED}.
    */
   public TransactionId createTransactionId() {
     return createTransactionId(ImmutableList.of());
   }
 
   /**
-   * Like {@link #createTransactionId()}, given the keys that the transaction is likely to use. This
-   * saves a round trip in the first transaction of a client with no cached routes.
+   * Like {@link #createTransactionId()}, given the keys that the transaction is likely to use. The
+   * transaction then needs no shard but those of its keys, which saves a new client a round trip
+   * and lets it commit in a partition.
    */
   public TransactionId createTransactionId(Collection<String> keys) {
     connection.checkCallable();
@@ -165,8 +174,8 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #createTransactionId()}, for an ID whose first call may be made on another client.
-   * With it, a call that cannot reach the network is {@code Unknown}, never {@code Refused}.
+   * Like {@link #createTransactionId()}, for an ID that any client of the network may commit. With
+   * it, a call that cannot reach the network is {@code Unknown}, never {@code Refused}.
    */
   public TransactionId createPortableTransactionId() {
     connection.checkCallable();
@@ -176,6 +185,18 @@ public final class QuorateClient implements AutoCloseable {
             session.synchronizeClock(
                 getClockWaitMillis(),
                 unused -> callback.accept(session.getCoordinator().createPortableTransactionId())));
+  }
+
+  /**
+   * Returns the median of the nodes' clocks, whatever this device's clock says.
+   *
+   * @throws UnavailableException if no node tells the time within the timeout
+   */
+  public Instant getNetworkTime() {
+    connection.checkCallable();
+    return connection
+        .readNetworkTime(getTimeoutMillis())
+        .orElseThrow(() -> createUnavailableError("no network time"));
   }
 
   private long getClockWaitMillis() {
@@ -199,11 +220,13 @@ public final class QuorateClient implements AutoCloseable {
   /**
    * Returns the unacknowledged transactions of earlier clients of the state directory, oldest
    * first, each with the result of {@link #resolveOutcome}. Call it again for an unknown outcome.
+   * If this network was restored from an export, those of other networks come first, as {@link
+   * Outcome#EXPIRED}.
    *
    * @throws IllegalStateException if the client has no outbox
    */
   public List<UnfinishedTransaction> resolveUnfinishedTransactions() {
-    List<UnfinishedTransaction> resolved = new ArrayList<>();
+    List<UnfinishedTransaction> resolved = new ArrayList<>(resolveImportedTransactions());
     boolean isAvailable = true;
     for (List<UnfinishedTransaction> batch :
         Lists.partition(getOutbox().listRecovered(), MAX_CONCURRENT_RESOLUTION_COUNT)) {
@@ -221,6 +244,27 @@ public final class QuorateClient implements AutoCloseable {
       }
     }
     return resolved;
+  }
+
+  private List<UnfinishedTransaction> resolveImportedTransactions() {
+    List<UnfinishedTransaction> transactions = getOutbox().listOtherNetworks();
+    if (transactions.isEmpty()) {
+      return transactions;
+    }
+    Optional<Boolean> isRestored =
+        Connection.waitForResult(
+            connection.<Boolean>startOptionalOperation(
+                getTimeoutMillis(),
+                (session, callback) ->
+                    session.getCoordinator().checkRestored(getTimeoutMillis(), callback)));
+    if (!isRestored.isPresent()) {
+      return transactions;
+    }
+    return isRestored.get()
+        ? Lists.transform(
+            transactions,
+            entry -> new UnfinishedTransaction(entry.id(), entry.label(), Outcome.EXPIRED))
+        : ImmutableList.of();
   }
 
   /**
@@ -242,18 +286,32 @@ public final class QuorateClient implements AutoCloseable {
    * {@code Refused} result. If an earlier call with {@code id} has or may have committed, its
    * writes could have caused the exception, so that result is returned instead.
    *
+   * <p>A transaction that {@code function} starts on a key which it has read throws {@link
+   * IllegalStateException}, because each of its commits would rerun {@code function}.
+   *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
    */
   public TransactionResult runTransaction(TransactionId id, TransactionFunction function) {
-    connection.checkCallable();
-    return runFunction(id, function);
+    return prepareFunction(Objects.requireNonNull(id, "id"), function).get();
+  }
+
+  /**
+   * Like the other overload, under a new ID from {@link #createTransactionId(Collection)} for the
+   * first keys that {@code function} uses. After {@code Unknown}, retry with the result's ID.
+   */
+  public TransactionResult runTransaction(TransactionFunction function) {
+    return prepareFunction(null, function).get();
   }
 
   /** Starts {@link #runTransaction} on a worker thread. */
   public CompletableFuture<TransactionResult> runTransactionAsync(
       TransactionId id, TransactionFunction function) {
-    connection.checkCallable();
-    return asyncCalls.runCall(() -> runFunction(id, function));
+    return asyncCalls.runCall(prepareFunction(Objects.requireNonNull(id, "id"), function));
+  }
+
+  /** Starts {@link #runTransaction(TransactionFunction)} on a worker thread. */
+  public CompletableFuture<TransactionResult> runTransactionAsync(TransactionFunction function) {
+    return asyncCalls.runCall(prepareFunction(null, function));
   }
 
   /**
@@ -261,17 +319,17 @@ public final class QuorateClient implements AutoCloseable {
    * CONFLICT} if an expected version is not the current one.
    *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
+   * @throws TransactionIdReusedException if {@code id} has committed a different request
    */
   public TransactionResult commit(TransactionId id, TransactionRequest request) {
-    connection.checkCallable();
+    checkRequest(request);
     return runCommit(id, request);
   }
 
   /** Starts {@link #commit}. */
   public CompletableFuture<TransactionResult> commitAsync(
       TransactionId id, TransactionRequest request) {
-    connection.checkCallable();
-    Objects.requireNonNull(request, "request");
+    checkRequest(request);
     return outbox == null
         ? asyncCalls.startCall(() -> startCommit(id, request))
         : asyncCalls.runCall(() -> runCommit(id, request));
@@ -497,24 +555,45 @@ public final class QuorateClient implements AutoCloseable {
     return outbox;
   }
 
-  private TransactionResult runFunction(TransactionId id, TransactionFunction function) {
-    TransactionRunner runner = new TransactionRunner(connection, function);
-    return runner.interpretResult(
-        runStoredCall(id, () -> runner.runTransaction(id, getTimeoutMillis())));
+  /** Returns the blocking part of a call, which creates its own ID if {@code id} is null. */
+  private Supplier<TransactionResult> prepareFunction(
+      @Nullable TransactionId id, TransactionFunction function) {
+    connection.checkCallable();
+    TransactionRunner runner =
+        new TransactionRunner(
+            connection,
+            function,
+            getTimeoutMillis(),
+            keys -> storeId(id == null ? createTransactionId(keys) : id));
+    return () -> {
+      if (id != null) {
+        runner.startCall(ImmutableList.of());
+      }
+      return runner.interpretResult(recordResult(runner.runTransaction()));
+    };
+  }
+
+  private void checkRequest(TransactionRequest request) {
+    connection.checkCallable();
+    Objects.requireNonNull(request, "request");
+    FunctionScope.captureCheck(connection)
+        .accept(Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet()));
   }
 
   private TransactionResult runCommit(TransactionId id, TransactionRequest request) {
-    Objects.requireNonNull(request, "request");
-    return runStoredCall(id, () -> Connection.waitForResult(startCommit(id, request)));
+    return recordResult(Connection.waitForResult(startCommit(storeId(id), request)));
   }
 
-  private TransactionResult runStoredCall(TransactionId id, Supplier<TransactionResult> call) {
+  private TransactionId storeId(TransactionId id) {
     if (outbox != null) {
       outbox.storeId(id, null);
     }
-    TransactionResult result = call.get();
+    return id;
+  }
+
+  private TransactionResult recordResult(TransactionResult result) {
     if (outbox != null && !(result instanceof TransactionResult.Unknown)) {
-      outbox.finishId(id);
+      outbox.finishId(result.id());
     }
     return result;
   }
@@ -529,9 +608,10 @@ public final class QuorateClient implements AutoCloseable {
 
   private CompletableFuture<TransactionResult> startCommit(
       TransactionId id, TransactionRequest request) {
-    return new TransactionStarter(
-            connection, id, getTimeoutMillis(), transaction -> transaction.commit(request))
-        .startCall();
+    RequestBody body = new RequestBody(request);
+    return new TransactionStarter(connection, id, getTimeoutMillis(), body)
+        .startCall()
+        .thenApply(body::checkResult);
   }
 
   private CompletableFuture<Outcome> startResolution(TransactionId id) {

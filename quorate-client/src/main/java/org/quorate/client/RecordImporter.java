@@ -69,6 +69,7 @@ final class RecordImporter {
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
+  private boolean hasRestoreMark;
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -96,12 +97,13 @@ final class RecordImporter {
     PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
     try {
       while (records.hasNext()) {
+        Collection<Item> window = readWindow(records);
+        if (!hasRestoreMark && Iterables.any(window, item -> item.version() > 0)) {
+          addRestoreMark();
+        }
         List<List<Item>> batches =
             Batches.groupByPosition(
-                readWindow(records).iterator(),
-                Item::key,
-                Item::getSize,
-                ThreadLocalRandom.current());
+                window.iterator(), Item::key, Item::getSize, ThreadLocalRandom.current());
         // Two windows may have a key in common, and its records apply in input order.
         waitForBatches(0);
         for (List<Item> batch : batches) {
@@ -141,6 +143,21 @@ final class RecordImporter {
       }
     }
     return workers.get(index);
+  }
+
+  /** Keeps the transactions whose effects an export holds from being applied here again. */
+  private void addRestoreMark() {
+    hasRestoreMark =
+        Connection.waitForResult(
+            connection.<Boolean>startOperation(
+                false,
+                timeoutMillis,
+                (session, callback) ->
+                    session.getCoordinator().markRestored(timeoutMillis, callback)));
+    if (!hasRestoreMark) {
+      throw new UnavailableException(
+          "no quorum recorded the start of the import within " + timeoutMillis + " ms");
+    }
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {

@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -38,6 +39,19 @@ public interface Transaction {
   default <T> @Nullable T get(String key, Codec<T> codec) {
     return codec.decodeRecord(get(key));
   }
+
+  /**
+   * Returns the network's time, the median of the nodes' clocks, whatever this device's clock says.
+   * It is the same throughout one execution. Use it to write and to compare expiry times.
+   */
+  Instant getNetworkTime();
+
+  /**
+   * Makes the transaction end without a write when the function returns. The result is {@code
+   * Refused} with {@code DECLINED} and {@code detail}. Writes before and after this call are
+   * discarded, and a second call changes nothing.
+   */
+  void decline(String detail);
 
   /** Sets {@code key} to a copy of {@code value}. */
   void put(String key, byte[] value);

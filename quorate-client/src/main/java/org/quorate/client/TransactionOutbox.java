@@ -40,10 +40,12 @@ final class TransactionOutbox {
     UNLABELLED,
     LABELLED,
     /** Left by an earlier client. */
-    RECOVERED
+    RECOVERED,
+    /** Left by a client of another network, whose records may have been imported into this one. */
+    OTHER_NETWORK
   }
 
-  private record Entry(Kind kind, @Nullable String label) {}
+  private record Entry(Kind kind, @Nullable String label, Path file) {}
 
   private final Path directory;
   private final DirectoryLock lock;
@@ -58,10 +60,13 @@ final class TransactionOutbox {
       throw new IOException("state directory " + stateDirectory + " is in use by another client");
     }
     lock = acquired;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
-        loadFile(file);
+    try (DirectoryStream<Path> outboxes = Files.newDirectoryStream(stateDirectory, "outbox-*")) {
+      for (Path other : outboxes) {
+        if (!other.equals(directory) && Files.isDirectory(other) && Files.isReadable(other)) {
+          loadDirectory(other, Kind.OTHER_NETWORK);
+        }
       }
+      loadDirectory(directory, Kind.RECOVERED);
     } catch (IOException | RuntimeException exception) {
       lock.close();
       throw exception;
@@ -75,7 +80,8 @@ final class TransactionOutbox {
    * @throws UncheckedIOException if the disk fails
    */
   synchronized void storeId(TransactionId id, @Nullable String label) {
-    if (entries.containsKey(id)) {
+    Entry stored = entries.get(id);
+    if (stored != null && stored.kind() != Kind.OTHER_NETWORK) {
       return;
     }
     int labelBytes = label == null ? 0 : Utf8.encodedLength(label);
@@ -85,7 +91,8 @@ final class TransactionOutbox {
         labelBytes,
         MAX_LABEL_BYTES);
     checkState(
-        entries.size() < MAX_ENTRY_COUNT,
+        entries.size() < MAX_ENTRY_COUNT
+            || entries.size() - listOtherNetworks().size() < MAX_ENTRY_COUNT,
         "the outbox has %s transactions, which is the limit; acknowledge the finished ones",
         MAX_ENTRY_COUNT);
     // An interrupt of the calling thread would close the file's channel.
@@ -104,7 +111,8 @@ final class TransactionOutbox {
   /** Does not sync: an entry that comes back is only reported once more. */
   synchronized void removeId(TransactionId id) {
     try {
-      Files.deleteIfExists(getFile(id));
+      Entry entry = entries.get(id);
+      Files.deleteIfExists(entry == null ? getFile(id) : entry.file());
       entries.remove(id);
     } catch (IOException exception) {
       LOGGER.warn("Could not remove transaction {} from the outbox: {}", id, exception.toString());
@@ -112,11 +120,20 @@ final class TransactionOutbox {
   }
 
   /** Returns what earlier clients have left, oldest first, with unknown outcomes. */
-  synchronized List<UnfinishedTransaction> listRecovered() {
+  List<UnfinishedTransaction> listRecovered() {
+    return listEntries(Kind.RECOVERED);
+  }
+
+  /** Like {@link #listRecovered}, for the other networks that have used the state directory. */
+  List<UnfinishedTransaction> listOtherNetworks() {
+    return listEntries(Kind.OTHER_NETWORK);
+  }
+
+  private synchronized List<UnfinishedTransaction> listEntries(Kind kind) {
     List<UnfinishedTransaction> recovered = new ArrayList<>();
     entries.forEach(
         (id, entry) -> {
-          if (entry.kind() == Kind.RECOVERED) {
+          if (entry.kind() == kind) {
             recovered.add(new UnfinishedTransaction(id, entry.label(), Outcome.UNKNOWN));
           }
         });
@@ -145,21 +162,29 @@ final class TransactionOutbox {
       throw new UncheckedIOException(
           "cannot store transaction " + id + " in " + directory, exception);
     }
-    return new Entry(label == null ? Kind.UNLABELLED : Kind.LABELLED, label);
+    return new Entry(label == null ? Kind.UNLABELLED : Kind.LABELLED, label, getFile(id));
   }
 
-  private void loadFile(Path file) throws IOException {
+  private void loadDirectory(Path outboxDirectory, Kind kind) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(outboxDirectory)) {
+      for (Path file : files) {
+        loadFile(file, kind);
+      }
+    }
+  }
+
+  private void loadFile(Path file, Kind kind) throws IOException {
     String name = file.getFileName().toString();
-    if (name.endsWith(SUFFIX + ".tmp")) {
+    if (name.endsWith(SUFFIX + ".tmp") && kind == Kind.RECOVERED) {
       // Its write never completed, so the ID was never used.
       Files.delete(file);
     } else if (name.endsWith(SUFFIX)) {
       try {
         TransactionId id = TransactionId.parse(name.substring(0, name.length() - SUFFIX.length()));
-        entries.put(id, new Entry(Kind.RECOVERED, null));
+        entries.put(id, new Entry(kind, null, file));
         if (Files.size(file) > 0) {
           byte[] label = StateFileFormat.decodeFile(Files.readAllBytes(file));
-          entries.put(id, new Entry(Kind.RECOVERED, new String(label, UTF_8)));
+          entries.put(id, new Entry(kind, new String(label, UTF_8), file));
         }
       } catch (IOException | IllegalArgumentException exception) {
         LOGGER.warn("Ignored the content of the outbox file {}: {}", file, exception.toString());

@@ -1,13 +1,18 @@
 package org.quorate.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -19,70 +24,143 @@ import org.quorate.protocol.coordinator.TransactionContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a blocking transaction function on the calling thread, for a coordinator on the loop. */
-final class TransactionRunner {
+/**
+ * Runs a blocking transaction function on the calling thread, for a coordinator on the loop. Serves
+ * one call.
+ */
+final class TransactionRunner implements Execution.Reader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionRunner.class);
+
+  private record Call(TransactionId id, CompletableFuture<TransactionResult> result) {}
 
   private final Connection connection;
   private final TransactionFunction function;
+  private final FunctionScope scope;
+  private final long deadlineMillis;
+
+  /** Returns the call's ID, ready for use, given the keys that are known. */
+  private final Function<Collection<String>, TransactionId> idSource;
 
   /** A context for each execution that the coordinator starts, then an empty one at the end. */
   private final BlockingQueue<Optional<TransactionContext>> contexts = new LinkedBlockingQueue<>();
 
-  private long deadlineMillis;
+  private @Nullable Call call;
+
+  /** Null before the call has started, and after it has ended. */
+  private @Nullable TransactionContext context;
+
   private @Nullable Throwable failure;
-  private @Nullable String guardViolation;
+  private TransactionResult.@Nullable Refused refusal;
 
-  TransactionRunner(Connection connection, TransactionFunction function) {
+  /** Starts the timeout. Called on the application's thread. */
+  TransactionRunner(
+      Connection connection,
+      TransactionFunction function,
+      long timeoutMillis,
+      Function<Collection<String>, TransactionId> idSource) {
     this.connection = connection;
-    this.function = function;
-  }
-
-  /** Returns the coordinator's result. Called once. */
-  TransactionResult runTransaction(TransactionId id, long timeoutMillis) {
+    this.function = Objects.requireNonNull(function, "function");
+    this.idSource = idSource;
+    scope = new FunctionScope(connection);
     deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
-    TransactionBody body = context -> contexts.add(Optional.of(context));
-    CompletableFuture<TransactionResult> pendingResult =
-        new TransactionStarter(connection, id, timeoutMillis, body).startCall();
-    var unused = pendingResult.whenComplete((result, error) -> contexts.add(Optional.empty()));
-    for (Optional<TransactionContext> context = Uninterruptibles.takeUninterruptibly(contexts);
-        context.isPresent() && !pendingResult.isDone();
-        context = Uninterruptibles.takeUninterruptibly(contexts)) {
-      runExecution(context.get());
-    }
-    return Connection.waitForResult(pendingResult);
   }
 
-  private void runExecution(TransactionContext context) {
-    // The coordinator ignores the cancellation of a superseded context, so it is repeated here.
-    if (!isCancelled()) {
-      Execution execution = new Execution(keys -> readRecords(context, keys));
-      try {
-        TransactionRequest request = execution.runFunction(function);
-        if (request != null) {
-          connection.executeTask(() -> context.commit(request));
-        }
-        guardViolation = execution.getGuardViolation();
-      } catch (Throwable throwable) {
-        failure = throwable;
+  /**
+   * Starts the coordinator's call unless it has started, and returns its ID. Otherwise the first
+   * execution does so, once it has named some keys.
+   */
+  TransactionId startCall(Collection<String> keys) {
+    if (call == null) {
+      TransactionId id = idSource.apply(keys);
+      TransactionBody body = started -> contexts.add(Optional.of(started));
+      CompletableFuture<TransactionResult> result =
+          new TransactionStarter(connection, id, getRemainingMillis(), body).startCall();
+      var unused = result.whenComplete((value, error) -> contexts.add(Optional.empty()));
+      call = new Call(id, result);
+      takeContext();
+    }
+    return call.id();
+  }
+
+  /** Executes the function until the call ends, and returns the coordinator's result. */
+  TransactionResult runTransaction() {
+    while (call == null || context != null) {
+      runExecution();
+      if (context != null) {
+        takeContext();
       }
     }
-    if (isCancelled()) {
-      connection.executeTask(context::cancel);
+    return Connection.waitForResult(call.result());
+  }
+
+  private void takeContext() {
+    Optional<TransactionContext> next = Uninterruptibles.takeUninterruptibly(contexts);
+    context = Objects.requireNonNull(call).result().isDone() ? null : next.orElse(null);
+  }
+
+  private void runExecution() {
+    // The coordinator ignores the cancellation of a superseded context, so it is repeated here.
+    TransactionRequest request = isCancelled() ? null : runFunction();
+    TransactionContext current = context;
+    if (current != null && isCancelled()) {
+      connection.executeTask(current::cancel);
+    } else if (current != null && request != null) {
+      connection.executeTask(() -> current.commit(request));
     }
+  }
+
+  private @Nullable TransactionRequest runFunction() {
+    Execution execution = new Execution(this);
+    TransactionRequest request = null;
+    try {
+      request = scope.runFunction(execution, function);
+      if (request != null) {
+        scope.checkKeys(request.getWrites().keySet());
+      }
+    } catch (Throwable throwable) {
+      failure = throwable;
+    }
+    TransactionId id = startCall(execution.getTouchedKeys());
+    if (refusal == null) {
+      refusal = execution.findRefusal(id);
+    }
+    return request;
   }
 
   private boolean isCancelled() {
-    return failure != null || guardViolation != null;
+    return failure != null || refusal != null;
   }
 
-  private @Nullable Map<String, VersionedValue> readRecords(
-      TransactionContext context, List<String> keys) {
+  @Override
+  public @Nullable Map<String, VersionedValue> readRecords(List<String> keys) {
+    scope.checkKeys(keys);
+    startCall(keys);
+    TransactionContext current = context;
+    if (current == null) {
+      return null;
+    }
     CompletableFuture<Optional<Map<String, VersionedValue>>> read =
         connection.startOptionalOperation(
-            Math.max(deadlineMillis - connection.getScheduler().getMonotonicMillis(), 0),
-            (session, callback) -> context.read(keys, callback, () -> callback.accept(null)));
+            getRemainingMillis(),
+            (session, callback) -> current.read(keys, callback, () -> callback.accept(null)));
     return Connection.waitForResult(read).orElse(null);
+  }
+
+  @Override
+  public @Nullable Instant readNetworkTime() {
+    Optional<Instant> time = connection.readNetworkTime(getRemainingMillis() / 2);
+    if (!time.isPresent()) {
+      refusal =
+          new TransactionResult.Refused(
+              startCall(ImmutableList.of()),
+              RefusalReason.UNAVAILABLE,
+              "no node answered a request for the network's time");
+    }
+    return time.orElse(null);
+  }
+
+  private long getRemainingMillis() {
+    return Math.max(deadlineMillis - connection.getScheduler().getMonotonicMillis(), 0);
   }
 
   /** Returns the result for the application, or throws the exception of its function. */
@@ -98,8 +176,6 @@ final class TransactionRunner {
       Throwables.throwIfUnchecked(failure);
       throw new IllegalStateException("transaction function threw a checked exception", failure);
     }
-    return guardViolation == null
-        ? result
-        : new TransactionResult.Refused(result.id(), RefusalReason.GUARD, guardViolation);
+    return refusal == null ? result : refusal;
   }
 }

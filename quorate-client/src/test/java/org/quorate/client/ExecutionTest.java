@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Limits;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
@@ -21,12 +24,30 @@ class ExecutionTest {
   private static final VersionedValue STORED = new VersionedValue(3, ByteString.copyFromUtf8("50"));
 
   private final List<List<String>> reads = new ArrayList<>();
+  private boolean isDiscarded;
   private final Execution execution =
       new Execution(
-          keys -> {
-            reads.add(keys);
-            return Maps.toMap(keys, key -> STORED);
+          new Execution.Reader() {
+            private long nowMillis;
+
+            @Override
+            public Map<String, VersionedValue> readRecords(List<String> keys) {
+              reads.add(keys);
+              return isDiscarded ? null : Maps.toMap(keys, key -> STORED);
+            }
+
+            @Override
+            public Instant readNetworkTime() {
+              return Instant.ofEpochMilli(++nowMillis);
+            }
           });
+
+  @Test
+  void readsNetworkTimeOnce() {
+    execution.getNetworkTime();
+
+    assertThat(execution.getNetworkTime()).isEqualTo(Instant.ofEpochMilli(1));
+  }
 
   @Test
   void readsEachKeyOnce() {
@@ -88,18 +109,19 @@ class ExecutionTest {
             });
 
     assertThat(request).isNull();
-    assertThat(execution.getGuardViolation()).contains("\"a\"", "50", "-51");
+    assertThat(execution.findRefusal(TransactionId.create(1, new Random(1))).detail())
+        .contains("\"a\"", "50", "-51");
   }
 
   @Test
   void commitsNothingWhenFunctionSwallowsDiscardedRead() {
+    isDiscarded = true;
     TransactionRequest request =
-        new Execution(keys -> null)
-            .runFunction(
-                transaction -> {
-                  transaction.put("a", "1");
-                  assertThatRuntimeException().isThrownBy(() -> transaction.get("b"));
-                });
+        execution.runFunction(
+            transaction -> {
+              transaction.put("a", "1");
+              assertThatRuntimeException().isThrownBy(() -> transaction.get("b"));
+            });
 
     assertThat(request).isNull();
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
@@ -66,13 +67,19 @@ final class ApiEndpoints {
   void commitWithNewId(Exchange exchange) throws IOException {
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = getClient(exchange);
-    sendResult(exchange, timedClient.commit(timedClient.createTransactionId(), request));
+    sendResult(
+        exchange,
+        timedClient.commit(timedClient.createTransactionId(request.getWrites().keySet()), request));
   }
 
   void commitWithGivenId(Exchange exchange) throws IOException {
     TransactionId id = parseId(exchange);
     TransactionRequest request = readTransaction(exchange);
-    sendResult(exchange, getClient(exchange).commit(id, request));
+    try {
+      sendResult(exchange, getClient(exchange).commit(id, request));
+    } catch (TransactionIdReusedException exception) {
+      throw new HttpError(Code.ID_REUSED, String.valueOf(exception.getMessage()));
+    }
   }
 
   void peekOutcome(Exchange exchange) throws IOException {
@@ -103,7 +110,7 @@ final class ApiEndpoints {
     if (result instanceof TransactionResult.Refused refused) {
       return switch (refused.reason()) {
         case CONFLICT, ABORTED -> 409;
-        case GUARD -> 422;
+        case GUARD, DECLINED -> 422;
         case UNAVAILABLE -> 503;
       };
     }

@@ -8,6 +8,6 @@ public enum Outcome {
   ABORTED,
   /** The decision owners did not answer in time. Ask again. */
   UNKNOWN,
-  /** The ID is older than the network's retention period. */
+  /** The outcome cannot be told; see {@link TransactionResult.Expired}. */
   EXPIRED
 }

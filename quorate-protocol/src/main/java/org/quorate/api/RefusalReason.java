@@ -8,6 +8,8 @@ public enum RefusalReason {
   UNAVAILABLE,
   /** A guarded update would have broken its guard. */
   GUARD,
-  /** The transaction ID was already resolved as aborted, or the application cancelled it. */
-  ABORTED
+  /** The transaction ID was already aborted or refused, or is bound to another client. */
+  ABORTED,
+  /** The transaction function declined to commit. */
+  DECLINED
 }

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.UUID;
+import org.quorate.protocol.TransactionIdTag;
 
 /** Identifies a transaction across retries: a UUIDv7 in network time. */
 public record TransactionId(UUID uuid) {
@@ -19,10 +20,17 @@ public record TransactionId(UUID uuid) {
     checkArgument(uuid.version() == 7, "transaction ID must be a version 7 UUID, got %s", uuid);
   }
 
-  /** Creates an ID for the time {@code epochMillis}. Prefer the client's method, which knows it. */
+  /**
+   * Creates a portable ID for the time {@code epochMillis}. Prefer the client's methods, which know
+   * the network and its time.
+   */
   public static TransactionId create(long epochMillis, Random random) {
-    long high = epochMillis << 16 | 0x7000 | random.nextInt(0x1000);
-    return new TransactionId(new UUID(high, random.nextLong() >>> 2 | Long.MIN_VALUE));
+    return new TransactionId(TransactionIdTag.OFFLINE.drawUuid(epochMillis, random));
+  }
+
+  /** Returns the time in this ID, in milliseconds since 1970. */
+  public long getCreationMillis() {
+    return uuid.getMostSignificantBits() >>> 16;
   }
 
   /**

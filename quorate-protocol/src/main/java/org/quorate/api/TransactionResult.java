@@ -1,5 +1,7 @@
 package org.quorate.api;
 
+import org.jspecify.annotations.Nullable;
+
 /** The result of one call that runs a transaction. */
 public sealed interface TransactionResult {
   /** Returns the transaction's ID. */
@@ -10,16 +12,57 @@ public sealed interface TransactionResult {
     return this instanceof Committed;
   }
 
-  /** The transaction is applied exactly once and is durable at a quorum of every record. */
-  record Committed(TransactionId id) implements TransactionResult {}
+  /**
+   * The transaction is applied exactly once and is durable at a quorum of every record.
+   *
+   * @param byEarlierCall whether another call with this ID committed it. If so, nothing that this
+   *     call's function computed was written.
+   */
+  record Committed(TransactionId id, boolean byEarlierCall) implements TransactionResult {
+    /** Creates the result of the call that committed. */
+    public Committed(TransactionId id) {
+      this(id, /* byEarlierCall= */ false);
+    }
+  }
 
-  /** No call made with this ID so far has committed or can commit. Retry with a new ID. */
-  record Refused(TransactionId id, RefusalReason reason, String detail)
-      implements TransactionResult {}
+  /**
+   * This ID has not committed and never will.
+   *
+   * @param detail an explanation for people; for {@code DECLINED}, the function's own text
+   * @param kind the condition that failed on {@code key}, or null if no single record is the cause
+   * @param key null exactly if {@code kind} is
+   */
+  record Refused(
+      TransactionId id,
+      RefusalReason reason,
+      String detail,
+      @Nullable RefusalKind kind,
+      @Nullable String key)
+      implements TransactionResult {
+    /** Creates a refusal that no single record has caused. */
+    public Refused(TransactionId id, RefusalReason reason, String detail) {
+      this(id, reason, detail, null, null);
+    }
+
+    /**
+     * Returns whether the same transaction may commit under a new ID. If false, it is refused again
+     * until the records or the request change.
+     */
+    public boolean isRetryable() {
+      return switch (reason) {
+        case UNAVAILABLE, ABORTED -> true;
+        case CONFLICT -> kind != RefusalKind.VERSION_MISMATCH;
+        case GUARD, DECLINED -> false;
+      };
+    }
+  }
 
   /** The transaction may or may not commit. Resolve the ID, or retry with the same ID. */
   record Unknown(TransactionId id) implements TransactionResult {}
 
-  /** The ID is older than the network's retention period, so its outcome cannot be told. */
+  /**
+   * This network cannot tell the outcome, and never commits the ID: it is older than the retention
+   * period, or may belong to the network whose export was imported here.
+   */
   record Expired(TransactionId id) implements TransactionResult {}
 }

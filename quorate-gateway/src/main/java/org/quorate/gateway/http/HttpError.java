@@ -7,6 +7,7 @@ public final class HttpError extends RuntimeException {
   /** The value of the response's {@code "error"} field, and its status code. */
   public enum Code {
     BAD_REQUEST(400),
+    ID_REUSED(400),
     UNAUTHORIZED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),

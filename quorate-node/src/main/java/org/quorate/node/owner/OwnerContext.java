@@ -17,6 +17,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 
@@ -81,9 +82,11 @@ public record OwnerContext(
     if (receipt.getVersion() == 0) {
       return outcome.setDecision(register.getChosen()).build();
     }
+    Receipt content = Records.parseReceipt(receipt);
     return outcome
         .setDecision(Records.getDecision(receipt, attemptId))
-        .setReceiptAborted(Records.parseReceipt(receipt).getAborted())
+        .setReceiptAborted(content.getAborted())
+        .setReceiptFingerprint(content.getRequestFingerprint())
         .build();
   }
 }

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -99,10 +101,12 @@ final class CallSnapshots {
       call.refuse(RefusalReason.UNAVAILABLE, "a quorum of owners did not answer a read in time");
     } else {
       call.refuse(
-          RefusalReason.CONFLICT,
-          "more transactions wait for key \""
-              + key.toStringUtf8()
-              + "\" than it can commit within the timeout");
+          new FailedCondition(
+              RefusalKind.CONTENDED,
+              key.toStringUtf8(),
+              "more transactions wait for key \""
+                  + key.toStringUtf8()
+                  + "\" than it can commit within the timeout"));
     }
   }
 
@@ -147,7 +151,8 @@ final class CallSnapshots {
           fetch = null;
         }
       } else if (receipt.getVersion() > 0) {
-        call.finishWithReceipt(Records.parseReceipt(receipt).getAborted());
+        Receipt content = Records.parseReceipt(receipt);
+        call.finishWithReceipt(content.getAborted(), content.getRequestFingerprint());
       } else if (consumer != null) {
         consumer.accept(result);
       }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.NetworkClock;
@@ -28,8 +29,14 @@ public final class ClientSession implements MessageHandler {
   private final RouteListing listing;
   private final Coordinator coordinator;
 
-  /** Creates a session that enters the network through {@code bootstrapPeers}. */
+  /** Creates a session of a network that has no invite, such as a simulated one. */
   public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
+    this(environment, () -> bootstrapPeers, /* networkId= */ "");
+  }
+
+  /** Creates a session that enters the network through the current {@code bootstrapPeers}. */
+  public ClientSession(
+      Environment environment, Supplier<List<Peer>> bootstrapPeers, String networkId) {
 
     Requester requester = new Requester(environment);
     RouteCache routes = new RouteCache();
@@ -39,7 +46,7 @@ public final class ClientSession implements MessageHandler {
     resolver = new BootstrapResolver(environment, routeRequester, routes, clock);
     listing = new RouteListing(environment, routeRequester);
     context = new PeerContext(environment, requester, routes, resolver, clock);
-    coordinator = new Coordinator(context);
+    coordinator = new Coordinator(context, networkId);
   }
 
   public Coordinator getCoordinator() {

@@ -16,13 +16,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
@@ -34,19 +34,18 @@ import org.quorate.protocol.wire.Record;
  * callback runs once, within the timeout, possibly before the method returns.
  */
 public final class Coordinator {
-  private static final int MAX_UNUSED_ID_COUNT = 65_536;
-
   /** A network in which no node answers for this long counts as unreachable. */
   private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
 
   private final PeerContext context;
-  private final Map<TransactionId, Boolean> unusedIds = new BoundedMap<>(MAX_UNUSED_ID_COUNT);
+  private final BoundIds ids;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
   private boolean isExemptFromShedding;
 
   /** Creates a coordinator with no call in progress. */
-  public Coordinator(PeerContext context) {
+  public Coordinator(PeerContext context, String networkId) {
     this.context = context;
+    this.ids = new BoundIds(context, networkId);
   }
 
   /**
@@ -57,16 +56,9 @@ public final class Coordinator {
     isExemptFromShedding = true;
   }
 
-  /** Returns a new ID in network time, and remembers that no call has used it (R9). */
+  /** Returns a new ID in network time that only this coordinator may commit (R9). */
   public TransactionId createTransactionId() {
-    TransactionId id = createPortableTransactionId();
-    adoptUnusedId(id);
-    return id;
-  }
-
-  /** Returns a new ID in network time, whose first call may be made by another coordinator. */
-  public TransactionId createPortableTransactionId() {
-    return TransactionIds.drawNearbyId(context, ImmutableList.of());
+    return ids.createId(ImmutableList.of());
   }
 
   /**
@@ -76,25 +68,19 @@ public final class Coordinator {
    */
   public void createTransactionId(
       Collection<String> keys, long timeoutMillis, Consumer<TransactionId> callback) {
-    boolean isCold = !context.clock().isSynchronized() && !keys.isEmpty();
     context
         .resolver()
-        .synchronizeClock(
-            keys,
-            timeoutMillis,
-            isConnected -> {
-              TransactionId id =
-                  isCold && isConnected
-                      ? TransactionIds.drawRoutedId(context)
-                      : TransactionIds.drawNearbyId(context, keys);
-              adoptUnusedId(id);
-              callback.accept(id);
-            });
+        .synchronizeClock(keys, timeoutMillis, unused -> callback.accept(ids.createId(keys)));
   }
 
-  /** Remembers that {@code id} was just created by this client and that no call has used it. */
+  /** Returns a new ID in network time that any coordinator of the network may commit. */
+  public TransactionId createPortableTransactionId() {
+    return ids.createPortableId(ImmutableList.of());
+  }
+
+  /** Remembers that the bound ID {@code id} was just created for this coordinator. */
   public void adoptUnusedId(TransactionId id) {
-    unusedIds.put(id, true);
+    ids.openId(id);
   }
 
   /** Reads {@code keys} in one snapshot; passes null if a quorum is unavailable. */
@@ -119,13 +105,60 @@ public final class Coordinator {
     deadline.startWhenConnected(keys, read::start, read::cancel);
   }
 
-  /** Executes {@code body} until it commits, is refused or runs out of time. */
+  /**
+   * Executes {@code body} until it commits, is refused or runs out of time. A bound ID that this
+   * coordinator may not commit is resolved instead.
+   */
   public void runTransaction(
       TransactionId id,
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
-    boolean isFirstUse = unusedIds.remove(id) != null;
+    if (ids.mayCommit(id)) {
+      checkOrigin(
+          id,
+          timeoutMillis,
+          callback,
+          remainingMillis -> startCall(id, remainingMillis, body, callback));
+    } else {
+      startCall(
+          id,
+          timeoutMillis,
+          new ResolvingBody(body),
+          result -> callback.accept(ResolvingBody.explainResult(result)));
+    }
+  }
+
+  /** Passes the remaining timeout to {@code onPermitted}, or else a result to {@code callback}. */
+  private void checkOrigin(
+      TransactionId id,
+      long timeoutMillis,
+      Consumer<TransactionResult> callback,
+      LongConsumer onPermitted) {
+    if (ids.hasNetworkTag(id)) {
+      onPermitted.accept(timeoutMillis);
+      return;
+    }
+    RestoreMarks marks =
+        new RestoreMarks(
+            context, timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
+    marks.checkImported(
+        id,
+        isImported -> {
+          if (isImported) {
+            callback.accept(new TransactionResult.Expired(id));
+          } else {
+            onPermitted.accept(marks.getRemainingMillis());
+          }
+        });
+  }
+
+  private void startCall(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    boolean isFirstUse = ids.markUsed(id);
     TransactionCall call =
         new TransactionCall(
             context,
@@ -135,6 +168,9 @@ public final class Coordinator {
             body,
             result -> {
               firstCalls.remove(id);
+              if (!(result instanceof TransactionResult.Unknown)) {
+                ids.closeId(id);
+              }
               callback.accept(result);
             });
     call.setSheddingRank(computeSheddingRank(Arrays.hashCode(id.toByteArray())));
@@ -143,6 +179,21 @@ public final class Coordinator {
       firstCall.markShared();
     }
     connect(ImmutableList.of(), timeoutMillis, call::start);
+  }
+
+  /**
+   * Records that an export is about to be imported, so that the IDs of its network are expired
+   * here. Passes false if a quorum is unavailable.
+   */
+  public void markRestored(long timeoutMillis, Consumer<Boolean> callback) {
+    new RestoreMarks(context, timeoutMillis, () -> callback.accept(false))
+        .addMark(this, () -> callback.accept(true));
+  }
+
+  /** Passes whether an export was ever imported, or null if a quorum is unavailable. */
+  public void checkRestored(long timeoutMillis, Consumer<@Nullable Boolean> callback) {
+    new RestoreMarks(context, timeoutMillis, () -> callback.accept(null))
+        .checkRestored(callback::accept);
   }
 
   /** Commits {@code request}. Only a mismatch of its own expected versions is a conflict. */
@@ -156,6 +207,15 @@ public final class Coordinator {
 
   /** Passes the final outcome of {@code id}, first committing an aborted receipt if it has none. */
   public void resolveOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+    checkOrigin(
+        id,
+        timeoutMillis,
+        result -> callback.accept(getOutcome(result)),
+        remainingMillis -> abortId(id, remainingMillis, callback));
+  }
+
+  /** Resolves {@code id} as an ID of this network. */
+  void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
     TransactionCall call =
         new TransactionCall(
             context,

@@ -2,6 +2,7 @@ package org.quorate.protocol.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.Write;
 import org.quorate.protocol.Escrow;
@@ -48,24 +50,27 @@ final class RequestPlanner {
   }
 
   /** Describes an expected version of {@code request} that {@code records} contradict, or null. */
-  static @Nullable String findVersionMismatch(
+  static @Nullable FailedCondition findVersionMismatch(
       TransactionRequest request, Map<ByteString, Record> records) {
     for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {
       Record record = records.get(ByteString.copyFromUtf8(expected.getKey()));
       if (record != null && record.getVersion() != expected.getValue()) {
-        return String.format(
-            Locale.ROOT,
-            "key \"%s\" has version %d, expected %d",
+        return new FailedCondition(
+            RefusalKind.VERSION_MISMATCH,
             expected.getKey(),
-            record.getVersion(),
-            expected.getValue());
+            String.format(
+                Locale.ROOT,
+                "key \"%s\" has version %d, expected %d",
+                expected.getKey(),
+                record.getVersion(),
+                expected.getValue()));
       }
     }
     return null;
   }
 
   /** Describes a guard of {@code request} that breaks on {@code records}, or null. */
-  static @Nullable String findBrokenGuard(
+  static @Nullable FailedCondition findBrokenGuard(
       TransactionRequest request, Map<ByteString, Record> records) {
     for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
       Record record = records.get(ByteString.copyFromUtf8(entry.getKey()));
@@ -73,7 +78,10 @@ final class RequestPlanner {
       if (record != null
           && isGuarded(write)
           && !Escrow.permitsChange(record, createGuardedChange(write))) {
-        return "key \"" + entry.getKey() + "\" " + describeBrokenGuard(record, write);
+        return new FailedCondition(
+            classifyBrokenGuard(record, write),
+            entry.getKey(),
+            "key \"" + entry.getKey() + "\" " + describeBrokenGuard(record, write));
       }
     }
     return null;
@@ -149,6 +157,20 @@ final class RequestPlanner {
       change.setMax(add.max());
     }
     return Change.newBuilder().setAdd(change).build();
+  }
+
+  private static RefusalKind classifyBrokenGuard(Record record, Write write) {
+    if (!(write instanceof Write.Add add)) {
+      return RefusalKind.VALUE_TOO_LARGE;
+    }
+    Long number = Records.parseNumber(record);
+    if (number == null) {
+      return RefusalKind.NOT_A_NUMBER;
+    }
+    long sum = LongMath.saturatedAdd(number, add.delta());
+    return sum < add.min() || sum == Long.MIN_VALUE
+        ? RefusalKind.BELOW_MINIMUM
+        : RefusalKind.ABOVE_MAXIMUM;
   }
 
   private static String describeBrokenGuard(Record record, Write write) {

@@ -1,6 +1,5 @@
 package org.quorate.protocol.coordinator;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
@@ -35,7 +35,7 @@ final class RouteRequester {
   private final Requester requester;
   private final RouteCache routes;
   private final NetworkClock clock;
-  private final List<Peer> bootstrapPeers;
+  private final Supplier<List<Peer>> bootstrapSource;
   private int bootstrapIndex = -1;
 
   /** The nodes that answered last, newest first. Under churn they outlive the invite's. */
@@ -46,12 +46,12 @@ final class RouteRequester {
       Requester requester,
       RouteCache routes,
       NetworkClock clock,
-      List<Peer> bootstrapPeers) {
+      Supplier<List<Peer>> bootstrapSource) {
     this.environment = environment;
     this.requester = requester;
     this.routes = routes;
     this.clock = clock;
-    this.bootstrapPeers = ImmutableList.copyOf(bootstrapPeers);
+    this.bootstrapSource = bootstrapSource;
   }
 
   /**
@@ -77,6 +77,7 @@ final class RouteRequester {
   /** Returns a node of the invite or, half of the time, an owner from the cache. */
   private @Nullable Peer drawPeer(boolean prefersBootstrap) {
     Random random = environment.random();
+    List<Peer> bootstrapPeers = bootstrapSource.get();
     if (!prefersBootstrap && random.nextBoolean() || bootstrapPeers.isEmpty()) {
       List<ShardRoute> cached = routes.getRoutes();
       if (!cached.isEmpty()) {

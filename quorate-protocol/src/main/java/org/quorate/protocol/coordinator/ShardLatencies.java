@@ -1,15 +1,18 @@
 package org.quorate.protocol.coordinator;
 
 import com.google.common.collect.Ordering;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 
 /** How long recently used shards, and their owners, took to answer this peer. */
 final class ShardLatencies {
-  private static final int MAX_SHARD_COUNT = 128;
+  /** About the shards of the last transaction. Older replies say little about a partition. */
+  private static final int MAX_SHARD_COUNT = 4;
+
   private static final int MAX_OWNER_COUNT = 128;
 
   /** A slow sample may be a held read, so it raises the estimate by at most this much. */
@@ -40,11 +43,12 @@ final class ShardLatencies {
     millisByShard.remove(shard);
   }
 
-  int getShardCount() {
-    return millisByShard.size();
-  }
-
-  @Nullable Long getMillis(long shard) {
-    return millisByShard.get(shard);
+  /** Returns the nearer half of the shards whose quorums have answered last. */
+  Set<Long> selectLiveShards() {
+    Set<Long> shards = new HashSet<>();
+    Ordering.from(Map.Entry.<Long, Long>comparingByValue())
+        .leastOf(millisByShard.entrySet(), MAX_SHARD_COUNT / 2)
+        .forEach(entry -> shards.add(entry.getKey()));
+    return shards;
   }
 }

@@ -8,6 +8,13 @@ public interface TransactionBody {
    */
   void execute(TransactionContext context);
 
+  /**
+   * Reports, before the result, that another call has committed the ID.
+   *
+   * @param fingerprint the {@link RequestFingerprint} in the receipt
+   */
+  default void observeEarlierCommit(long fingerprint) {}
+
   /** Reports a step of the commit protocol, for measurement and fault injection. */
   default void observeStep(CommitStep step) {}
 }

@@ -234,26 +234,36 @@ final class TransactionCall implements Attempt.Listener {
   void lockRequest(
       TransactionRequest request, Set<ByteString> readKeys, Map<ByteString, Record> records) {
     snapshots.cancelFetch();
-    String mismatch = RequestPlanner.findVersionMismatch(request, records);
+    FailedCondition mismatch = RequestPlanner.findVersionMismatch(request, records);
     if (mismatch != null) {
-      refuse(RefusalReason.CONFLICT, mismatch);
+      refuse(mismatch);
       return;
     }
-    String brokenGuard = RequestPlanner.findBrokenGuard(request, records);
+    FailedCondition brokenGuard = RequestPlanner.findBrokenGuard(request, records);
     if (brokenGuard != null) {
-      refuse(RefusalReason.GUARD, brokenGuard);
+      refuse(brokenGuard);
       return;
     }
     Map<ByteString, Change> changes = RequestPlanner.createChanges(request, readKeys, records);
     changes.put(
         receiptKey,
-        RequestPlanner.createReceiptChange(Receipt.newBuilder().addAllKeys(changes.keySet())));
+        RequestPlanner.createReceiptChange(
+            Receipt.newBuilder()
+                .addAllKeys(changes.keySet())
+                .setRequestFingerprint(RequestFingerprint.computeFingerprint(request))));
     uploadAndStartAttempt(changes, snapshots.getTimestamp() + 1);
   }
 
-  /** Ends the call as refused, after committing an aborted receipt if R9 requires one. */
   void refuse(RefusalReason reason, String detail) {
-    TransactionResult.Refused refused = new TransactionResult.Refused(id, reason, detail);
+    refuse(new TransactionResult.Refused(id, reason, detail));
+  }
+
+  void refuse(FailedCondition condition) {
+    refuse(condition.createRefusal(id));
+  }
+
+  /** Ends the call as refused, after committing an aborted receipt if R9 requires one. */
+  private void refuse(TransactionResult.Refused refused) {
     snapshots.releaseAdmission();
     if (isOnlyUse) {
       finish(refused);
@@ -354,10 +364,10 @@ final class TransactionCall implements Attempt.Listener {
     attempt = null;
     abandonedAttemptId = outcome.getAttemptId();
     lastFailure = failure;
-    if (outcome.hasReceiptAborted()) {
-      finishWithReceipt(outcome.getReceiptAborted());
-    } else if (Records.isCommit(outcome.getDecision())) {
-      finishWithReceipt(/* aborted= */ refusal != null);
+    if (Records.isCommit(outcome.getDecision())) {
+      finish(refusal != null ? refusal : new TransactionResult.Committed(id));
+    } else if (outcome.hasReceiptAborted()) {
+      finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
     } else if (!outcome.hasDecision() || failure == Attempt.Failure.EXPIRED) {
       finish(new TransactionResult.Expired(id));
     } else {
@@ -418,9 +428,11 @@ final class TransactionCall implements Attempt.Listener {
     return execution != null && !execution.getReadKeys().isEmpty();
   }
 
-  void finishWithReceipt(boolean aborted) {
+  /** Ends the call with a receipt that another call has written. */
+  void finishWithReceipt(boolean aborted, long fingerprint) {
     if (!aborted) {
-      finish(new TransactionResult.Committed(id));
+      body.observeEarlierCommit(fingerprint);
+      finish(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
     } else if (refusal != null) {
       finish(refusal);
     } else {

@@ -15,9 +15,9 @@ import org.quorate.protocol.wire.Record;
  * The effect that committing a write would have, so that a transaction can read its own writes.
  *
  * @param value the new value; null if the write deletes the record or breaks its guard
- * @param brokenGuard a description of the guard that the write breaks, or null
+ * @param brokenGuard the guard that the write breaks, or null
  */
-public record WritePreview(@Nullable ByteString value, @Nullable String brokenGuard) {
+public record WritePreview(@Nullable ByteString value, @Nullable FailedCondition brokenGuard) {
   /** Applies {@code write} to {@code value}, which is null for an absent record. */
   public static WritePreview previewWrite(String key, Write write, @Nullable ByteString value) {
     TransactionRequest request = TransactionRequest.newBuilder().write(key, write).build();
@@ -25,7 +25,7 @@ public record WritePreview(@Nullable ByteString value, @Nullable String brokenGu
     Record record =
         value == null ? Record.getDefaultInstance() : Record.newBuilder().setValue(value).build();
     Map<ByteString, Record> records = ImmutableMap.of(encodedKey, record);
-    String brokenGuard = RequestPlanner.findBrokenGuard(request, records);
+    FailedCondition brokenGuard = RequestPlanner.findBrokenGuard(request, records);
     if (brokenGuard != null) {
       return new WritePreview(null, brokenGuard);
     }

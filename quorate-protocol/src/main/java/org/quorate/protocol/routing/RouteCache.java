@@ -96,6 +96,11 @@ public final class RouteCache {
     return outageMillis != null && nowMillis - outageMillis < OUTAGE_MEMORY_MILLIS;
   }
 
+  /** Returns the depth of the deepest shard that has been cached. */
+  public int getMaxDepth() {
+    return maxDepth;
+  }
+
   /** Returns the number of cached routes. */
   public int countRoutes() {
     return routesByShard.size();

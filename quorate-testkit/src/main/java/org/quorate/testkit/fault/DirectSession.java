@@ -19,6 +19,7 @@ import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
 import org.quorate.transport.UdpEndpoint;
@@ -38,7 +39,11 @@ final class DirectSession implements Network, AutoCloseable {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     endpoint = UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
     Environment environment = new Environment(loop, this, new SecureRandom(), counters);
-    session = new ClientSession(environment, invite.resolveBootstrapPeers());
+    session =
+        new ClientSession(
+            environment,
+            new BootstrapAddresses(invite.getBootstrapAddresses())::getPeers,
+            invite.getNetworkId());
     endpoint.start(
         (sender, message) -> {
           if (inboundFilter.test(message)) {

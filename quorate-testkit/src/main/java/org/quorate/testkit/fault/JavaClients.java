@@ -48,9 +48,11 @@ final class JavaClients implements AutoCloseable {
   void runTransfer(int clientIndex, Random random) {
     RunLog.sleepMillis(random.nextInt(200));
     boolean isConcurrent = random.nextInt(10) == 0;
-    // A client that creates an ID relies on making the first call with it.
+    QuorateClient creator = clients.get(clientIndex);
     TransactionId id =
-        isConcurrent ? createId(random) : clients.get(clientIndex).createTransactionId();
+        isConcurrent && random.nextBoolean()
+            ? creator.createPortableTransactionId()
+            : creator.createTransactionId();
     // One transfer in 16 conflicts with all others.
     Transfer.Style style =
         random.nextInt(16) == 0

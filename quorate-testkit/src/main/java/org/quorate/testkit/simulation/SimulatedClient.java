@@ -281,6 +281,11 @@ public final class SimulatedClient extends SimulatedPeer {
         .orElseThrow(() -> new SimulationFailure("unavailable", this + " has no network time"));
   }
 
+  /** Returns an ID that every client may commit. The client must know the network time. */
+  public TransactionId createPortableTransactionId() {
+    return session.getCoordinator().createPortableTransactionId();
+  }
+
   /** Commits {@code request} under a new ID. */
   public TransactionResult commit(TransactionRequest request) {
     return startCommit(createTransactionId(), request).awaitResult();

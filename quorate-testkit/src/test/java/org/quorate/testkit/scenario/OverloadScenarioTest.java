@@ -57,7 +57,7 @@ class OverloadScenarioTest extends Scenario {
   void commitsAbortedReceiptBeforeRefusingSharedId() {
     startLoadedCluster();
     SimulatedClient client = addClient();
-    TransactionId id = addClient().createTransactionId();
+    TransactionId id = addClient().createPortableTransactionId();
     startSustainedOverload();
 
     Call call = startCommit(client, id, createBlindPut("9"));

@@ -63,7 +63,7 @@ class RetryScenarioTest extends Scenario {
   void appliesIdOnceWhenFiveClientsSendItConcurrently() {
     startCluster(3);
     List<SimulatedClient> clients = addClients(5);
-    TransactionId id = clients.get(0).createTransactionId();
+    TransactionId id = clients.get(0).createPortableTransactionId();
     MessageRule locks = holdMessages(LOCK_REQUEST);
     List<Call> calls =
         clients.stream().map(client -> startCommit(client, id, createDecrement())).toList();
@@ -86,7 +86,8 @@ class RetryScenarioTest extends Scenario {
     rival.crash();
     SimulatedClient firstClient = addClient();
     MessageRule locks = holdMessages(LOCK_REQUEST.and(matchSenders(firstClient)));
-    Call first = startCommit(firstClient, createCheckedPut("9"));
+    Call first =
+        startCommit(firstClient, firstClient.createPortableTransactionId(), createCheckedPut("9"));
     SimulatedClient secondClient = addClient();
     secondClient.setTimeout(Duration.ofSeconds(3));
 

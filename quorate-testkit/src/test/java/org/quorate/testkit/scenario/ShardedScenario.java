@@ -11,6 +11,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.TransactionIdTag;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -66,8 +67,9 @@ abstract class ShardedScenario extends Scenario {
     // The client's own IDs avoid slow decision shards, so they may never fall into this one.
     TransactionId template = client.createTransactionId();
     Random random = new Random(template.uuid().getLeastSignificantBits());
+    TransactionIdTag tag = TransactionIdTag.createBoundTag(/* networkId= */ "");
     TransactionId id =
-        Stream.generate(() -> TransactionId.create(getCreationMillis(template), random))
+        Stream.generate(() -> new TransactionId(tag.drawUuid(getCreationMillis(template), random)))
             .filter(candidate -> isInShard(getReceiptKey(candidate), shard))
             .findFirst()
             .orElseThrow();

@@ -225,12 +225,7 @@ final class RandomWorkload {
       SimulatedClient client, TransactionId createdId, CallStarter starter) {
     boolean retries = choices.drawChance(plan.retryFraction());
     boolean shared = retries && choices.drawChance(0.5);
-    // The creator of an ID assumes that nobody else uses it during its first call.
-    TransactionId id =
-        shared
-            ? TransactionId.create(
-                createdId.uuid().getMostSignificantBits() >>> 16, choices.random())
-            : createdId;
+    TransactionId id = shared ? client.createPortableTransactionId() : createdId;
     transactions.put(id, starter);
     counters.increment("workload_transaction");
     PendingResult<TransactionResult> firstCall = startCall(client, id);
@@ -239,7 +234,7 @@ final class RandomWorkload {
           drawRaceMillis(),
           () -> {
             counters.increment(firstCall.isDone() ? "workload_retry" : "workload_concurrent_retry");
-            boolean mayChangeClient = shared || firstCall.isDone() || !client.isRunning();
+            boolean mayChangeClient = shared || !client.isRunning() || choices.drawChance(0.5);
             startCall(mayChangeClient ? drawClient() : client, id);
           });
     }

@@ -1,0 +1,88 @@
+package org.quorate.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableSet;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionRequest;
+
+/**
+ * Detects a transaction that a transaction function starts on a key which that function has read.
+ * Its commit would rerun the function, which would start it again, without end.
+ */
+final class FunctionScope {
+  private static final ThreadLocal<@Nullable FunctionScope> CURRENT = new ThreadLocal<>();
+
+  private final Connection connection;
+  private final Consumer<Collection<String>> enclosingCheck;
+  private @Nullable FunctionScope enclosingScope;
+  private Set<String> readKeys = ImmutableSet.of();
+  private int executionNumber;
+
+  /** The first execution in which another client used one of the read keys, or 0. */
+  private final AtomicInteger conflictExecutionNumber = new AtomicInteger();
+
+  /** Creates the scope of a call that the current thread is starting. */
+  FunctionScope(Connection connection) {
+    this.connection = connection;
+    enclosingCheck = captureCheck(connection);
+  }
+
+  /**
+   * Returns a check, for any thread, of the keys of a transaction that the current thread is
+   * starting on {@code connection}. It throws {@link IllegalStateException}.
+   */
+  static Consumer<Collection<String>> captureCheck(Connection connection) {
+    Consumer<Collection<String>> check = keys -> {};
+    for (FunctionScope scope = CURRENT.get(); scope != null; scope = scope.enclosingScope) {
+      check = check.andThen(scope.createCheck(connection));
+    }
+    return check;
+  }
+
+  /** Checks the keys of this scope's transaction against the functions that enclose it. */
+  void checkKeys(Collection<String> keys) {
+    enclosingCheck.accept(keys);
+  }
+
+  /** Runs {@link Execution#runFunction} within this scope. */
+  @Nullable TransactionRequest runFunction(Execution execution, TransactionFunction function) {
+    enclosingScope = CURRENT.get();
+    readKeys = execution.getReadKeys();
+    executionNumber++;
+    CURRENT.set(this);
+    try {
+      return execution.runFunction(function);
+    } finally {
+      CURRENT.set(enclosingScope);
+    }
+  }
+
+  private Consumer<Collection<String>> createCheck(Connection nested) {
+    if (!nested.getInvite().getNetworkId().equals(connection.getInvite().getNetworkId())) {
+      return keys -> {};
+    }
+    Set<String> capturedKeys = ImmutableSet.copyOf(readKeys);
+    int capturedNumber = executionNumber;
+    return keys -> {
+      for (String key : keys) {
+        checkState(
+            !capturedKeys.contains(key) || isFirstRival(nested, capturedNumber),
+            "a transaction function that has read key \"%s\" started another transaction on it,"
+                + " which would rerun the function and be applied each time; use the function's"
+                + " own Transaction",
+            key);
+      }
+    };
+  }
+
+  /** An application's test causes one conflict through a second client, which is no loop yet. */
+  private boolean isFirstRival(Connection nested, int number) {
+    return !nested.equals(connection)
+        && conflictExecutionNumber.updateAndGet(first -> first == 0 ? number : first) == number;
+  }
+}

@@ -1,0 +1,28 @@
+package org.quorate.api;
+
+/** The condition on one record that caused a refusal. */
+public enum RefusalKind {
+  /** An {@code add} would have left a number below its minimum. */
+  BELOW_MINIMUM(RefusalReason.GUARD),
+  /** An {@code add} would have left a number above its maximum. */
+  ABOVE_MAXIMUM(RefusalReason.GUARD),
+  /** The value under an {@code add} is not a decimal 64-bit integer. */
+  NOT_A_NUMBER(RefusalReason.GUARD),
+  /** An {@code append} would have exceeded {@link Limits#MAX_VALUE_BYTES}. */
+  VALUE_TOO_LARGE(RefusalReason.GUARD),
+  /** The record does not have the version that the request expects. */
+  VERSION_MISMATCH(RefusalReason.CONFLICT),
+  /** More transactions wait for the record than it can commit within the timeout. */
+  CONTENDED(RefusalReason.CONFLICT);
+
+  private final RefusalReason reason;
+
+  RefusalKind(RefusalReason reason) {
+    this.reason = reason;
+  }
+
+  /** Returns the reason of every refusal of this kind. */
+  public RefusalReason getReason() {
+    return reason;
+  }
+}
