@@ -33,7 +33,7 @@ final class ArchiveClassesCommand implements Callable<Integer> {
               .setDataDirectory(directory)
               .setListenAddress("127.0.0.1:0")
               .build();
-      QuorateNode.createNetwork(config);
+      QuorateNode.createSingleNodeNetwork(config);
       try (QuorateNode node = QuorateNode.start(config)) {
         runClientCommands(directory, node);
       }

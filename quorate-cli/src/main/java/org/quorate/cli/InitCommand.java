@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nAnyone who has the invite can read and write every record. DIR/invite keeps a copy.",
       "%nExample:",
-      "  quorate init --data-directory node-0 --listen 127.0.0.1:7000 > invite",
+      "  quorate init --single-node --data-directory node-0 --listen 127.0.0.1:7000 > invite",
       "  quorate node --data-directory node-0 --listen 127.0.0.1:7000"
     })
 final class InitCommand implements Callable<Integer> {
@@ -37,6 +37,11 @@ final class InitCommand implements Callable<Integer> {
   private Duration eligibilityDelay =
       Duration.ofMillis(Invite.DEFAULT_GENESIS.getEligibilityMillis());
 
+  @Option(
+      names = "--single-node",
+      description = "Serve requests with one node. By default a new network waits for three.")
+  private boolean isSingleNode;
+
   @Spec private CommandSpec spec;
 
   @Override
@@ -45,6 +50,7 @@ final class InitCommand implements Callable<Integer> {
         Invite.DEFAULT_GENESIS.toBuilder()
             .setRetentionMillis(retention.toMillis())
             .setEligibilityMillis(eligibilityDelay.toMillis())
+            .setSingleNode(isSingleNode)
             .build();
     Invite invite = QuorateNode.createNetwork(nodeOptions.createConfig().build(), genesis);
     spec.commandLine().getOut().println(invite.encode());

@@ -183,7 +183,7 @@ class ImportExportTest {
             .setDataDirectory(dataDirectory)
             .setListenAddress("127.0.0.1:0")
             .build();
-    QuorateNode.createNetwork(config);
+    QuorateNode.createSingleNodeNetwork(config);
     nodes.add(QuorateNode.start(config));
     return dataDirectory.resolve("invite").toString();
   }

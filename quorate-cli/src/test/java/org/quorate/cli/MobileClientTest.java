@@ -78,7 +78,7 @@ class MobileClientTest {
                       : 0;
                 })
             .build();
-    QuorateNode.createNetwork(config);
+    QuorateNode.createSingleNodeNetwork(config);
     node = QuorateNode.start(config);
   }
 
@@ -181,7 +181,7 @@ class MobileClientTest {
             .setDataDirectory(directory.resolve("ipv6"))
             .setListenAddress("[::1]:0")
             .build();
-    Invite invite = QuorateNode.createNetwork(config);
+    Invite invite = QuorateNode.createSingleNodeNetwork(config);
     try (QuorateNode ipv6Node = QuorateNode.start(config);
         QuorateClient client = QuorateClient.connect(invite)) {
       assertThat(client.commit(client.createTransactionId(), createPut("1")))

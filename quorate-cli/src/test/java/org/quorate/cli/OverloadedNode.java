@@ -37,7 +37,8 @@ final class OverloadedNode implements Closeable {
   private volatile boolean isOverloaded;
 
   OverloadedNode(Path dataDirectory) throws IOException {
-    Invite network = Invite.create(List.of(), Invite.DEFAULT_GENESIS);
+    Invite network =
+        Invite.create(List.of(), Invite.DEFAULT_GENESIS.toBuilder().setSingleNode(true).build());
     Storage storage =
         resources.register(
             resources
@@ -62,7 +63,7 @@ final class OverloadedNode implements Closeable {
     loop.execute(
         () -> {
           Random random = new SecureRandom();
-          NodeStateMachine.createNetwork(storage, self, random);
+          NodeStateMachine.createNetwork(storage, self, invite.getGenesis(), random);
           NodeStateMachine stateMachine =
               new NodeStateMachine(
                   new Environment(loop, endpoint, random, counters),

@@ -234,7 +234,10 @@ class RecoveryCommandsTest {
     invite =
         QuorateNode.createNetwork(
             configureNode(root.resolve("network/node-0"), 0).build(),
-            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
+            Invite.DEFAULT_GENESIS.toBuilder()
+                .setEligibilityMillis(0)
+                .setSingleNode(nodeCount < 3)
+                .build());
     Files.writeString(root.resolve("invite"), invite.encode());
     for (int index = 0; index < nodeCount; index++) {
       nodes.add(startNode(root.resolve("network/node-" + index), 0));

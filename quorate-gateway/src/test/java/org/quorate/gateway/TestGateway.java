@@ -66,7 +66,8 @@ final class TestGateway implements AutoCloseable {
     NodeConfig config =
         NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress(LOOPBACK).build();
     QuorateNode.createNetwork(
-        config, Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
+        config,
+        Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());
     return QuorateNode.start(config);
   }
 

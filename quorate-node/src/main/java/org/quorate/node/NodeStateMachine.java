@@ -25,6 +25,7 @@ import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -108,10 +109,10 @@ public final class NodeStateMachine implements MessageHandler {
   }
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
-  public static void createNetwork(Storage storage, Peer self, Random random) {
+  public static void createNetwork(Storage storage, Peer self, Genesis genesis, Random random) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage lineage = new StartLineage(store, random.nextLong() | 1, /* isAuthentic= */ true);
-    RoleTable.createFirstRole(store, self, lineage.getIncarnation());
+    RoleTable.createFirstRole(store, self, lineage.getIncarnation(), genesis);
   }
 
   /** Lets a moved or restored store resume its roles, on an operator's word. Does not sync. */

@@ -68,8 +68,17 @@ public final class QuorateNode implements AutoCloseable {
   }
 
   /**
+   * Like {@link #createNetwork(NodeConfig)}, for a network that serves requests with one node. That
+   * node holds the only copy until two more have joined.
+   */
+  public static Invite createSingleNodeNetwork(NodeConfig config) throws IOException {
+    return createNetwork(config, Invite.DEFAULT_GENESIS.toBuilder().setSingleNode(true).build());
+  }
+
+  /**
    * Creates a network whose only node is the one in the data directory, and returns its invite. The
-   * node is not started; {@link #start} it with the same {@code config}.
+   * node is not started; {@link #start} it with the same {@code config}. The network serves
+   * requests once it has three nodes, unless {@code genesis} makes it a single-node network.
    *
    * @param genesis the parameters that are fixed for the life of the network
    * @throws IllegalArgumentException if {@code config} has an invite, {@code genesis} is invalid,
@@ -93,7 +102,7 @@ public final class QuorateNode implements AutoCloseable {
       runtime.commitWrites(
           store,
           () -> {
-            NodeStateMachine.createNetwork(store.getStorage(), self, new SecureRandom());
+            NodeStateMachine.createNetwork(store.getStorage(), self, genesis, new SecureRandom());
             store.recordIdentity();
           },
           COMMIT_TIMEOUT);

@@ -45,7 +45,7 @@ class QuorateNodeTest {
     invite =
         QuorateNode.createNetwork(
             configureNode("founder").build(),
-            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
+            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());
     founder =
         startNode(configureNode("founder").setNetworkConditions((from, to, size) -> throwFault()));
     try (LoopbackClient client = new LoopbackClient(invite)) {

@@ -62,7 +62,10 @@ public final class TestCluster implements AutoCloseable {
     network =
         QuorateNode.createNetwork(
             createConfig(0).build(),
-            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
+            Invite.DEFAULT_GENESIS.toBuilder()
+                .setEligibilityMillis(0)
+                .setSingleNode(nodeCount < 3)
+                .build());
   }
 
   /**

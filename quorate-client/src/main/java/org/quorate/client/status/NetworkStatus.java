@@ -2,7 +2,11 @@ package org.quorate.client.status;
 
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.StatusReply;
 
 /**
  * The health of a network. Nodes answer at different times, so this is not a snapshot.
@@ -32,9 +36,28 @@ public record NetworkStatus(
     return found;
   }
 
-  /** Returns whether every key belongs to a shard with a quorum. */
+  /**
+   * Returns the current configurations that serve no application, because a new network lacks three
+   * owners or an empty shard awaits an import.
+   */
+  public Set<Configuration> findClosedConfigurations() {
+    Set<Configuration> closed = new LinkedHashSet<>();
+    for (NodeStatus node : nodes) {
+      for (StatusReply.Role role : node.getRoles()) {
+        Configuration configuration = role.getConfiguration();
+        if ((configuration.getAwaitsOwners() || configuration.getAwaitsImport())
+            && shards.stream()
+                .anyMatch(shard -> shard.route().wire().equals(configuration.getRoute()))) {
+          closed.add(configuration);
+        }
+      }
+    }
+    return closed;
+  }
+
+  /** Returns whether every key belongs to an open shard with a quorum. */
   public boolean isAvailable() {
-    return findShardsWithoutQuorum().isEmpty();
+    return findShardsWithoutQuorum().isEmpty() && findClosedConfigurations().isEmpty();
   }
 
   /** Returns whether every key belongs to a shard whose target owners are all active. */

@@ -55,6 +55,9 @@ public final class RequestGate {
   /** Returns the role in which this node answers for {@code position}, or null if there is none. */
   @Nullable Role admitRequest(Peer sender, Message message, long position, long senderEpoch) {
     Role role = roles.findActiveRole(position);
+    if (role != null && role.getConfiguration().getAwaitsOwners()) {
+      return null;
+    }
     if (role != null) {
       role.countRequest();
       if (role.getId().getEpoch() > senderEpoch) {

@@ -4,19 +4,52 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
 
-/** Checks and look-ups on configurations. */
+/** Checks, look-ups and derived fields of configurations. */
 final class Configurations {
   private Configurations() {}
 
   static RoleId getRoleId(Configuration configuration) {
-    Route route = configuration.getRoute();
-    return RoleId.newBuilder().setShard(route.getShard()).setEpoch(route.getEpoch()).build();
+    return Branches.getRoleId(configuration.getRoute());
+  }
+
+  /**
+   * Returns whether {@code route} may date from a network with few other nodes than its owners, in
+   * which case restored owners know nobody who could contradict them (R7).
+   */
+  static boolean isSmall(Route route) {
+    return route.getShard() == Shards.ROOT || route.getOwnersCount() < Shards.OWNER_COUNT;
+  }
+
+  /**
+   * Returns {@code planned} with the fields that R7 derives from {@code predecessor}.
+   *
+   * @param isResumed whether a resumed owner is among those that promised the ballot
+   */
+  static Successors completeSuccessors(
+      Configuration predecessor, Successors planned, boolean isResumed, long clockMillis) {
+    Successors.Builder successors = Successors.newBuilder();
+    for (Configuration configuration : planned.getConfigurationsList()) {
+      Route route = configuration.getRoute();
+      successors.addConfigurations(
+          configuration.toBuilder()
+              .setRoute(
+                  isResumed
+                      ? Branches.addResumption(
+                          route, predecessor.getRoute().getEpoch(), clockMillis)
+                      : route)
+              .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
+              .clearFormerOwners()
+              .addAllFormerOwners(EpochProber.listFormerOwners(predecessor, route)));
+    }
+    return successors.build();
   }
 
   /** Returns the index of {@code peer}'s key among {@code owners}, or -1. */

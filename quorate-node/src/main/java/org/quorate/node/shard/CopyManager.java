@@ -13,6 +13,7 @@ import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
@@ -33,15 +34,17 @@ final class CopyManager {
   /** With one page for each source, these fit the transport's 12 MiB for incoming transfers. */
   private static final int MAX_EXTRA_PAGE_COUNT = 32;
 
-  private record CopyId(RoleId source, long shard) {}
+  private record CopyId(Route source, long shard) {}
 
   private final ShardContext context;
+  private final ForkGuard forks;
   private final Runnable onCopyDropped;
   private final Map<CopyId, ShardCopy> copies = new LinkedHashMap<>();
   private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
 
   CopyManager(ShardContext context, Runnable onCopyDropped) {
     this.context = context;
+    this.forks = context.roles().getForks();
     this.onCopyDropped = onCopyDropped;
   }
 
@@ -59,37 +62,82 @@ final class CopyManager {
         "shard %s does not follow shard %s",
         request.getShard(),
         sourceShard);
-    CopyId id = new CopyId(Configurations.getRoleId(request.getSource()), request.getShard());
-    Role own = context.roles().findRole(id.source());
+    CopyId id = new CopyId(request.getSource().getRoute(), request.getShard());
+    RoleId source = Configurations.getRoleId(request.getSource());
+    Role own = context.roles().findRole(source);
     StageReply.Builder reply =
         StageReply.newBuilder()
-            .setSource(id.source())
+            .setSource(source)
             .setShard(id.shard())
             .setIncarnation(context.lineage().getIncarnation());
-    if (context.availability().isDiskStalled()
-        || context.roles().getFences().isReplacedByRevival(id.source())
+    if (!admitSource(sender, id.source())
+        || context.availability().isDiskStalled()
+        || context.roles().getFences().isReplacedByRevival(source)
         || (own == null && context.availability().isDraining())) {
       reply.setRefused(true);
-    } else if (copies.containsKey(id) || (hasCapacity(own) && discardEarlierGenerations(request))) {
+    } else if (copies.containsKey(id)
+        || (hasCapacity(own)
+            && !forks.isDiscarded(id.shard())
+            && discardEarlierGenerations(request))) {
       reply.setReady(startCopy(id, request.getSource()).pollReadiness());
     }
     context.peer().sendReply(sender, message, Message.newBuilder().setStageReply(reply));
   }
 
-  /** Starts the final merge if {@code role} has begun to join. */
+  /** Returns whether the rows here and those of {@code source} belong to one chain (R7). */
+  private boolean admitSource(Peer sender, Route source) {
+    RouteCache routes = context.peer().routes();
+    routes.addRoute(source);
+    if (routes.isFork(source)) {
+      forks.sendChosenRoutes(sender, source.getShard());
+      return false;
+    }
+    // Only a configuration with a quorum asks for copies.
+    forks.deleteForks(source);
+    closeForkedCopies();
+    return !Iterables.any(
+        context.roles().findOverlappingRoles(source.getShard()),
+        role -> role.id.getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
+  }
+
+  private void closeForkedCopies() {
+    copies.forEach(
+        (id, copy) -> {
+          boolean isFork = context.peer().routes().isFork(id.source());
+          if (isFork) {
+            forks.discardRows(id.source());
+          }
+          if (isFork || forks.isDiscarded(id.shard())) {
+            copy.close();
+            onCopyDropped.run();
+          }
+        });
+    copies.values().removeIf(ShardCopy::isClosed);
+  }
+
   void handleRoleChange(Role role) {
-    if (role.getPhase() != RolePhase.ROLE_JOINING || role.state.getActivated()) {
+    closeForkedCopies();
+    startJoinIfDue(role);
+  }
+
+  /** Starts the final merge if {@code role} has begun to join. */
+  private void startJoinIfDue(Role role) {
+    if (role.getPhase() != RolePhase.ROLE_JOINING
+        || role.state.getActivated()
+        || forks.isDiscarded(role.getShard())) {
       return;
     }
     Configuration source = role.state.getOrigin().getPredecessor();
-    ShardCopy copy =
-        startCopy(new CopyId(Configurations.getRoleId(source), role.getShard()), source);
+    ShardCopy copy = startCopy(new CopyId(source.getRoute(), role.getShard()), source);
     if (!copy.isJoining()) {
       copy.startJoin(role);
     }
   }
 
   void handleTick() {
+    closeForkedCopies();
+    forks.releaseShards(this::isEmpty);
+    context.roles().getRoles().forEach(this::startJoinIfDue);
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
       ShardCopy copy = entry.getValue();
       copy.handleTick();
@@ -124,7 +172,6 @@ final class CopyManager {
     if (generation == 0) {
       return true;
     }
-    context.peer().routes().addRoute(source);
     closeEarlierCopies(source);
     long shard = request.getShard();
     List<Role> roles = context.roles().findOverlappingRoles(shard);
@@ -141,15 +188,19 @@ final class CopyManager {
         context.roles().retireRole(role);
       }
     }
-    long start = Shards.getStart(shard);
-    long end = Shards.getEnd(shard);
-    List<StoredRecord> firstRecord = new ArrayList<>();
-    context.rows().scanRecords(start, end, record -> !firstRecord.add(record));
-    boolean isEmpty = firstRecord.isEmpty() && context.rows().getPendingRows(start, end).isEmpty();
+    boolean isEmpty = isEmpty(shard);
     if (!isEmpty) {
       onCopyDropped.run();
     }
     return isEmpty;
+  }
+
+  private boolean isEmpty(long shard) {
+    long start = Shards.getStart(shard);
+    long end = Shards.getEnd(shard);
+    List<StoredRecord> firstRecord = new ArrayList<>();
+    context.rows().scanRecords(start, end, record -> !firstRecord.add(record));
+    return firstRecord.isEmpty() && context.rows().getPendingRows(start, end).isEmpty();
   }
 
   private boolean hasCapacity(@Nullable Role own) {

@@ -37,7 +37,8 @@ final class CopyServer {
     if (isRepeat(message)) {
       return;
     }
-    Role role = context.roles().getFences().findSourceRole(request.getRole());
+    Role role =
+        context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
     RangeReply.Builder reply = RangeReply.newBuilder();
     if (role == null) {
       reply.setRefused(true);
@@ -64,13 +65,14 @@ final class CopyServer {
 
   void handleDeltaRequest(Peer sender, Message message) {
     DeltaRequest request = message.getDeltaRequest();
-    if (request.hasHandoff()) {
-      context.roles().learnHandoff(request.getHandoff());
-    }
-    if (isRepeat(message) || context.store().isBacklogged()) {
+    if (request.hasHandoff() && !context.roles().learnHandoff(request.getHandoff())) {
       return;
     }
-    Role role = context.roles().getFences().findSourceRole(request.getRole());
+    if (isRepeat(message) || (context.store().isBacklogged() && !request.getIsRecovery())) {
+      return;
+    }
+    Role role =
+        context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
     ChangeLog log = context.rows().getChangeLog();
     if (role == null || !log.covers(request.getCursor())) {
       sendReply(
@@ -85,10 +87,16 @@ final class CopyServer {
             && Shards.containsPosition(request.getShard(), request.getStart()),
         "invalid delta request for %s",
         role);
+    if (request.getIsRecovery() && !role.isActing) {
+      context.readMarks().restoreMarks();
+    }
     DeltaReply.Builder reply =
         DeltaReply.newBuilder()
             .setCursor(log.renewCursor())
             .setReadTimestamp(context.readMarks().getHighestMark());
+    if (request.getIsRecovery()) {
+      reply.setRoleState(role.state);
+    }
     DeltaPages.addChangedRows(context.rows(), request, reply);
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
     if (request.hasHandoff()) {

@@ -34,7 +34,7 @@ final class DeltaPages {
             request.getStart(),
             end,
             position -> pendingByPosition.put(position, ImmutableList.of()));
-    if (request.hasHandoff() || request.getIsRevival()) {
+    if (request.hasHandoff() || request.getIsRecovery()) {
       for (LiveRow row : store.getPendingRows(request.getStart(), end)) {
         List<LiveRow> rows =
             new ArrayList<>(pendingByPosition.getOrDefault(row.getPosition(), ImmutableList.of()));

@@ -225,7 +225,8 @@ final class HandoffPlanner {
   }
 
   private Plan buildPlan(List<OwnerSelection.Candidate> owners, long... shards) {
-    Route.Builder route = Route.newBuilder().setEpoch(role.id.getEpoch() + 1);
+    Route.Builder route =
+        role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();

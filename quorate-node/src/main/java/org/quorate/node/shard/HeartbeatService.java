@@ -103,7 +103,7 @@ final class HeartbeatService {
         retireUnlessHeld(role);
       }
       for (Route revived : roles.getFences().findRevivedRoutes(entry.getRole())) {
-        context.peer().send(sender, Message.newBuilder().setRevivedRoute(revived));
+        context.peer().send(sender, Message.newBuilder().setReplacingRoute(revived));
       }
       recordSuccessorPhase(sender, heartbeat, entry);
     }
@@ -112,9 +112,8 @@ final class HeartbeatService {
     }
   }
 
-  /** Gives up the roles that the revived configuration with {@code route} has replaced. */
-  void handleRevivedRoute(Route route) {
-    context.peer().routes().addRoute(route);
+  /** Gives up the roles that the configuration with {@code route} has replaced. */
+  void handleReplacingRoute(Route route) {
     roles.findOverlappingRoles(route.getShard()).forEach(this::retireIfObsolete);
   }
 

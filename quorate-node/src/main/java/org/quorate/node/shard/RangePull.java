@@ -54,6 +54,7 @@ final class RangePull {
   private Consumer<Boolean> callback = isFinished -> {};
   private long timeoutMillis = TIMEOUT_MILLIS;
   private boolean hasTimedOut;
+  private boolean isRecovery;
   private int windowPageCount = INITIAL_WINDOW_PAGE_COUNT;
   private int bucketShift = Buckets.MAX_SHIFT;
   private long comparedBucketCount;
@@ -103,6 +104,11 @@ final class RangePull {
   /** Supplies a cursor that the source sent earlier, so that no page has to be requested alone. */
   void setCursor(ChangeCursor earlierCursor) {
     cursor = earlierCursor;
+  }
+
+  /** Lets the source answer from a role in any phase. */
+  void setRecovery() {
+    isRecovery = true;
   }
 
   void setTimeout(long pageTimeoutMillis) {
@@ -169,6 +175,7 @@ final class RangePull {
             .setEnd(range.end())
             .setBucketShift(bucketShift)
             .addAllDigests(Longs.asList(collector.digests).subList(0, bucketCount))
+            .setIsRecovery(isRecovery)
             .setTrackChanges(tracksChanges);
     long sentMillis = context.getMonotonicMillis();
     callsByRange.put(

@@ -30,11 +30,17 @@ final class RevivalFences {
     this.roles = roles;
   }
 
-  /** Returns the role that holds the state of {@code id} or is fenced for it, or null. */
-  @Nullable Role findSourceRole(RoleId id) {
+  /**
+   * Returns the role that holds the state of {@code id} or is fenced for it, or null.
+   *
+   * @param isRecovery whether the role may be in any phase, because no quorum is counted
+   */
+  @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
     Role own = roles.findRole(id);
     if (own != null) {
-      return own.holdsState() ? own : null;
+      return own.holdsState() || (isRecovery && !roles.getForks().isDiscarded(id.getShard()))
+          ? own
+          : null;
     }
     for (Role role : roles.getRoles()) {
       for (Fence fence : role.state.getFencesList()) {

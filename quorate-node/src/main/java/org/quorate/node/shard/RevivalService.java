@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
@@ -18,6 +19,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,15 +132,15 @@ final class RevivalService {
       activateConfiguration(configuration, sources);
       return;
     }
-    Consumer<Boolean> onEnd =
-        isMerged -> {
-          if (isMerged) {
+    Consumer<@Nullable RoleState> onEnd =
+        state -> {
+          if (state != null) {
             mergeSources(configuration, sources, sourceIndex + 1);
           } else {
             mergeResults.put(configuration.getRoute(), Result.FAILED);
           }
         };
-    new FencedPull(
+    new RecoveryPull(
             context, sources.get(sourceIndex), Configurations.getRoleId(configuration), onEnd)
         .start();
   }

@@ -1,9 +1,12 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RouteRequest;
@@ -18,23 +21,32 @@ final class RoleResumer {
   /** A reply counts for this long. */
   private static final long REPLY_VALIDITY_MILLIS = 5_000;
 
-  /** How long silent owners get to show that they are running, or to witness a rollback. */
-  private static final long GRACE_MILLIS = 2_000;
+  /** How long silent owners get to answer, and successors to send two probes. */
+  private static final long GRACE_MILLIS = 2 * EpochProber.INTERVAL_MILLIS + 500;
 
   /** A report of a later epoch expires, because its sender's cache may predate a restore. */
   private static final long REPORT_VALIDITY_MILLIS = 60_000;
 
-  private final ShardContext context;
+  /** The resumption of a role that has been needed since {@code startMillis}. */
+  private record Attempt(long startMillis, ResumptionMerge merge) {}
 
-  /** Since when each suspended role has met the conditions. */
-  private final Map<RoleId, Long> qualifiedSinceMillis = new HashMap<>();
+  private final ShardContext context;
+  private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
   RoleResumer(ShardContext context) {
     this.context = context;
+    context
+        .roles()
+        .addListener(
+            role -> {
+              if (role.state.getRetired()) {
+                endAttempt(role.id);
+              }
+            });
   }
 
   void handleTick() {
-    qualifiedSinceMillis.keySet().removeIf(id -> context.roles().findRole(id) == null);
+    context.roles().getRoles().forEach(this::suspendIfReplaced);
     context.roles().getRoles().forEach(this::resumeIfNeeded);
   }
 
@@ -83,47 +95,111 @@ final class RoleResumer {
         && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
   }
 
-  private void resumeIfNeeded(Role role) {
+  /** Stops a role of a fork, and a resumed role whose configuration had already ended. */
+  private void suspendIfReplaced(Role role) {
     if (role.isActing
-        || role.isFenced()
-        || context.roles().getFences().isReplacedByRevival(role.id)
-        || !context.lineage().isTrusted(getNamedIncarnation(role))) {
+        && (context.roles().getForks().isFork(role.state)
+            || (role.state.getResumed() && isOutlived(role)))) {
+      context.peer().countEvent("forks_stopped");
+      LOGGER.warn("Stopping {}, because the network has replaced it", role);
+      context.roles().setActing(role, false);
+    }
+  }
+
+  private void resumeIfNeeded(Role role) {
+    if (!isNeeded(role)) {
+      endAttempt(role.id);
       return;
     }
-    long nowMillis = context.getMonotonicMillis();
-    int replyCount = 1;
-    int runningCount = 0;
-    int joiningCount = 0;
-    for (Role.OwnerView view : role.views) {
-      if (nowMillis - view.repliedMillis <= REPLY_VALIDITY_MILLIS) {
-        replyCount++;
-        runningCount += view.isActivated() ? 1 : 0;
-        joiningCount += view.phase == RolePhase.ROLE_JOINING ? 1 : 0;
+    Attempt attempt = attempts.computeIfAbsent(role.id, id -> startAttempt(role));
+    boolean isMerged = true;
+    for (int index = 0; index < role.views.size(); index++) {
+      Role.OwnerView view = role.views.get(index);
+      if (hasReplied(view) && view.phase != RolePhase.ROLE_ABSENT) {
+        isMerged &= attempt.merge().pollOwner(index);
       }
     }
-    if (replyCount < role.getQuorumSize() || runningCount >= role.getQuorumSize()) {
-      qualifiedSinceMillis.remove(role.id);
-      return;
-    }
-    if (!qualifiedSinceMillis.containsKey(role.id)) {
-      lookUpRevival(role);
-    }
-    long waitedMillis = nowMillis - qualifiedSinceMillis.computeIfAbsent(role.id, id -> nowMillis);
-    long requiredMillis = replyCount == role.views.size() && role.isRouteChecked ? 0 : GRACE_MILLIS;
-    if (runningCount + joiningCount >= role.getQuorumSize()) {
-      requiredMillis = 3 * GRACE_MILLIS;
-    }
-    if (waitedMillis < requiredMillis) {
+    if (!isMerged
+        || context.getMonotonicMillis() - attempt.startMillis() < computeWaitMillis(role)) {
       return;
     }
     if (isReportedOutlived(role)) {
       context.peer().countEvent("resumptions_deferred");
-    } else {
-      context.peer().countEvent("roles_resumed");
-      LOGGER.info("Resuming {}, which has too few running owners", role);
-      context.readMarks().restoreMarks();
-      context.roles().setActing(role, true);
+      return;
     }
+    context.peer().countEvent("roles_resumed");
+    LOGGER.info("Resuming {}, which has too few running owners", role);
+    endAttempt(role.id);
+    context.readMarks().restoreMarks();
+    if (!role.state.hasSuccessors()) {
+      context.roles().updateState(role, role.state.toBuilder().setResumed(true));
+    }
+    context.roles().setActing(role, true);
+  }
+
+  /** Returns whether {@code role} may resume, and a majority has answered but is not running. */
+  private boolean isNeeded(Role role) {
+    return !role.isActing
+        && !role.isFenced()
+        && !context.roles().getFences().isReplacedByRevival(role.id)
+        && context.lineage().isTrusted(getNamedIncarnation(role))
+        && !context.roles().getForks().isFork(role.state)
+        && !context.roles().getForks().isDiscarded(role.getShard())
+        && !isOutlived(role)
+        && 1 + countReplies(role, view -> true) >= role.getQuorumSize()
+        && countReplies(role, Role.OwnerView::isActivated) < role.getQuorumSize();
+  }
+
+  /** Returns how long peers that have not answered get to contradict {@code role}. */
+  private long computeWaitMillis(Role role) {
+    boolean isComplete = 1 + countReplies(role, view -> true) == role.views.size();
+    boolean isNewNetwork =
+        role.id.getEpoch() == RoleTable.FIRST_EPOCH
+            && context.lineage().isFirstRestartOf(getNamedIncarnation(role));
+    boolean needsProbe =
+        !isNewNetwork
+            && Configurations.isSmall(role.route.wire())
+            && !role.state.hasSuccessors()
+            && !context.lineage().isAdopted(getNamedIncarnation(role));
+    if ((needsProbe && !isComplete)
+        || context.roles().getForks().findReplacingRoute(role) != null) {
+      return 3 * GRACE_MILLIS;
+    }
+    if (countReplies(role, view -> view.isActivated() || view.phase == RolePhase.ROLE_JOINING)
+        >= role.getQuorumSize()) {
+      // The joining owners are about to make a running majority.
+      return 2 * GRACE_MILLIS;
+    }
+    return isComplete && role.isRouteChecked && !needsProbe ? 0 : GRACE_MILLIS;
+  }
+
+  private Attempt startAttempt(Role role) {
+    lookUpLaterRoute(role);
+    return new Attempt(
+        context.getMonotonicMillis(),
+        new ResumptionMerge(context, role, () -> resumeIfNeeded(role)));
+  }
+
+  private void endAttempt(RoleId id) {
+    Attempt attempt = attempts.remove(id);
+    if (attempt != null) {
+      attempt.merge().close();
+    }
+  }
+
+  private int countReplies(Role role, Predicate<Role.OwnerView> predicate) {
+    return Iterables.size(
+        Iterables.filter(role.views, view -> hasReplied(view) && predicate.test(view)));
+  }
+
+  private boolean hasReplied(Role.OwnerView view) {
+    return context.getMonotonicMillis() - view.repliedMillis <= REPLY_VALIDITY_MILLIS;
+  }
+
+  /** One later epoch is not enough: every node that knew its handoff may have failed. */
+  private boolean isOutlived(Role role) {
+    ShardRoute replacing = context.roles().getForks().findReplacingRoute(role);
+    return replacing != null && replacing.getEpoch() >= role.id.getEpoch() + 2;
   }
 
   /**
@@ -135,8 +211,8 @@ final class RoleResumer {
         && !context.lineage().isAdopted(getNamedIncarnation(role));
   }
 
-  /** If every owner was lost, only the DHT knows whether the shard has been created anew. */
-  private void lookUpRevival(Role role) {
+  /** If every owner was lost or restored, only the DHT knows that the shard has other owners. */
+  private void lookUpLaterRoute(Role role) {
     long position = Shards.computePoint(role.getShard());
     context
         .directory()

@@ -40,6 +40,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + " here. If \"quorate recover\" was interrupted and"
                 + " the shard has no quorum, run it again.");
       }
+      addClosureWarning(role, status);
       HandoffDriver driver = drivers.get(role.id);
       if (driver != null) {
         HandoffPlanner.Size size = driver.estimateSize();
@@ -58,6 +59,20 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     }
     if (context.availability().isDiskStalled()) {
       status.addWarnings("The disk is full or failing, so this node does not vote.");
+    }
+  }
+
+  private void addClosureWarning(Role role, StatusReply.Builder status) {
+    if (context.roles().getForks().isFork(role.state)) {
+      status.addWarnings(
+          "Restored nodes forked "
+              + role
+              + " from the network, so it is stopped here. Its commits are deleted once the"
+              + " network's own configuration has a quorum.");
+    } else if (role.getConfiguration().getAwaitsOwners() && !role.state.hasSuccessors()) {
+      status.addWarnings(
+          "This network serves no request until it has three owners. Start two more nodes, or create"
+              + " a network with \"quorate init --single-node\".");
     }
   }
 

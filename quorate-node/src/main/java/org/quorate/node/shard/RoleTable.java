@@ -16,8 +16,10 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -38,13 +40,14 @@ import org.slf4j.LoggerFactory;
 public final class RoleTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleTable.class);
 
-  private static final long FIRST_EPOCH = 1;
+  static final long FIRST_EPOCH = 1;
 
   private final PeerContext context;
   private final NodeStore store;
   private final StartLineage lineage;
   private final Peer self;
   private final RevivalFences fences;
+  private final ForkGuard forks;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
 
   private final List<Consumer<Role>> listeners = new ArrayList<>();
@@ -59,6 +62,7 @@ public final class RoleTable {
     this.lineage = lineage;
     this.self = self;
     this.fences = new RevivalFences(context, this);
+    this.forks = new ForkGuard(context, store, this);
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
       addRoutes(state.getConfiguration(), state.getSuccessors());
       if (state.getRetired()) {
@@ -70,7 +74,8 @@ public final class RoleTable {
   }
 
   /** Writes the only configuration that is made from nothing (R4). */
-  public static void createFirstRole(NodeStore store, Peer self, long incarnation) {
+  public static void createFirstRole(
+      NodeStore store, Peer self, long incarnation, Genesis genesis) {
     Configuration configuration =
         Configuration.newBuilder()
             .setRoute(
@@ -79,6 +84,7 @@ public final class RoleTable {
                     .setEpoch(FIRST_EPOCH)
                     .addOwners(self.encode()))
             .addIncarnations(incarnation)
+            .setAwaitsOwners(!genesis.getSingleNode())
             .build();
     writeState(
         store, RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build());
@@ -95,6 +101,16 @@ public final class RoleTable {
 
   RevivalFences getFences() {
     return fences;
+  }
+
+  ForkGuard getForks() {
+    return forks;
+  }
+
+  /** Returns the states of the roles and of the forwarding pointers. */
+  List<RoleState> listStates() {
+    return ImmutableList.copyOf(
+        Iterables.concat(Iterables.transform(roles, role -> role.state), pointersByShard.values()));
   }
 
   /** Returns the roles that are not retired. */
@@ -121,7 +137,9 @@ public final class RoleTable {
   /** Returns the role {@code id} unless it is absent or retired. */
   public @Nullable Role findRole(RoleId id) {
     for (Role role : roles) {
-      if (role.id.getShard() == id.getShard() && role.id.getEpoch() == id.getEpoch()) {
+      if (role.id.getShard() == id.getShard()
+          && role.id.getEpoch() == id.getEpoch()
+          && role.id.getBranch() == id.getBranch()) {
         return role;
       }
     }
@@ -169,6 +187,13 @@ public final class RoleTable {
     if (role != null) {
       return role.getSealingHandoff();
     }
+    for (Role successor : roles) {
+      Handoff origin = successor.state.getOrigin();
+      if (successor.id.getEpoch() == id.getEpoch() + 1
+          && Configurations.getRoleId(origin.getPredecessor()).equals(id)) {
+        return origin;
+      }
+    }
     RoleState pointer = pointersByShard.get(id.getShard());
     return pointer != null && pointer.hasSuccessors() && isRetired(id)
         ? Handoff.newBuilder()
@@ -181,12 +206,17 @@ public final class RoleTable {
   /**
    * Seals the predecessor and creates the roles of the successors, as far as they name this node.
    * The seal takes effect at once, and is durable after the next sync.
+   *
+   * @return false if {@code handoff} belongs to a fork, and was ignored
    */
-  public void learnHandoff(Handoff handoff) {
+  public boolean learnHandoff(Handoff handoff) {
     Configuration predecessor = handoff.getPredecessor();
     Role sealed = findRole(Configurations.getRoleId(predecessor));
     Configurations.decodeOwners(predecessor);
     Configurations.checkSuccessors(predecessor, handoff.getSuccessors());
+    if (forks.isFork(predecessor, handoff.getSuccessors())) {
+      return false;
+    }
     addRoutes(predecessor, handoff.getSuccessors());
     List<Role> changed = new ArrayList<>();
     if (sealed != null && !sealed.state.hasSuccessors()) {
@@ -205,6 +235,7 @@ public final class RoleTable {
       store.sync(() -> {});
       changed.forEach(this::notifyListeners);
     }
+    return true;
   }
 
   /** Makes a joining role active, once what it has merged is durable. */
@@ -232,8 +263,8 @@ public final class RoleTable {
       return;
     }
     context.countEvent("roles_retired");
-    roles = ImmutableList.copyOf(Iterables.filter(roles, other -> other != role));
-    store.delete(createKey(NodeStore.Table.WITNESSES, role.id));
+    forks.handleRetirement(role);
+    removeRole(role);
     RoleState pointer = pointersByShard.get(role.getShard());
     boolean isLatest = !isRetired(role.id);
     updateState(role, role.state.toBuilder().setRetired(true).clearOrigin().clearAccepted());
@@ -246,6 +277,25 @@ public final class RoleTable {
           createKey(NodeStore.Table.ROLES, Configurations.getRoleId(obsolete.getConfiguration())));
     }
     notifyListeners(role);
+  }
+
+  /** Deletes a role or a pointer of a fork, whose epoch the chosen chain may still use. */
+  void deleteState(RoleState state) {
+    RoleId id = Configurations.getRoleId(state.getConfiguration());
+    store.delete(createKey(NodeStore.Table.ROLES, id));
+    Role role = findRole(id);
+    if (role == null) {
+      pointersByShard.remove(id.getShard());
+    } else {
+      removeRole(role);
+      role.state = state.toBuilder().setRetired(true).build();
+      notifyListeners(role);
+    }
+  }
+
+  private void removeRole(Role role) {
+    roles = ImmutableList.copyOf(Iterables.filter(roles, other -> other != role));
+    store.delete(createKey(NodeStore.Table.WITNESSES, role.id));
   }
 
   void updateState(Role role, RoleState.Builder state) {
@@ -269,7 +319,11 @@ public final class RoleTable {
     if (index < 0
         || getPhase(id) != RolePhase.ROLE_ABSENT
         || fences.isReplacedByRevival(id)
-        || !lineage.contains(configuration.getIncarnations(index))) {
+        || !lineage.contains(configuration.getIncarnations(index))
+        // A role of a fork may occupy the storage key.
+        || store
+            .getMessage(createKey(NodeStore.Table.ROLES, id), RoleState.parser())
+            .hasConfiguration()) {
       return null;
     }
     Role role = addRole(state.build());
@@ -296,7 +350,7 @@ public final class RoleTable {
 
   private boolean isRetired(RoleId id) {
     RoleState pointer = pointersByShard.get(id.getShard());
-    return pointer != null && pointer.getConfiguration().getRoute().getEpoch() >= id.getEpoch();
+    return pointer != null && Branches.mayDescendFrom(pointer.getConfiguration().getRoute(), id);
   }
 
   private void addRoutes(Configuration configuration, Successors successors) {

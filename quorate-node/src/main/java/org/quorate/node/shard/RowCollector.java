@@ -1,7 +1,6 @@
 package org.quorate.node.shard;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
@@ -164,11 +163,18 @@ final class RowCollector {
   }
 
   private Iterable<Long> getNeededShards() {
-    return Iterables.concat(getUsedShards(), retainedShards);
+    return Iterables.concat(
+        getUsedShards(),
+        Iterables.filter(retainedShards, shard -> !context.roles().getForks().isDiscarded(shard)));
   }
 
   private Iterable<Long> getUsedShards() {
-    return Iterables.concat(
-        Lists.transform(context.roles().getRoles(), Role::getShard), copiedShards.get());
+    Iterable<Role> roles =
+        Iterables.filter(
+            context.roles().getRoles(),
+            role ->
+                role.state.getActivated()
+                    || !context.roles().getForks().isDiscarded(role.getShard()));
+    return Iterables.concat(Iterables.transform(roles, Role::getShard), copiedShards.get());
   }
 }

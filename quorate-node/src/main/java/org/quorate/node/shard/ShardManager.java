@@ -7,9 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
 /** Shard management of one node: wires its parts together and routes their messages. */
@@ -21,6 +24,7 @@ public final class ShardManager {
 
   private final ShardContext context;
   private final RoleResumer resumer;
+  private final EpochProber prober;
   private final HeartbeatService heartbeats;
   private final RetentionClock retention;
   private final SuccessorAcceptor acceptor;
@@ -36,6 +40,7 @@ public final class ShardManager {
   public ShardManager(ShardContext context) {
     this.context = context;
     resumer = new RoleResumer(context);
+    prober = new EpochProber(context);
     heartbeats = new HeartbeatService(context, resumer);
     retention = new RetentionClock(context);
     acceptor = new SuccessorAcceptor(context, retention);
@@ -56,13 +61,14 @@ public final class ShardManager {
   public boolean handleMessage(Peer sender, Message message) {
     switch (message.getBodyCase()) {
       case HEARTBEAT -> heartbeats.handleHeartbeat(sender, message.getHeartbeat());
-      case HANDOFF -> context.roles().learnHandoff(message.getHandoff());
+      case HANDOFF -> handleHandoff(sender, message.getHandoff());
       case STAGE_REQUEST -> copies.handleStageRequest(sender, message);
       case SUCCESSOR_REQUEST -> acceptor.handleRequest(sender, message);
       case RANGE_REQUEST -> copyServer.handleRangeRequest(sender, message);
       case DELTA_REQUEST -> copyServer.handleDeltaRequest(sender, message);
       case REVIVE_REQUEST -> revivals.handleRequest(sender, message);
-      case REVIVED_ROUTE -> heartbeats.handleRevivedRoute(message.getRevivedRoute());
+      case REPLACING_ROUTE -> handleReplacingRoute(message.getReplacingRoute());
+      case EPOCH_PROBE -> prober.handleProbe(sender, message.getEpochProbe());
       case ROUTE_REQUEST -> {
         message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);
         // The DHT answers the request.
@@ -87,6 +93,25 @@ public final class ShardManager {
   public void describeRoles(StatusReply.Builder status) {
     new RoleStatus(context, resumer, Maps.transformValues(activeRoles, ActiveRole::driver))
         .describeRoles(status);
+  }
+
+  private void handleHandoff(Peer sender, Handoff handoff) {
+    if (!context.roles().learnHandoff(handoff)) {
+      context
+          .roles()
+          .getForks()
+          .sendChosenRoutes(sender, handoff.getPredecessor().getRoute().getShard());
+    }
+  }
+
+  private void handleReplacingRoute(Route route) {
+    if (context.peer().routes().addRoute(route)) {
+      // A restored node may know no running peer. The lookup contacts the owners of the route.
+      context
+          .directory()
+          .resolveRoute(Shards.getStart(route.getShard()), route.getEpoch(), () -> {});
+    }
+    heartbeats.handleReplacingRoute(route);
   }
 
   private void handleCopyDropped() {
@@ -125,6 +150,7 @@ public final class ShardManager {
     heartbeats.handleTick();
     retention.handleTick();
     resumer.handleTick();
+    prober.handleTick();
     copies.handleTick();
     int runningCount =
         Iterables.size(

@@ -68,6 +68,11 @@ public final class StartLineage {
         .build();
   }
 
+  /** Returns whether the only earlier start is that of {@code other}. */
+  boolean isFirstRestartOf(long other) {
+    return starts.size() == 2 && starts.get(0).getMark().getIncarnation() == other;
+  }
+
   /** Returns whether this store has seen the start of {@code other}. */
   boolean contains(long other) {
     return findStart(other) != null;

@@ -46,6 +46,7 @@ final class SuccessorAcceptor {
             .setOwnerIndex(role.getOwnerIndex())
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
+            .setIsResumed(role.state.getResumed())
             .setPromisedBallot(role.state.getPromisedBallot())
             .setAcceptedBallot(role.state.getAcceptedBallot())
             .setElapsed(retention.measureElapsed(role));

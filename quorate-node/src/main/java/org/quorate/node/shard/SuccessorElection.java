@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,8 +117,17 @@ final class SuccessorElection {
       context.peer().countEvent("successors_adopted");
       return highest.getAccepted();
     }
-    return proposal.apply(
-        ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
+
+    Successors planned =
+        proposal.apply(
+            ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
+    return planned == null
+        ? null
+        : Configurations.completeSuccessors(
+            role.getConfiguration(),
+            planned,
+            Iterables.any(grants, SuccessorReply::getIsResumed),
+            context.peer().clock().getMillis());
   }
 
   private void announceHandoff(Successors successors) {

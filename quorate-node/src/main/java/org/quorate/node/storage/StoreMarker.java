@@ -1,26 +1,21 @@
 package org.quorate.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.Map;
 import java.util.UUID;
 import org.quorate.protocol.files.DurableFiles;
 
 /**
- * Tells a store from a copy of it. A program cannot set a file's inode number or change time, so
- * the store records those of a marker file that is never modified.
+ * Tells a store from a copy of it in another directory. This is only evidence (R7): files that are
+ * restored in place pass, because they cannot be told from files whose metadata has changed.
  */
 final class StoreMarker {
   private static final String FILE_NAME = "marker";
-
-  /** A write sets a file's change time and modification time at most this far apart. */
-  private static final long TIMESTAMP_TOLERANCE_MILLIS = 20;
 
   private final Path storeDirectory;
   private final Path file;
@@ -30,21 +25,18 @@ final class StoreMarker {
     file = storeDirectory.resolve(FILE_NAME);
   }
 
-  /** Returns the marker's identity. It omits the device number, which a reboot may change. */
+  /** Returns the identity of the directory and a hash of its marker file. */
   String readFingerprint() throws IOException {
-    Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,ctime");
-    return attributes.get("ino")
-        + " "
-        + attributes.get("ctime")
-        + " "
-        + Hashing.sha256().hashBytes(Files.readAllBytes(file));
+    return readIdentity(storeDirectory) + " " + readHash();
   }
 
-  /** Returns true if the store shows no sign of having been copied or restored. */
+  /** Returns true if the store shows no sign of having been copied. */
   boolean matchesFingerprint(String recordedFingerprint) throws IOException {
+    // Release 0.1.0 recorded the inode number and the change time of the file before the hash.
     return Files.exists(file)
-        && readFingerprint().equals(recordedFingerprint)
-        && !hasRestoredSequenceFile();
+        && recordedFingerprint.endsWith(" " + readHash())
+        && (recordedFingerprint.startsWith(readIdentity(storeDirectory) + " ")
+            || recordedFingerprint.startsWith(readIdentity(file) + " "));
   }
 
   /** Durably creates a marker that matches no recorded fingerprint. */
@@ -52,17 +44,17 @@ final class StoreMarker {
     DurableFiles.replaceFile(file, UUID.randomUUID().toString().getBytes(UTF_8));
   }
 
+  private HashCode readHash() throws IOException {
+    return Hashing.sha256().hashBytes(Files.readAllBytes(file));
+  }
+
   /**
-   * A tool such as rsync skips the unchanged marker. It does restore the sequence file, which every
-   * batch changes, and then sets its modification time back, which advances its change time.
+   * Returns the inode number of {@code path}, or its real path if the file system has none. The
+   * device number is omitted, because a reboot may change it.
    */
-  private boolean hasRestoredSequenceFile() throws IOException {
-    Map<String, Object> attributes =
-        Files.readAttributes(
-            storeDirectory.resolve(SequenceFile.FILE_NAME), "unix:ctime,lastModifiedTime");
-    FileTime changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
-    FileTime modificationTime = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
-    return Math.abs(changeTime.toMillis() - modificationTime.toMillis())
-        > TIMESTAMP_TOLERANCE_MILLIS;
+  private static Object readIdentity(Path path) throws IOException {
+    return path.getFileSystem().supportedFileAttributeViews().contains("unix")
+        ? Files.getAttribute(path, "unix:ino")
+        : path.toRealPath();
   }
 }

@@ -155,7 +155,8 @@ final class BootstrapResolver implements RouteResolver {
     ShardRoute cached = routes.findRoute(position);
     if (cached != null
         && cached.getEpoch() == requireNonNull(lookups.get(position)).knownEpoch()
-        && !cached.wire().equals(route)) {
+        && !cached.wire().equals(route)
+        && !routes.isFork(route)) {
       routes.removeRoute(cached.getShard());
       routes.replaceRoute(route);
     }

@@ -3,6 +3,8 @@ package org.quorate.protocol.routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
@@ -31,17 +33,26 @@ public final class RouteCache {
   }
 
   /**
-   * Stores {@code route} unless its shard has one of the same or a later epoch.
+   * Stores {@code route} unless it is a fork, or its shard has a route of the same or a later epoch
+   * on the same chain.
    *
    * @return whether the cache changed
    * @throws IllegalArgumentException if {@code route} is malformed
    */
   public boolean addRoute(Route route) {
     ShardRoute known = routesByShard.get(route.getShard());
-    if (known != null && known.getEpoch() >= route.getEpoch()) {
+    if (known != null
+        && known.getEpoch() >= route.getEpoch()
+        && !Branches.isFork(known.wire(), route)) {
       return false;
     }
     ShardRoute decoded = ShardRoute.decode(route);
+    if (isFork(route)) {
+      return false;
+    }
+    if (hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(cached, route))) {
+      routesByShard.values().removeIf(cached -> Branches.isFork(cached.wire(), route));
+    }
     // A revived shard replaces the children that its lost owners may have chosen.
     long generation = Epochs.getGeneration(route.getEpoch());
     for (long ancestor = decoded.getShard() >>> 1;
@@ -62,6 +73,20 @@ public final class RouteCache {
     }
     storeRoute(decoded);
     return true;
+  }
+
+  /** Returns whether a cached route shows that {@code route} is outside the chosen chain. */
+  public boolean isFork(Route route) {
+    return hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(route, cached));
+  }
+
+  /** Tests the route of {@code shard}, and those of its two ends. */
+  private boolean hasOverlappingRoute(long shard, Predicate<Route> predicate) {
+    return Stream.of(
+            routesByShard.get(shard),
+            findRoute(Shards.getStart(shard)),
+            findRoute(Shards.getEnd(shard) - 1))
+        .anyMatch(cached -> cached != null && predicate.test(cached.wire()));
   }
 
   /** Stores {@code route} whatever its epoch, as when an owner's address has changed. */

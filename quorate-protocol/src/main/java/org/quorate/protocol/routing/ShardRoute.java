@@ -33,6 +33,10 @@ public final class ShardRoute {
     checkArgument(Shards.isValid(route.getShard()), "invalid shard %s", route.getShard());
     checkArgument(
         ownerCount > 0 && ownerCount <= Shards.OWNER_COUNT, "invalid owner count %s", ownerCount);
+    checkArgument(
+        route.getResumptionsCount() <= Branches.MAX_RESUMPTION_COUNT,
+        "invalid resumption count %s",
+        route.getResumptionsCount());
     route.getOwnersList().forEach(Peer::checkEncoding);
     return new ShardRoute(route);
   }

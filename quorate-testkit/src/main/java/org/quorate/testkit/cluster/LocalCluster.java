@@ -269,7 +269,8 @@ public final class LocalCluster implements AutoCloseable {
         launcher
             .createInitCommand(
                 layout.getNodeDirectory(0),
-                createPeer(layout, 0, layout.basePort()).formatAddress())
+                createPeer(layout, 0, layout.basePort()).formatAddress(),
+                layout.nodeCount())
             .redirectError(layout.getLogFile(0).toFile())
             .start();
     String output = new String(init.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

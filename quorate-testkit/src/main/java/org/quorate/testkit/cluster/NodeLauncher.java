@@ -45,10 +45,14 @@ public record NodeLauncher(
         wrapper);
   }
 
-  ProcessBuilder createInitCommand(Path dataDirectory, String address) {
+  ProcessBuilder createInitCommand(Path dataDirectory, String address, int nodeCount) {
+    List<String> arguments = new ArrayList<>(initArguments);
+    if (nodeCount < 3 && !arguments.contains("--single-node")) {
+      arguments.add("--single-node");
+    }
     // The output of init is the invite, so it gets no option that might print, such as an agent.
     return new NodeLauncher(List.of(), List.of(), List.of(), listenPortOffset, wrapper)
-        .createServerCommand("init", dataDirectory, address, initArguments);
+        .createServerCommand("init", dataDirectory, address, arguments);
   }
 
   ProcessBuilder createNodeCommand(Path dataDirectory, String address, Path inviteFile) {

@@ -100,7 +100,8 @@ public final class SimulatedCluster {
 
   /** Returns a settled cluster. */
   public static SimulatedCluster startNodes(int nodeCount, ClusterSettings settings) {
-    SimulatedCluster cluster = new SimulatedCluster(settings);
+    SimulatedCluster cluster =
+        new SimulatedCluster(settings.withGenesis(genesis -> genesis.setSingleNode(nodeCount < 3)));
     cluster.addNodes(nodeCount);
     cluster.waitUntilSettled();
     return cluster;

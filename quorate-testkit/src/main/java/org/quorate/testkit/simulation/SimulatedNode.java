@@ -187,7 +187,12 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Makes the next start create a network. */
   void createNetwork() {
     storePreparation =
-        store -> NodeStateMachine.createNetwork(store, getHost().getPeer(), cluster.createRandom());
+        store ->
+            NodeStateMachine.createNetwork(
+                store,
+                getHost().getPeer(),
+                cluster.getSettings().genesis(),
+                cluster.createRandom());
   }
 
   private String describeOwner(Peer owner, long incarnation) {

@@ -35,8 +35,9 @@ final class FaultContext {
     scheduleStep(
         drawDurationMillis(),
         () -> {
-          pendingRepairs.remove(repair);
-          repair.run();
+          if (pendingRepairs.remove(repair)) {
+            repair.run();
+          }
         });
   }
 
@@ -76,8 +77,13 @@ final class FaultContext {
 
   void stopFaults() {
     stopped = true;
+    runPendingRepairs();
+    budget.scheduleLeaveRelease();
+  }
+
+  /** Ends every current fault. */
+  void runPendingRepairs() {
     pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
-    budget.scheduleLeaveRelease();
   }
 }

@@ -39,6 +39,7 @@ final class FaultInjector implements MessageObserver {
   private final NetworkFaults networkFaults;
   private final TransientFaults transientFaults;
   private final PermanentFaults permanentFaults;
+  private final MinorityRollbacks rollbacks;
   private final List<Message.BodyCase> armedTriggers = new ArrayList<>();
 
   /** Starts to watch the configurations of {@code cluster}, which has no nodes yet. */
@@ -51,6 +52,7 @@ final class FaultInjector implements MessageObserver {
     networkFaults = new NetworkFaults(context);
     transientFaults = new TransientFaults(context);
     permanentFaults = new PermanentFaults(context, this::countFault);
+    rollbacks = new MinorityRollbacks(context, networkFaults);
     cluster.getNetwork().addObserver(context.budget);
   }
 
@@ -77,7 +79,9 @@ final class FaultInjector implements MessageObserver {
   private void addReplacementNodes() {
     int ownerCount =
         context.budget.getNeededConfigurations().stream()
-            .mapToInt(configuration -> configuration.getRoute().getOwnersCount())
+            .mapToInt(
+                configuration ->
+                    configuration.getAwaitsOwners() ? 3 : configuration.getRoute().getOwnersCount())
             .max()
             .orElseThrow();
     cluster.addNodes(Math.max(0, ownerCount - cluster.countRunningIdentities()));
@@ -122,7 +126,7 @@ final class FaultInjector implements MessageObserver {
 
   private void injectRandomFault(@Nullable SimulatedHost preferredHost) {
     List<SimulatedNode> nodes = cluster.getRunningNodes();
-    if (!nodes.isEmpty()) {
+    if (!nodes.isEmpty() && !rollbacks.isInProgress()) {
       SimulatedNode victim =
           nodes.stream()
               .filter(node -> node.getHost().equals(preferredHost))
@@ -166,6 +170,7 @@ final class FaultInjector implements MessageObserver {
       case MASS_KILL -> permanentFaults.killManyNodes();
       case WIPE -> permanentFaults.wipeDisk(victim);
       case CLONE -> permanentFaults.cloneNode(victim);
+      case MINORITY_ROLLBACK -> !permanentFaults.hasClones() && rollbacks.rollBackNodes();
       case CORRUPTION -> applyLater(() -> permanentFaults.corruptDisk(victim));
       case FILE_RESTORE -> applyLater(() -> permanentFaults.restoreFilesLater(victim));
       case BLOCK_ROLLBACK -> applyLater(() -> permanentFaults.rollBackDiskLater(victim));

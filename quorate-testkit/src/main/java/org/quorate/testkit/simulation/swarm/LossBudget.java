@@ -1,5 +1,7 @@
 package org.quorate.testkit.simulation.swarm;
 
+import static org.quorate.protocol.routing.Branches.getRoleId;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -128,6 +130,15 @@ final class LossBudget implements MessageObserver {
     return neededGroups.values().stream().map(Group::configuration).toList();
   }
 
+  /** Returns whether {@code configuration} names {@code node} with writes that it has lost. */
+  static boolean namesLostIncarnation(Configuration configuration, SimulatedNode node) {
+    return listOwners(configuration).stream()
+        .anyMatch(
+            owner ->
+                owner.publicKey().equals(node.getHost().getPublicKey())
+                    && !node.hasIntactState(owner.incarnation()));
+  }
+
   private void readRoles() {
     Map<RoleId, Set<ByteString>> activeKeys = new HashMap<>();
     for (SimulatedNode node : cluster.getRunningNodes()) {
@@ -213,10 +224,6 @@ final class LossBudget implements MessageObserver {
     if (group != null) {
       group.members().addAll(candidates);
     }
-  }
-
-  private static RoleId getRoleId(Route route) {
-    return RoleId.newBuilder().setShard(route.getShard()).setEpoch(route.getEpoch()).build();
   }
 
   private static List<Member> listOwners(Configuration configuration) {

@@ -16,7 +16,6 @@ final class PermanentFaults {
   private final LossBudget budget;
   private final Consumer<FaultKind> onDeferredFault;
   private int cloneCount;
-  private boolean hasRolledBack;
 
   /** {@code onDeferredFault} hears of each fault that takes effect after its method returned. */
   PermanentFaults(FaultContext context, Consumer<FaultKind> onDeferredFault) {
@@ -97,18 +96,17 @@ final class PermanentFaults {
   }
 
   /**
-   * Rolls back only if every co-owner has witnessed a later write, and once per run: two old images
-   * could form a majority of a past configuration.
+   * Rolls back only if every co-owner has witnessed a later write, since other faults may cut off
+   * any of them. {@link MinorityRollbacks} has no such condition.
    */
   void rollBackDiskLater(SimulatedNode victim) {
     DiskImage image = captureBackup(victim);
     context.scheduleStep(
         choices.drawInteger(1_000, 10_000),
         () -> {
-          if (!hasRolledBack
-              && RollbackWitnesses.isRollbackWitnessed(cluster, budget, victim, image)
+          if (RollbackWitnesses.isRollbackWitnessed(cluster, budget, victim, image)
               && replaceDisk(victim, () -> victim.rollBackDisk(image))) {
-            hasRolledBack = true;
+
             onDeferredFault.accept(FaultKind.BLOCK_ROLLBACK);
           }
         });

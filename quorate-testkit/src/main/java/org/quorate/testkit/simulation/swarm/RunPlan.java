@@ -68,7 +68,8 @@ record RunPlan(
                 genesis
                     .setRetentionMillis(retentionMillis)
                     .setEligibilityMillis(eligibilityMillis)
-                    .setSplitBytes(splitBytes))
+                    .setSplitBytes(splitBytes)
+                    .setSingleNode(nodeCount < 3))
         .withDatagrams(datagrams)
         .withLinks(LinkModel.createUniform(maxDelay.dividedBy(6), maxDelay))
         .withSyncLatency(Duration.ofNanos(syncLatencyMicros * 1_000));

@@ -4,57 +4,68 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RoleState;
 
-/** Merges the records, locks and registers that one peer has fenced for a revival. */
-final class FencedPull {
+/** Merges the records, locks and registers that one peer holds, for a resumption or a revival. */
+final class RecoveryPull {
   private final ShardContext context;
   private final Peer source;
-  private final RoleId revived;
-  private final Consumer<Boolean> onEnd;
+  private final RoleId role;
+  private final Consumer<@Nullable RoleState> onEnd;
+  private Timer timer = Timer.NONE;
 
-  /** Creates a pull that passes whether it merged everything to {@code onEnd}. */
-  FencedPull(ShardContext context, Peer source, RoleId revived, Consumer<Boolean> onEnd) {
+  /** Creates a pull that passes the source's role state to {@code onEnd}, or null if it fails. */
+  RecoveryPull(
+      ShardContext context, Peer source, RoleId role, Consumer<@Nullable RoleState> onEnd) {
     this.context = context;
     this.source = source;
-    this.revived = revived;
+    this.role = role;
     this.onEnd = onEnd;
   }
 
   void start() {
-    long start = Shards.getStart(revived.getShard());
-    long end = Shards.getEnd(revived.getShard());
-    RangePull pull = new RangePull(context, source, revived, start, end, /* tracksChanges= */ true);
+    long start = Shards.getStart(role.getShard());
+    long end = Shards.getEnd(role.getShard());
+    RangePull pull = new RangePull(context, source, role, start, end, /* tracksChanges= */ true);
+    pull.setRecovery();
+    timer = pull::close;
     pull.start(
         isFinished -> {
           if (isFinished) {
             requestPendingRows(
                 DeltaRequest.newBuilder()
-                    .setRole(revived)
-                    .setShard(revived.getShard())
+                    .setRole(role)
+                    .setShard(role.getShard())
                     .setCursor(pull.getCursor())
                     .setStart(start)
-                    .setIsRevival(true));
+                    .setIsRecovery(true));
           } else {
-            onEnd.accept(false);
+            onEnd.accept(null);
           }
         });
   }
 
+  void close() {
+    timer.cancel();
+  }
+
   private void requestPendingRows(DeltaRequest.Builder request) {
-    context.call(
-        source,
-        Message.newBuilder().setDeltaRequest(request),
-        RangePull.TIMEOUT_MILLIS,
-        reply -> handleReply(reply, request));
+    timer =
+        context.call(
+            source,
+            Message.newBuilder().setDeltaRequest(request),
+            RangePull.TIMEOUT_MILLIS,
+            reply -> handleReply(reply, request));
   }
 
   private void handleReply(@Nullable Message message, DeltaRequest.Builder request) {
     if (message == null || !message.hasDeltaReply() || message.getDeltaReply().getRefused()) {
-      onEnd.accept(false);
+      onEnd.accept(null);
       return;
     }
     DeltaReply reply = message.getDeltaReply();
@@ -63,7 +74,7 @@ final class FencedPull {
     if (reply.hasNextStart()) {
       requestPendingRows(DeltaPages.createNextRequest(request, reply));
     } else {
-      onEnd.accept(true);
+      onEnd.accept(reply.getRoleState());
     }
   }
 }
