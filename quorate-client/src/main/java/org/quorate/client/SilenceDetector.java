@@ -51,6 +51,11 @@ final class SilenceDetector implements Network {
   }
 
   @Override
+  public boolean isReceivingFrom(Peer peer) {
+    return network.isReceivingFrom(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return network.getPendingBytes();
   }

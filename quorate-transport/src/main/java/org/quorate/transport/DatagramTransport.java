@@ -101,6 +101,11 @@ public final class DatagramTransport implements Network {
   }
 
   @Override
+  public boolean isReceivingFrom(Peer peer) {
+    return reassembler.isReceivingFrom(peer.publicKey());
+  }
+
+  @Override
   public long getPendingBytes() {
     return bulkState.getPendingBytes();
   }

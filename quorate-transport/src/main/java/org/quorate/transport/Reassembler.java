@@ -1,4 +1,5 @@
 package org.quorate.transport;
+import com.google.common.collect.Iterables;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ final class Reassembler {
   static final long ACK_DELAY_MILLIS = 10;
   private static final int CHUNKS_PER_ACK = 4;
   private static final long IDLE_TIMEOUT_MILLIS = 15_000;
+  private static final long MAX_CHUNK_GAP_MILLIS = 3_000;
   private static final int MAX_FINISHED_TRANSFERS = 2_048;
 
   /** The address is not part of the key, so a transfer survives a change of address. */
@@ -97,6 +99,16 @@ final class Reassembler {
       scheduleAck(transfer);
     }
     return complete ? message : null;
+  }
+
+  boolean isReceivingFrom(ByteString senderKey) {
+    long cutoffMillis = context.getNowMillis() - MAX_CHUNK_GAP_MILLIS;
+    return bytesBySender.containsKey(senderKey)
+        && Iterables.any(
+            transfers.values(),
+            transfer ->
+                transfer.receivedMillis > cutoffMillis
+                    && transfer.key.senderKey().equals(senderKey));
   }
 
   long getReservedBytes() {

@@ -132,6 +132,11 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean isReceivingFrom(Peer peer) {
+    return transport.isReceivingFrom(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
   }

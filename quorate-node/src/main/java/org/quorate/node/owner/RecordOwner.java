@@ -78,6 +78,7 @@ public final class RecordOwner implements LockService.Listener {
       case ESCROW_REQUEST -> escrow.handleRequest(sender, message);
       case VALUE_OFFER -> values.handleOffer(sender, message);
       case VALUE_REQUEST -> values.handleValueRequest(sender, message);
+      case FETCH_REQUEST -> repairer.handleFetchRequest(sender, message);
       case REPAIR -> repairer.handleRepair(message.getRepair());
       case ATTEMPT_OUTCOME -> {
         if (isReply) {

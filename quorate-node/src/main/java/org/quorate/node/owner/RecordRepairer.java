@@ -26,24 +26,13 @@ import org.quorate.protocol.wire.Repair;
 
 /** Brings single records up to date: fetches missed commits and folds committed updates. */
 final class RecordRepairer {
-  private static final int MAX_FETCH_COUNT = 4_096;
-  private static final int MAX_FETCH_ROUND_COUNT = 6;
-
   private final OwnerContext context;
-
-  /** The state that each running fetch has to reach. */
-  private final Map<ByteString, Goal> goalsByKey = new HashMap<>();
-
+  private final RecordFetcher fetcher;
   private final Set<ByteString> foldingKeys = new HashSet<>();
-
-  private record Goal(long version, long timestamp) {
-    boolean isMetBy(Record record) {
-      return record.getVersion() >= version && record.getTimestamp() >= timestamp;
-    }
-  }
 
   RecordRepairer(OwnerContext context) {
     this.context = context;
+    this.fetcher = new RecordFetcher(context, this::mergeOwnedRecord);
   }
 
   /**
@@ -51,15 +40,12 @@ final class RecordRepairer {
    * version} and {@code timestamp}. Reconciliation takes over if a few rounds do not suffice.
    */
   void fetchRecord(ByteString key, long version, long timestamp, long delayMillis) {
-    Goal running = goalsByKey.get(key);
-    if (running != null) {
-      goalsByKey.put(
-          key,
-          new Goal(Math.max(running.version(), version), Math.max(running.timestamp(), timestamp)));
-    } else if (goalsByKey.size() < MAX_FETCH_COUNT) {
-      goalsByKey.put(key, new Goal(version, timestamp));
-      context.peer().schedule(delayMillis, () -> runFetchRound(key, 1));
-    }
+    fetcher.fetchRecord(key, version, timestamp, delayMillis);
+  }
+
+  /** Answers the fetch of a co-owner. */
+  void handleFetchRequest(Peer sender, Message message) {
+    fetcher.handleRequest(sender, message);
   }
 
   /** Merges the records of {@code repair}, and fetches those that it only names. */
@@ -117,63 +103,6 @@ final class RecordRepairer {
         && !(Keys.isReceiptKey(key) && role.isBelowDeleteWatermark(Keys.getTransactionId(key)))) {
       context.rows().mergeRecord(record);
     }
-  }
-
-  private void runFetchRound(ByteString key, int roundNumber) {
-    if (isFetchFinished(key) || roundNumber > MAX_FETCH_ROUND_COUNT) {
-      goalsByKey.remove(key);
-      return;
-    }
-    context.peer().countEvent("record_fetches");
-    Consumer<@Nullable Record> callback =
-        record -> {
-          if (record != null) {
-            mergeOwnedRecord(record);
-          }
-          if (isFetchFinished(key)) {
-            goalsByKey.remove(key);
-            return;
-          }
-          long delayMillis = context.peer().getSlowRoundTripMillis() * roundNumber / 2;
-          context.peer().schedule(delayMillis, () -> runFetchRound(key, roundNumber + 1));
-        };
-    Goal goal = requireNonNull(goalsByKey.get(key));
-    // No lock request waits for a goal without a version, so the cheap read comes first.
-    if (roundNumber == 1 && goal.version() == 0) {
-      readFromCoOwner(key, goal.timestamp(), callback);
-    } else {
-      CommittedRead.fetchRecord(context.peer(), key, callback);
-    }
-  }
-
-  /** Asks one co-owner, the same for all keys of a commit, so that the reads share datagrams. */
-  private void readFromCoOwner(
-      ByteString key, long commitTimestamp, Consumer<@Nullable Record> callback) {
-    Role role = requireNonNull(context.roles().findActiveRole(context.rows().getPosition(key)));
-    List<Peer> owners = role.getOwners();
-    int offset = 1 + LongMath.mod(commitTimestamp / 1_000, Math.max(1, owners.size() - 1));
-    ReadRequest.Builder request =
-        ReadRequest.newBuilder()
-            .addEntries(
-                ReadRequest.Entry.newBuilder().setKey(key).setEpoch(role.getId().getEpoch()));
-    context
-        .peer()
-        .requester()
-        .call(
-            owners.get((role.getOwnerIndex() + offset) % owners.size()),
-            Message.newBuilder().setReadRequest(request),
-            context.peer().getSlowRoundTripMillis(),
-            reply ->
-                callback.accept(
-                    reply == null || reply.getReadReply().getEntriesCount() == 0
-                        ? null
-                        : reply.getReadReply().getEntries(0).getRecord()));
-  }
-
-  private boolean isFetchFinished(ByteString key) {
-    LiveRow row = context.rows().getRow(key);
-    return requireNonNull(goalsByKey.get(key)).isMetBy(row.getRecord())
-        || context.roles().findActiveRole(row.getPosition()) == null;
   }
 
   /** Returns the highest timestamp of a committed update that is not folded, or 0. */

@@ -56,6 +56,11 @@ public final class AddressBook implements Network {
   }
 
   @Override
+  public boolean isReceivingFrom(Peer peer) {
+    return network.isReceivingFrom(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return network.getPendingBytes();
   }

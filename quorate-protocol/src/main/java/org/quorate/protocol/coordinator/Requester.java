@@ -15,6 +15,9 @@ public final class Requester {
   private static final int MAX_SAMPLED_REPLY_BYTES = 4_096;
   private static final int EXPECTED_REPLY_BYTES = 1_000;
 
+  /** A transfer from the peer may be the reply, and extends a timeout by at most this much. */
+  private static final long MAX_EXTENSION_MILLIS = 120_000;
+
   /** How long a rejection by an overloaded node counts as recent. */
   private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
 
@@ -69,7 +72,7 @@ public final class Requester {
 
   /**
    * Sends {@code request} until it is answered, then passes the reply to {@code callback}; passes
-   * null after {@code timeoutMillis}.
+   * null after {@code timeoutMillis}, or later if a large message from {@code peer} is arriving.
    *
    * @return a handle that ends the call without a callback
    */
@@ -105,6 +108,9 @@ public final class Requester {
 
     void transmit() {
       long remainingMillis = startMillis + timeoutMillis - environment.getMonotonicMillis();
+      if (remainingMillis <= 0 && environment.network().isReceivingFrom(peer)) {
+        remainingMillis += MAX_EXTENSION_MILLIS;
+      }
       if (remainingMillis <= 0 && sendCount > 0) {
         cancel();
         callback.accept(null);

@@ -30,6 +30,11 @@ public interface Network {
     return 0;
   }
 
+  /** Returns whether a multi-datagram message from {@code peer} is arriving. */
+  default boolean isReceivingFrom(Peer peer) {
+    return false;
+  }
+
   /** Returns the bytes of multi-datagram messages that are not yet acknowledged. */
   default long getPendingBytes() {
     return 0;

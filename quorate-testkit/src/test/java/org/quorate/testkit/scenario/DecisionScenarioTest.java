@@ -163,13 +163,10 @@ class DecisionScenarioTest extends Scenario {
     MessageRule outcomes = holdMessages(ANNOUNCEMENT.and(matchRecipients(nodeA, nodeB)));
     assertCommitted(startCommit(createCheckedPut("9")));
 
-    Envelope fetched =
-        awaitMessage(
-            READ_REPLY
-                .and(matchSenders(nodeA, nodeB))
-                .and(matchRecipients(nodeC))
-                .and(matchKey(KEY)));
-    assertThat(fetched.message().getReadReply().getEntries(0).getRecord().getVersion()).isOne();
+    awaitMessage(
+        matchRecipients(nodeC)
+            .and(envelope -> envelope.message().getFetchReply().getCoveredCount() > 0));
+    assertThat(getStoredRecord(nodeC, KEY).getVersion()).isOne();
     cluster.runFor(Duration.ofMillis(30));
     outcomes.release();
 

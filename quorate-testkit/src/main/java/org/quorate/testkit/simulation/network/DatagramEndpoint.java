@@ -47,6 +47,11 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
   }
 
   @Override
+  public boolean isReceivingFrom(Peer peer) {
+    return transport.isReceivingFrom(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
   }
