@@ -1,6 +1,6 @@
 package org.quorate.transport;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -123,7 +123,8 @@ final class PeerQueries {
     final long[] sentAtMillis = new long[MAX_TRANSMISSION_COUNT];
     final long intervalMillis =
         Longs.constrainToRange(
-            smoothedRoundTripMillis * 3 / 2, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+                smoothedRoundTripMillis * 3 / 2, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)
+            + environment.load().getDelayMillis();
     final Peer peer;
     final FindPeersRequest request;
     final Listener listener;
@@ -163,7 +164,10 @@ final class PeerQueries {
     void failQuery() {
       queriesById.remove(id);
       environment.counters().increment("dht_query_timeouts");
-      table.recordFailure(peer, sentAtMillis[0]);
+      // R11: this node's own queue may have dropped the reply.
+      if (!environment.load().isOverloaded()) {
+        table.recordFailure(peer, sentAtMillis[0]);
+      }
       listener.handleResult(null);
     }
   }

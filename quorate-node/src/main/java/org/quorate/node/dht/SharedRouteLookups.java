@@ -59,8 +59,13 @@ final class SharedRouteLookups {
   void lookUpRoute(long position, long knownEpoch, Runnable callback) {
     long prefix = estimateShard(position);
     List<Waiter> waiters = waitersByPrefix.get(prefix);
+    // R11: under overload, most lookups of a known route come from timeouts, and find nothing new.
+    int maxGroupCount =
+        knownEpoch > 0 && environment.load().isOverloaded()
+            ? 1
+            : environment.load().scaleBudget(MAX_GROUP_COUNT);
     if (waiterCount >= MAX_WAITER_COUNT
-        || (waiters == null && waitersByPrefix.size() >= MAX_GROUP_COUNT)) {
+        || (waiters == null && waitersByPrefix.size() >= maxGroupCount)) {
       environment.counters().increment("dht_route_lookups_shed");
       return;
     }

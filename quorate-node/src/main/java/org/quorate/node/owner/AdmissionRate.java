@@ -1,23 +1,19 @@
 package org.quorate.node.owner;
 
-import com.google.common.primitives.Doubles;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.LoadMonitor;
 
 /**
- * Decides which fraction of the ranked requests a node admits, from its queueing delay.
+ * Decides up to which rank a node admits requests, from its queueing delay.
  *
- * <p>The fraction has two factors. A rate limit follows the node's capacity slowly, and admits
- * everything as soon as the offered load falls below it. A factor that depends on the latest delay
- * alone drains a queue at once, before retransmissions and recoveries multiply the work.
+ * <p>While the queue is bounded, the rate admitted over the last seconds is the node's capacity.
+ * The limit is that rate, times a factor that falls from above 1 to 0 as the delay grows.
  */
 final class AdmissionRate {
-  /** Above this delay the node is late. */
-  private static final long LATE_DELAY_MILLIS = 80;
+  private static final long INTERVAL_MILLIS = 50;
 
-  /** From the late delay to this one, the admitted fraction falls to 0. */
-  private static final long MAX_DELAY_MILLIS = 240;
-
-  /** Limiting starts when the node has been late for this long without a break. */
-  private static final long ONSET_MILLIS = 300;
+  /** At this delay nothing is admitted. */
+  private static final double MAX_DELAY_MILLIS = 400;
 
   /** An overload is sustained once the node has been late for this long in all. */
   private static final long SUSTAINED_MILLIS = 3_000;
@@ -25,106 +21,83 @@ final class AdmissionRate {
   /** Limiting ends after this long with everything admitted. */
   private static final long RELEASE_MILLIS = 3_000;
 
-  /** An interval this long means that the node was paused, or that the load has ended. */
-  private static final long GAP_MILLIS = 500;
+  /** After this long below the target delay, the limit is 3 times the admitted rate. */
+  private static final double GROWTH_MILLIS = 3_000;
 
-  /** One interval counts as at most this much of a late period. */
-  private static final long MAX_STEP_MILLIS = 150;
-
-  private static final double SMOOTHING_MILLIS = 600;
-  private static final double INITIAL_FRACTION = 0.5;
-  private static final double MIN_FRACTION = 0.02;
-
-  /** Sparse requests raise the limit too rarely, and any node can serve this rate. */
+  /** Any node can serve this rate, and sparse requests say nothing about its capacity. */
   private static final double MIN_LIMIT_PER_MILLI = 0.02;
 
-  /** Later in a late period little is admitted, so the delay says nothing about the limit. */
-  private static final long DECREASE_MILLIS = 600;
+  // The time constants of two moving averages.
+  private static final double OFFERED_MILLIS = 500;
+  private static final double ADMITTED_MILLIS = 4_000;
 
-  // Relative changes of the rate limit.
-  private static final double DECREASE_PER_SECOND = 0.4;
-  private static final double TRANSIENT_GROWTH_PER_SECOND = 0.4;
-  private static final double GROWTH_PER_SECOND_SQUARED = 0.04;
+  /** Clients repeat some ranks more often than others, so the ranks are not uniform. */
+  private final double[] offeredPerMilliByRank = new double[SheddingRanks.MAX_RANK + 1];
 
-  /** The limit stops growing at this multiple of the offered rate. */
-  private static final double MAX_HEADROOM = 3;
-
-  private double offeredPerMilli;
-  private double limitPerMilli;
-  private double fraction = 1;
+  private double admittedPerMilli;
+  private int maxAdmittedRank = SheddingRanks.MAX_RANK;
   private boolean isLimiting;
-
-  /** After a gap, the fraction stays until the next interval shows whether a backlog follows. */
-  private boolean isUncertain;
-
-  // The lengths of the current periods in each state.
-  private long lateMillis;
-  private long timelyMillis;
-  private long unconstrainedMillis;
-
-  /** The sum of the late periods since limiting started. */
+  private long intervalStartMillis;
+  private long lastLateMillis;
+  private long lastOnTargetMillis;
+  private long lastLimitedMillis;
   private long totalLateMillis;
 
-  /** Returns the fraction of requests to admit. */
-  double getFraction() {
-    return fraction;
+  /** Counts a request, and returns whether it is admitted. */
+  boolean admitRequest(int rank, long nowMillis, long delayMillis) {
+    if (nowMillis - intervalStartMillis >= INTERVAL_MILLIS) {
+      endInterval(nowMillis, delayMillis);
+    }
+    offeredPerMilliByRank[rank] += 1 / OFFERED_MILLIS;
+    if (rank > maxAdmittedRank) {
+      return false;
+    }
+    admittedPerMilli += 1 / ADMITTED_MILLIS;
+    return true;
   }
 
   /** Returns whether the overload has outlasted what a pause or a cold start leaves behind. */
   boolean isSustained() {
-    return totalLateMillis >= SUSTAINED_MILLIS && !isUncertain;
+    return totalLateMillis >= SUSTAINED_MILLIS
+        && intervalStartMillis - lastLateMillis < RELEASE_MILLIS;
   }
 
-  /** Adds an interval with {@code requestCount} requests, rejected ones included. */
-  void addInterval(long elapsedMillis, int requestCount, long delayMillis) {
-    double weight = Math.min(elapsedMillis / SMOOTHING_MILLIS, 1);
-    offeredPerMilli += weight * ((double) requestCount / elapsedMillis - offeredPerMilli);
-    boolean isGap = elapsedMillis >= GAP_MILLIS;
-    isUncertain = isGap && !isUncertain && elapsedMillis < RELEASE_MILLIS;
-    if (!isUncertain) {
-      updateFraction(elapsedMillis, isGap ? 0 : delayMillis);
-    }
-  }
-
-  private void updateFraction(long elapsedMillis, long delayMillis) {
-    long stepMillis = Math.min(elapsedMillis, MAX_STEP_MILLIS);
-    boolean isLate = delayMillis > LATE_DELAY_MILLIS;
-    lateMillis = isLate ? lateMillis + stepMillis : 0;
-    timelyMillis = isLate ? 0 : timelyMillis + elapsedMillis;
-    if (!isLimiting && lateMillis >= ONSET_MILLIS) {
-      isLimiting = true;
-      limitPerMilli = INITIAL_FRACTION * offeredPerMilli;
-    }
-    if (!isLimiting) {
-      return;
-    }
-    totalLateMillis += isLate ? stepMillis : 0;
-    adaptLimit(stepMillis);
-    double drainFactor =
-        (double) (MAX_DELAY_MILLIS - delayMillis) / (MAX_DELAY_MILLIS - LATE_DELAY_MILLIS);
-    fraction =
-        Doubles.constrainToRange(drainFactor, 0, 1)
-            * (limitPerMilli < offeredPerMilli ? limitPerMilli / offeredPerMilli : 1);
-    unconstrainedMillis = fraction < 1 ? 0 : unconstrainedMillis + elapsedMillis;
-    if (Math.max(unconstrainedMillis, elapsedMillis) >= RELEASE_MILLIS) {
+  private void endInterval(long nowMillis, long delayMillis) {
+    long elapsedMillis = nowMillis - intervalStartMillis;
+    intervalStartMillis = nowMillis;
+    admittedPerMilli *= StrictMath.exp(-elapsedMillis / ADMITTED_MILLIS);
+    if (nowMillis - lastLimitedMillis >= RELEASE_MILLIS) {
       isLimiting = false;
       totalLateMillis = 0;
-      fraction = 1;
+    }
+    if (delayMillis > LoadMonitor.TARGET_DELAY_MILLIS) {
+      // The backlog of a short pause is gone before limiting starts.
+      isLimiting |= nowMillis - lastOnTargetMillis + delayMillis >= MAX_DELAY_MILLIS;
+      lastLateMillis = nowMillis;
+      lastLimitedMillis = nowMillis;
+      totalLateMillis += Math.min(elapsedMillis, delayMillis);
+    } else {
+      lastOnTargetMillis = nowMillis;
+    }
+    double decay = StrictMath.exp(-elapsedMillis / OFFERED_MILLIS);
+    double remainingPerMilli =
+        isLimiting ? computeLimitPerMilli(nowMillis, delayMillis) : Double.POSITIVE_INFINITY;
+    maxAdmittedRank = 0;
+    for (int rank = 1; rank <= SheddingRanks.MAX_RANK; rank++) {
+      offeredPerMilliByRank[rank] *= decay;
+      maxAdmittedRank += remainingPerMilli > 0 ? 1 : 0;
+      remainingPerMilli -= offeredPerMilliByRank[rank];
+    }
+    if (maxAdmittedRank < SheddingRanks.MAX_RANK) {
+      lastLimitedMillis = nowMillis;
     }
   }
 
-  private void adaptLimit(long stepMillis) {
-    double growthPerSecond = 0;
-    if (lateMillis > 0 && lateMillis <= DECREASE_MILLIS) {
-      growthPerSecond = -DECREASE_PER_SECOND;
-    } else if (lateMillis == 0 && limitPerMilli < MAX_HEADROOM * offeredPerMilli) {
-      growthPerSecond =
-          isSustained()
-              ? GROWTH_PER_SECOND_SQUARED * timelyMillis / 1e3
-              : TRANSIENT_GROWTH_PER_SECOND;
-    }
-    limitPerMilli =
-        Doubles.max(limitPerMilli, MIN_FRACTION * offeredPerMilli, MIN_LIMIT_PER_MILLI)
-            * (1 + growthPerSecond * stepMillis / 1e3);
+  /** Work follows its admission by a round trip, so a steeper slope near the target oscillates. */
+  private double computeLimitPerMilli(long nowMillis, long delayMillis) {
+    double delayRatio = delayMillis / MAX_DELAY_MILLIS;
+    double growthRatio = (nowMillis - lastLateMillis) / GROWTH_MILLIS;
+    return Math.max(admittedPerMilli, MIN_LIMIT_PER_MILLI)
+        * (1 - delayRatio * delayRatio + growthRatio + StrictMath.pow(growthRatio, 6));
   }
 }

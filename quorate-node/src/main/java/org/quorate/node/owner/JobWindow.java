@@ -27,6 +27,9 @@ final class JobWindow {
   /** Restarting a call resets its backoff, so a job within its queue's part runs this long. */
   private static final long MIN_FAIR_TURN_MILLIS = 10_000;
 
+  /** What a job would replace may only be waiting in this many queues like this node's (R11). */
+  private static final int HOP_COUNT = 3;
+
   // The queues of jobs whose route is unknown. A first turn normally finds the route.
   private static final long FIRST_TURN_QUEUE = -1;
   private static final long UNROUTABLE_QUEUE = -2;
@@ -61,18 +64,22 @@ final class JobWindow {
    */
   Timer submitJob(long position, Supplier<Timer> starter) {
     Job job = new Job(position, starter);
-    waitingJobs.put(job.findQueue(FIRST_TURN_QUEUE), job);
-    scheduleDispatch();
+    long delayMillis = HOP_COUNT * context.environment().load().getDelayMillis();
+    job.turnTimer = context.schedule(delayMillis, job::enqueue);
     return job;
   }
 
+  private boolean hasRoom() {
+    return runningQueues.size() < context.environment().load().scaleBudget(maxRunningCount);
+  }
+
   private void scheduleDispatch() {
-    dispatch.scheduleIf(!waitingJobs.isEmpty() && runningQueues.size() < maxRunningCount);
+    dispatch.scheduleIf(!waitingJobs.isEmpty() && hasRoom());
   }
 
   /** Co-owners have the same backlog, so in arrival order they would all contend for one job. */
   private void dispatchJobs() {
-    while (!waitingJobs.isEmpty() && runningQueues.size() < maxRunningCount) {
+    while (!waitingJobs.isEmpty() && hasRoom()) {
       Random random = context.environment().random();
       List<Long> queues = new ArrayList<>(waitingJobs.keySet());
       Collections.shuffle(queues, random);
@@ -109,7 +116,13 @@ final class JobWindow {
     @Override
     public void cancel() {
       isCancelled = true;
+      turnTimer.cancel();
       stopCall();
+    }
+
+    void enqueue() {
+      waitingJobs.put(findQueue(FIRST_TURN_QUEUE), this);
+      scheduleDispatch();
     }
 
     long findQueue(long queueWithoutRoute) {

@@ -1,8 +1,14 @@
 package org.quorate.node.owner;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Collections;
+import java.util.Set;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.LoadMonitor;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Overloaded;
 
@@ -11,33 +17,47 @@ import org.quorate.protocol.wire.Overloaded;
  * calls completes. See journal/overload.md.
  */
 public final class LoadShedder {
-  private static final long INTERVAL_MILLIS = 100;
+  private static final int MAX_CO_OWNER_COUNT = 1_024;
 
   private final Environment environment;
-  private final AdmissionRate admissionRate = new AdmissionRate();
+  private final AdmissionRate nodeRate = new AdmissionRate();
 
-  private long intervalStartMillis;
-  private int requestCount;
+  /** Limits a sender that overloads the node alone, as a gateway can, and spares the others. */
+  private final AdmissionRate senderRate = new AdmissionRate();
+
+  private final Set<Peer> coOwners =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_CO_OWNER_COUNT));
 
   /** Creates a shedder that admits everything. */
   public LoadShedder(Environment environment) {
     this.environment = environment;
-    intervalStartMillis = environment.getMonotonicMillis();
   }
 
   /** Measures the load, and returns true if it has answered {@code message} with a rejection. */
   public boolean rejectMessage(Peer sender, Message message) {
-    boolean isRanked = message.getSheddingRank() != SheddingRanks.EXEMPT;
-    // Bulk transfers and imports keep their own queues long on purpose, so they are not sampled.
-    if (!isRanked && !message.hasVotes()) {
+    int rank = message.getSheddingRank();
+    checkArgument(
+        rank >= 0 && rank <= SheddingRanks.MAX_RANK,
+        "shedding_rank must be in [0, %s], got %s",
+        SheddingRanks.MAX_RANK,
+        rank);
+    LoadMonitor load = environment.load();
+    if (message.hasHeartbeat()) {
+      coOwners.add(sender);
+    }
+    // Bulk jobs are exempt and keep their own queues long on purpose, so they are not sampled.
+    if (rank != SheddingRanks.EXEMPT || coOwners.contains(sender)) {
+      load.addSample(sender, environment.network().getQueueDelayMillis());
+    }
+    if (rank == SheddingRanks.EXEMPT) {
       return false;
     }
-    sampleDelay(sender);
-    if (!isRanked) {
-      return false;
-    }
-    requestCount++;
-    if (message.getSheddingRank() <= admissionRate.getFraction() * SheddingRanks.MAX_RANK) {
+    long nowMillis = environment.getMonotonicMillis();
+    boolean isAdmittedByNode = nodeRate.admitRequest(rank, nowMillis, load.getDelayMillis());
+    boolean isAdmittedBySender =
+        senderRate.admitRequest(rank, nowMillis, load.getMaxDelayMillis())
+            || !load.isMostDelayed(sender);
+    if (isAdmittedByNode && isAdmittedBySender) {
       return false;
     }
     environment.counters().increment("requests_shed");
@@ -47,19 +67,10 @@ public final class LoadShedder {
             sender,
             Message.newBuilder()
                 .setRequestId(message.getRequestId())
-                .setOverloaded(Overloaded.newBuilder().setSustained(admissionRate.isSustained()))
+                .setOverloaded(
+                    Overloaded.newBuilder()
+                        .setSustained((isAdmittedByNode ? senderRate : nodeRate).isSustained()))
                 .build());
     return true;
-  }
-
-  private void sampleDelay(Peer sender) {
-    long nowMillis = environment.getMonotonicMillis();
-    if (nowMillis - intervalStartMillis >= INTERVAL_MILLIS) {
-      admissionRate.addInterval(
-          nowMillis - intervalStartMillis, requestCount, environment.load().getDelayMillis());
-      requestCount = 0;
-      intervalStartMillis = nowMillis;
-    }
-    environment.load().addSample(sender, environment.network().getQueueDelayMillis());
   }
 }

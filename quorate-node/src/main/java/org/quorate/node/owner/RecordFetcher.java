@@ -1,5 +1,4 @@
 package org.quorate.node.owner;
-import org.quorate.protocol.LargeValues;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.LoadMonitor;
@@ -178,9 +178,11 @@ final class RecordFetcher {
           !load.isOverloaded()
               && dueFetches.isEmpty()
               && Iterables.any(fetches, Fetch::needsSeveralSources);
-      long timeoutMillis = MIN_TIMEOUT_MILLIS + context.peer().getSlowRoundTripMillis() + 2 * load.getDelayMillis();
+      long timeoutMillis =
+          MIN_TIMEOUT_MILLIS + context.peer().getSlowRoundTripMillis() + 2 * load.getDelayMillis();
       for (Peer source : Iterables.limit(sources, usesSeveralSources ? MAX_SOURCE_COUNT : 1)) {
-        Message.Builder message = Message.newBuilder().setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()));
+        Message.Builder message =
+            Message.newBuilder().setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()));
         calls.add(
             context.peer().requester().call(source, message, timeoutMillis, this::handleReply));
       }

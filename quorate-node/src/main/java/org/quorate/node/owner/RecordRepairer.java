@@ -3,24 +3,16 @@ package org.quorate.node.owner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.CommittedRead;
 import org.quorate.protocol.coordinator.SnapshotRead;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
 

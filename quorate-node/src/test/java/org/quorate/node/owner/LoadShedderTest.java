@@ -71,13 +71,12 @@ class LoadShedderTest {
   }
 
   @Test
-  void ignoresDelayOfOneFloodingSender() {
+  void rejectsOnlyTheSenderThatFloodsAlone() {
     for (; node.nowMillis < 10_000; node.nowMillis++) {
       offerRequest(0, 1_000, SheddingRanks.MAX_RANK);
-      offerRequest(1 + (int) node.nowMillis % 5, 2, SheddingRanks.MAX_RANK);
+      assertThat(offerRequest(1 + (int) node.nowMillis % 5, 2, SheddingRanks.MAX_RANK)).isTrue();
     }
-
-    assertThat(node.rejectionCount).isZero();
+    assertThat(node.sustainedCount).isPositive();
   }
 
   @Test

@@ -1,9 +1,11 @@
 package org.quorate.protocol.coordinator;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,12 @@ public abstract class QuorumCall<T> {
 
   /** A rejected call lasts once to twice this long, so that a caller's retry loop backs off. */
   private static final long MIN_SHED_MILLIS = 250;
+
+  /** After an overload, a new call first asks this many owners whether they admit it. */
+  private static final int PROBED_OWNER_COUNT = 2;
+
+  /** A route whose owners have answered in part is looked up after this long without a quorum. */
+  private static final long MIN_DOUBT_MILLIS = 1_500;
 
   /** One key of a call. */
   public static final class Target<T> {
@@ -85,6 +93,7 @@ public abstract class QuorumCall<T> {
   private int quorumCount;
   private boolean closed;
   private boolean isShed;
+  private boolean isProbing;
   private Timer timer = Timer.NONE;
 
   protected QuorumCall(PeerContext context, Collection<ByteString> keys, Predicate<T> isPositive) {
@@ -128,6 +137,7 @@ public abstract class QuorumCall<T> {
   public final void start() {
     startMillis = context.getMonotonicMillis();
     progressMillis = startMillis;
+    isProbing = sheddingRank != SheddingRanks.EXEMPT && context.requester().hasRecentOverload();
     transmit();
   }
 
@@ -240,9 +250,7 @@ public abstract class QuorumCall<T> {
 
   private void transmit() {
     sendCount++;
-    timer =
-        context.schedule(
-            context.requester().getRoundTrip().getRetransmitMillis(sendCount), this::retransmit);
+    timer = context.schedule(context.requester().getRetransmitMillis(sendCount), this::retransmit);
     sendRequests(/* onlyRerouted= */ false);
   }
 
@@ -252,6 +260,10 @@ public abstract class QuorumCall<T> {
     }
     handleTimeout();
     if (!closed) {
+      if (rejections.countRejections(/* requiresSustained= */ false) > 0 && !hasAnyReply()) {
+        context.requester().recordOverload();
+        isProbing = true;
+      }
       transmit();
     }
   }
@@ -268,6 +280,10 @@ public abstract class QuorumCall<T> {
     }
     if (!reply.hasRouteUpdate()) {
       handleReply(sender, reply);
+      if (isProbing && !closed && !isShed) {
+        isProbing = false;
+        sendRequests(/* onlyRerouted= */ false);
+      }
       return;
     }
     reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
@@ -276,21 +292,30 @@ public abstract class QuorumCall<T> {
 
   private void addRejection(Peer sender, boolean isSustained) {
     rejections.addRejection(sender, isSustained);
-    for (Target<T> target : targets.values()) {
-      if (!isShed
-          && !target.tally.hasQuorum()
-          && rejections.isRejected(target, /* requiresSustained= */ true)) {
-        context.countEvent("calls_shed");
-        context.requester().recordOverload();
-        isShed = true;
-        long endMillis = startMillis + MIN_SHED_MILLIS + context.drawDelayMillis(MIN_SHED_MILLIS);
-        timer.cancel();
-        timer =
-            context.schedule(
-                Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
-        return;
-      }
+    if (isRejected(/* requiresSustained= */ false)) {
+      context.requester().recordOverload();
     }
+    if (!isShed && isRejected(/* requiresSustained= */ true)) {
+      context.countEvent("calls_shed");
+      isShed = true;
+      long endMillis = startMillis + MIN_SHED_MILLIS + context.drawDelayMillis(MIN_SHED_MILLIS);
+      timer.cancel();
+      timer =
+          context.schedule(
+              Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
+    }
+  }
+
+  private boolean isRejected(boolean requiresSustained) {
+    return (isProbing && rejections.countRejections(requiresSustained) >= PROBED_OWNER_COUNT)
+        || Iterables.any(
+            targets.values(),
+            target ->
+                !target.tally.hasQuorum() && rejections.isRejected(target, requiresSustained));
+  }
+
+  private boolean hasAnyReply() {
+    return Iterables.any(targets.values(), target -> target.tally.countReplies(reply -> true) > 0);
   }
 
   private void sendRerouted() {
@@ -306,7 +331,11 @@ public abstract class QuorumCall<T> {
    */
   private boolean isRouteInDoubt(Target<T> target) {
     boolean hasReply = target.tally.countReplies(reply -> true) > 0;
+    long silentMillis = context.getMonotonicMillis() - progressMillis;
     return sendCount > (hasReply ? 2 : 1)
+        && (silentMillis >= MIN_DOUBT_MILLIS
+            || !(hasReply || context.environment().load().isOverloaded()))
+        && !isProbing
         && !target.tally.hasQuorum(reply -> true)
         && !rejections.isRejected(target, /* requiresSustained= */ false);
   }
@@ -343,6 +372,11 @@ public abstract class QuorumCall<T> {
           targetsByPeer.computeIfAbsent(owner, unused -> new ArrayList<>(2)).add(target);
         }
       }
+    }
+    if (isProbing) {
+      List<Peer> owners = new ArrayList<>(targetsByPeer.keySet());
+      Collections.shuffle(owners, context.environment().random());
+      Iterables.skip(owners, PROBED_OWNER_COUNT).forEach(targetsByPeer::remove);
     }
     targetsByPeer.forEach(
         (owner, owned) ->

@@ -1,6 +1,7 @@
 package org.quorate.protocol.coordinator;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,12 @@ final class RejectionTally {
 
   void addRejection(Peer owner, boolean isSustained) {
     rejectionsByOwner.put(owner.publicKey(), isSustained);
+  }
+
+  int countRejections(boolean requiresSustained) {
+    return requiresSustained
+        ? Collections.frequency(rejectionsByOwner.values(), true)
+        : rejectionsByOwner.size();
   }
 
   /** Returns whether a majority of the owners of {@code target} has sent only rejections. */

@@ -19,7 +19,7 @@ public final class Requester {
   private static final long MAX_EXTENSION_MILLIS = 120_000;
 
   /** How long a rejection by an overloaded node counts as recent. */
-  private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
+  private static final long OVERLOAD_MEMORY_MILLIS = 30_000;
 
   private final Environment environment;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
@@ -35,6 +35,11 @@ public final class Requester {
   /** Returns the estimate that all of this peer's requests share. */
   public RoundTripEstimator getRoundTrip() {
     return roundTrip;
+  }
+
+  /** Returns the delay before the next transmission. A reply may be in the inbound queue (R11). */
+  long getRetransmitMillis(int sendCount) {
+    return roundTrip.getRetransmitMillis(sendCount) + environment.load().getDelayMillis();
   }
 
   ShardLatencies getShardLatencies() {
@@ -117,7 +122,7 @@ public final class Requester {
         return;
       }
       environment.network().send(peer, request, EXPECTED_REPLY_BYTES);
-      long delayMillis = Math.min(roundTrip.getRetransmitMillis(++sendCount), remainingMillis);
+      long delayMillis = Math.min(getRetransmitMillis(++sendCount), remainingMillis);
       timer = environment.scheduler().schedule(Math.max(delayMillis, 0), this::transmit);
     }
 

@@ -1,9 +1,8 @@
 package org.quorate.protocol.runtime;
 
-import com.google.common.collect.Ordering;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 
 /**
@@ -26,10 +25,12 @@ public final class LoadMonitor {
   private final Scheduler scheduler;
 
   /** The shortest delay of each sender in the current interval, which a brief burst leaves low. */
-  private final Map<Peer, Long> delaysBySender = new HashMap<>();
+  private final Map<Peer, Long> delaysBySender = new LinkedHashMap<>();
 
   private long intervalStartMillis;
   private long delayMillis;
+  private long maxDelayMillis;
+  private @Nullable Peer mostDelayedSender;
 
   /** Creates a monitor that reports no delay. */
   public LoadMonitor(Scheduler scheduler) {
@@ -61,18 +62,40 @@ public final class LoadMonitor {
     return (int) Math.max(1, fullBudget * TARGET_DELAY_MILLIS / divisor);
   }
 
+  /** Returns how long the messages of the most delayed sender wait now. */
+  public long getMaxDelayMillis() {
+    advanceInterval();
+    return maxDelayMillis;
+  }
+
+  /**
+   * Returns whether {@code sender} had the longest delay when some delay last exceeded the target.
+   */
+  public boolean isMostDelayed(Peer sender) {
+    return sender.equals(mostDelayedSender);
+  }
+
   private void advanceInterval() {
     long nowMillis = scheduler.getMonotonicMillis();
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
     }
-    // The second longest delay, because one flooding sender delays only itself.
-    delayMillis =
-        delaysBySender.size() < 2 || elapsedMillis > MAX_SAMPLE_AGE_MILLIS
-            ? 0
-            : Collections.min(Ordering.natural().greatestOf(delaysBySender.values(), 2));
+    delayMillis = 0;
+    maxDelayMillis = 0;
+    if (elapsedMillis <= MAX_SAMPLE_AGE_MILLIS) {
+      delaysBySender.forEach(this::rankSender);
+    }
     delaysBySender.clear();
     intervalStartMillis = nowMillis;
+  }
+
+  /** The signal is the second longest delay, because one flooding sender delays only itself. */
+  private void rankSender(Peer sender, long senderDelayMillis) {
+    delayMillis = Math.max(delayMillis, Math.min(senderDelayMillis, maxDelayMillis));
+    if (senderDelayMillis > Math.max(maxDelayMillis, TARGET_DELAY_MILLIS)) {
+      mostDelayedSender = sender;
+    }
+    maxDelayMillis = Math.max(maxDelayMillis, senderDelayMillis);
   }
 }

@@ -293,19 +293,9 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Returns a snapshot of {@code keys}, and fails the simulation if they are unavailable. */
   public Map<String, VersionedValue> readSnapshot(Collection<String> keys) {
-    long shedCount = countShedCalls();
     return startSnapshot(List.copyOf(keys))
         .awaitResult()
-        .orElseThrow(
-            () ->
-                new SimulationFailure(
-                    countShedCalls() > shedCount ? SimulationFailure.OVERLOADED : "unavailable",
-                    this + " cannot read " + keys));
-  }
-
-  /** Returns how many of this client's calls the owners have rejected as overloaded. */
-  public long countShedCalls() {
-    return getCounters().getCounts().getOrDefault("calls_shed", 0L);
+        .orElseThrow(() -> new SimulationFailure("unavailable", this + " cannot read " + keys));
   }
 
   private PendingResult<TransactionResult> startCall(

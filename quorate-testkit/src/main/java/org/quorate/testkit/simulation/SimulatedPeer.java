@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.LoadMonitor;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.testkit.simulation.network.SimulatedEndpoint;
 import org.quorate.testkit.simulation.network.SimulatedHost;
@@ -46,6 +47,11 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
   /** Returns whether a process exists and is paused. */
   public final boolean isPaused() {
     return isRunning() && getProcess().isPaused();
+  }
+
+  /** Returns whether the task that is running keeps the process busy beyond the target delay. */
+  public final boolean isInLongTask() {
+    return getProcess().getBusyMicros() > LoadMonitor.TARGET_DELAY_MILLIS * 1_000;
   }
 
   /** Runs {@code task} on the process's event loop. Use it for every call into a state machine. */

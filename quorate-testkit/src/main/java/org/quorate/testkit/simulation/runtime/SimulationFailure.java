@@ -2,9 +2,6 @@ package org.quorate.testkit.simulation.runtime;
 
 /** A failed check of a simulation. */
 public final class SimulationFailure extends AssertionError {
-  /** The kind of a failure on a call that the owners rejected as overloaded. */
-  public static final String OVERLOADED = "overloaded";
-
   private static final long serialVersionUID = 1;
 
   private final String kind;

@@ -89,7 +89,9 @@ final class FaultInjector implements MessageObserver {
 
   /** Returns whether a stopped fault still has an effect that only time ends. */
   boolean hasLingeringFaults() {
-    return networkFaults.hasDelayedDatagrams() || permanentFaults.hasClones();
+    return networkFaults.hasDelayedDatagrams()
+        || permanentFaults.hasClones()
+        || cluster.getRunningNodes().stream().anyMatch(SimulatedNode::isInLongTask);
   }
 
   @Override
@@ -163,6 +165,7 @@ final class FaultInjector implements MessageObserver {
       case CLOCK_JUMP -> applyNow(() -> transientFaults.shiftClocks(victim));
       case FULL_DISK -> applyNow(() -> transientFaults.fillDisks(victim));
       case SLOW_DISK -> applyNow(() -> transientFaults.slowDisks(victim));
+      case SLOW_CPU -> applyNow(() -> transientFaults.slowCpus(victim));
       case DRAIN -> applyNow(() -> transientFaults.drainNode(victim));
       case JOIN -> transientFaults.addNodes();
       case LEAVE -> permanentFaults.leaveNetwork(victim);

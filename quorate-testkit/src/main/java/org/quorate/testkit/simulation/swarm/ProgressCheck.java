@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
-import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
@@ -85,19 +84,13 @@ final class ProgressCheck {
   void checkCommits() {
     TransactionGenerator generator = workload.getGenerator();
     for (List<String> keys : Lists.partition(generator.getAllKeys(), FINAL_TRANSACTION_KEY_COUNT)) {
-      long shedCount = client.countShedCalls();
       TransactionResult result =
           client
               .startTransaction(client.createTransactionId(), generator.createOverwrite(keys))
               .awaitResult();
       if (!(result instanceof TransactionResult.Committed)) {
-        boolean isShed =
-            result instanceof TransactionResult.Refused refused
-                && refused.reason() == RefusalReason.UNAVAILABLE
-                && client.countShedCalls() > shedCount;
         throw new SimulationFailure(
-            isShed ? SimulationFailure.OVERLOADED : "not_committed",
-            "a transaction on " + keys + " gave " + result);
+            "not_committed", "a transaction on " + keys + " gave " + result);
       }
     }
   }

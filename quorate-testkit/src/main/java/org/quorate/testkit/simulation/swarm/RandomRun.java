@@ -1,7 +1,6 @@
 package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -17,12 +16,6 @@ public final class RandomRun {
   private static final long MAX_EVENT_COUNT = 20_000_000;
   private static final Duration WORKLOAD_END_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-  /** A node that receives no request for this long refuses nothing. */
-  private static final Duration SHEDDING_RELEASE = Duration.ofSeconds(3);
-
-  /** Under continued load, the owners may refuse calls for this long after an overload. */
-  private static final Duration MAX_SHEDDING = Duration.ofSeconds(25);
 
   private final long seed;
   private final RunPlan plan;
@@ -76,6 +69,7 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
     LockGrantObserver lockGrants = new LockGrantObserver();
     cluster.getNetwork().addObserver(lockGrants);
+    cluster.setCpuSlowdowns(plan.cpuSlowdowns());
     cluster.addNodes(plan.nodeCount());
     if (plan.settlesFirst()) {
       cluster.waitUntilSettled();
@@ -100,26 +94,9 @@ public final class RandomRun {
     if (plan.hasShortRetention()) {
       progress.retryOldIds(Duration.ofMillis(2 * plan.retentionMillis()));
     }
-    runRepeatingAfterOverload(progress::checkCommits);
-    runRepeatingAfterOverload(observers::checkFinalState);
-    runRepeatingAfterOverload(progress::auditRecords);
-  }
-
-  /** Repeats {@code check} once if it was refused as overloaded soon after the faults. */
-  private void runRepeatingAfterOverload(Runnable check) {
-    try {
-      check.run();
-    } catch (SimulationFailure failure) {
-      Duration sinceFaults =
-          Duration.of(cluster.getQueue().getMicros() - outageEndMicros, ChronoUnit.MICROS);
-      if (!failure.getKind().equals(SimulationFailure.OVERLOADED)
-          || sinceFaults.compareTo(MAX_SHEDDING) > 0) {
-        throw failure;
-      }
-      counters.increment("progress_check_repeated");
-      cluster.runFor(SHEDDING_RELEASE);
-      check.run();
-    }
+    progress.checkCommits();
+    observers.checkFinalState();
+    progress.auditRecords();
   }
 
   private void checkHistory() {

@@ -15,6 +15,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
  * @param faultPhaseMillis how long faults are injected and transactions arrive
  * @param faultGapMillis the mean time between two faults
  * @param triggeredFraction the fraction of faults that are injected just after a message is sent
+ * @param cpuSlowdowns the factors on the CPU time of the nodes, in rotation
  */
 record RunPlan(
     int nodeCount,
@@ -30,7 +31,8 @@ record RunPlan(
     long maxFaultMillis,
     double triggeredFraction,
     List<FaultKind> faults,
-    WorkloadPlan workload) {
+    WorkloadPlan workload,
+    List<Double> cpuSlowdowns) {
   private static final long SHORT_RETENTION_MILLIS = 60_000;
 
   static RunPlan drawPlan(Choices choices) {
@@ -53,7 +55,12 @@ record RunPlan(
         choices.drawLogUniform(1_000, 40_000),
         choices.drawElement(List.of(0.0, 0.5, 0.9)),
         choices.drawElements(allFaults, (int) choices.drawLogUniform(1, allFaults.size())),
-        WorkloadPlan.drawPlan(choices));
+        WorkloadPlan.drawPlan(choices),
+        List.of(
+            1.0,
+            (double) choices.drawLogUniform(1, 4),
+            1.0,
+            (double) choices.drawLogUniform(1, 16)));
   }
 
   boolean hasShortRetention() {

@@ -87,6 +87,15 @@ final class TransientFaults {
     }
   }
 
+  /** The workload is light, so only a large factor overloads a node. */
+  void slowCpus(SimulatedNode victim) {
+    for (SimulatedNode node : context.drawVictims(victim)) {
+      node.getHost().setCpuSlowdown((double) choices.drawLogUniform(50, 2_000));
+      cluster.logEvent(node + " has a CPU slowdown of " + node.getHost().getCpuSlowdown());
+      context.scheduleRepair(() -> node.getHost().setCpuSlowdown(1));
+    }
+  }
+
   boolean addNodes() {
     if (cluster.getNodes().size() >= MAX_NODE_COUNT) {
       return false;
