@@ -68,7 +68,7 @@ final class OverloadedNode implements Closeable {
               new NodeStateMachine(
                   new Environment(loop, endpoint, random, counters),
                   storage,
-                  new NodeSettings(self, invite.getGenesis(), List.of(), true));
+                  new NodeSettings(self, invite.getGenesis(), List::of, true));
           stateMachine.start();
           endpoint.start(
               (sender, message) -> {

@@ -90,7 +90,7 @@ final class Connection {
     }
     SilenceDetector network = new SilenceDetector(endpoint, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
-    session = new ClientSession(environment, bootstrapAddresses::getPeers, invite.getNetworkId());
+    session = new ClientSession(environment, bootstrapAddresses, invite.getNetworkId());
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     endpoint.start(
         (sender, message) -> {

@@ -17,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,10 @@ final class NodeIncarnation {
     }
     NodeSettings settings =
         new NodeSettings(
-            peer, invite.getGenesis(), invite.resolveBootstrapPeers(), store.isAuthentic());
+            peer,
+            invite.getGenesis(),
+            new BootstrapAddresses(invite.getBootstrapAddresses()),
+            store.isAuthentic());
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     stateMachine =

@@ -1,7 +1,7 @@
 package org.quorate.node;
 
-import java.util.List;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.wire.Genesis;
 
 /**
@@ -11,4 +11,4 @@ import org.quorate.protocol.wire.Genesis;
  * @param storeAuthentic false if the store was copied or restored (R7)
  */
 public record NodeSettings(
-    Peer self, Genesis genesis, List<Peer> bootstrapPeers, boolean storeAuthentic) {}
+    Peer self, Genesis genesis, BootstrapPeers bootstrapPeers, boolean storeAuthentic) {}

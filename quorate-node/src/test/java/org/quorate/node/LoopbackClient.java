@@ -21,6 +21,7 @@ import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.protocol.wire.StatusRequest;
+import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
 import org.quorate.transport.UdpEndpoint;
@@ -38,7 +39,7 @@ final class LoopbackClient implements AutoCloseable {
     UdpEndpoint endpoint =
         UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
     Environment environment = new Environment(loop, endpoint, new SecureRandom(), counters);
-    List<Peer> peers = invite.resolveBootstrapPeers();
+    List<Peer> peers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
     session = loop.submit(() -> new ClientSession(environment, peers)).join();
     endpoint.start(session);
   }

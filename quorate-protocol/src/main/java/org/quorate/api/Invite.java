@@ -9,20 +9,13 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.InviteData;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Everything needed to join a network: its ID, its secret, its genesis parameters and some
@@ -43,7 +36,6 @@ public final class Invite {
           .setSplitBytes(64L * 1024 * 1024)
           .build();
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Invite.class);
   private static final String PREFIX = "quorate:";
   private static final int FORMAT_VERSION = 2;
   private static final int SECRET_BYTES = 32;
@@ -171,25 +163,6 @@ public final class Invite {
   /** Returns the bootstrap addresses as HOST:PORT. */
   public List<String> getBootstrapAddresses() {
     return data.getBootstrapAddressesList();
-  }
-
-  /**
-   * Returns a peer with {@link Peer#UNKNOWN_KEY} for each IP address of each bootstrap host. Blocks
-   * on DNS, and skips a name that does not resolve.
-   */
-  public List<Peer> resolveBootstrapPeers() {
-    List<Peer> peers = new ArrayList<>();
-    for (String address : getBootstrapAddresses()) {
-      HostAndPort parsed = HostAndPort.fromString(address);
-      try {
-        for (InetAddress ip : InetAddress.getAllByName(parsed.getHost())) {
-          peers.add(new Peer(Peer.UNKNOWN_KEY, new InetSocketAddress(ip, parsed.getPort())));
-        }
-      } catch (UnknownHostException exception) {
-        LOGGER.warn("Skipping bootstrap address {}: its host does not resolve", address);
-      }
-    }
-    return peers;
   }
 
   @Override

@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.InviteData;
 
 class InviteTest {
@@ -57,16 +55,6 @@ class InviteTest {
   void rejectsInvalidBootstrapAddress(String address) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> invite.withBootstrapAddresses(List.of(address)));
-  }
-
-  @Test
-  void resolvesPeersAndSkipsUnresolvableHost() {
-    // An IPv6 literal with a scope that does not exist fails without a DNS query.
-    Invite moved = invite.withBootstrapAddresses(List.of("[fe80::1%absent0]:1", "127.0.0.1:9"));
-
-    assertThat(moved.getSecret()).isEqualTo(invite.getSecret());
-    assertThat(moved.resolveBootstrapPeers())
-        .containsExactly(new Peer(Peer.UNKNOWN_KEY, new InetSocketAddress("127.0.0.1", 9)));
   }
 
   @Test

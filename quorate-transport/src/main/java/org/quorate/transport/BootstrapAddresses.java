@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The peers at an invite's addresses. A host name can fail for a while or change, so each use of an
  * old result starts a new lookup in the background. Thread-safe; holds no thread while unused.
  */
-public final class BootstrapAddresses {
+public final class BootstrapAddresses implements BootstrapPeers {
   private static final Logger LOGGER = LoggerFactory.getLogger(BootstrapAddresses.class);
 
   /** The platform's own cache decides how often a lookup reaches a name server. */
@@ -56,13 +57,14 @@ public final class BootstrapAddresses {
    * Returns a peer with {@link Peer#UNKNOWN_KEY} for each IP address that a host had at its last
    * successful lookup. Does not block.
    */
+  @Override
   public List<Peer> getPeers() {
     List<Peer> peers = new ArrayList<>();
     hosts.forEach(host -> peers.addAll(host.getPeers()));
     return peers;
   }
 
-  /** Returns the addresses whose host has not resolved so far. Does not block. */
+  @Override
   public List<String> getUnresolvedAddresses() {
     List<String> addresses = new ArrayList<>();
     for (Host host : hosts) {

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.FindPeersRequest;
@@ -41,8 +43,10 @@ final class Bootstrap {
   private final Consumer<Contact> responderListener;
   private final Runnable aloneListener;
 
-  /** Excludes the addresses at which this node itself listens. */
-  private final List<Peer> bootstrapPeers;
+  private final BootstrapPeers bootstrapPeers;
+
+  /** The addresses at which this node itself answered last. They may pass to another node. */
+  private final Set<InetSocketAddress> ownAddresses = new HashSet<>();
 
   private Timer timer = Timer.NONE;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -60,7 +64,7 @@ final class Bootstrap {
   Bootstrap(
       Environment environment,
       Peer self,
-      List<Peer> bootstrapPeers,
+      BootstrapPeers bootstrapPeers,
       RoutingTable table,
       PeerQueries queries,
       RememberedPeers rememberedPeers,
@@ -73,8 +77,8 @@ final class Bootstrap {
     this.rememberedPeers = rememberedPeers;
     this.responderListener = responderListener;
     this.aloneListener = aloneListener;
-    this.bootstrapPeers = new ArrayList<>(bootstrapPeers);
-    this.bootstrapPeers.removeIf(peer -> peer.address().equals(self.address()));
+    this.bootstrapPeers = bootstrapPeers;
+    ownAddresses.add(self.address());
   }
 
   /** Contacts peers now, and resets the backoff. */
@@ -94,13 +98,28 @@ final class Bootstrap {
 
   /** Returns a warning while this node waits for its first answer, or null. */
   @Nullable String getWarning() {
-    if (answered || bootstrapPeers.isEmpty() || !table.getEntries().isEmpty()) {
+    if (answered || describeOtherAddresses().isEmpty() || !table.getEntries().isEmpty()) {
       return null;
     }
     return "No bootstrap peer has answered at "
-        + String.join(", ", Lists.transform(bootstrapPeers, Peer::formatAddress))
+        + String.join(", ", describeOtherAddresses())
         + ", so this node keeps retrying: check that one of them runs, accepts UDP, uses the same"
         + " wire format version and belongs to the network of this invite.";
+  }
+
+  /** Returns the bootstrap addresses that are not known to be this node's own. */
+  private List<String> describeOtherAddresses() {
+    // A name that resolves between the two calls must appear in one of their results.
+    List<String> addresses =
+        new ArrayList<>(
+            Lists.transform(
+                bootstrapPeers.getUnresolvedAddresses(), name -> name + " (does not resolve)"));
+    for (Peer peer : bootstrapPeers.getPeers()) {
+      if (!ownAddresses.contains(peer.address())) {
+        addresses.add(peer.formatAddress());
+      }
+    }
+    return addresses;
   }
 
   private void contactPeers() {
@@ -108,7 +127,7 @@ final class Bootstrap {
     // Until the first merge interval has passed, the table of a joining node is still filling.
     boolean isTableSmall = mergeCount > 0 && table.getEntries().size() < Shards.OWNER_COUNT - 1;
     if (table.getEntries().isEmpty() || ++mergeCount % MERGES_PER_FULL_CHECK == 0 || isTableSmall) {
-      addresses.addAll(chooseAddresses(bootstrapPeers));
+      addresses.addAll(chooseAddresses(bootstrapPeers.getPeers()));
       addresses.addAll(chooseAddresses(rememberedPeers.getPeers()));
     }
     addresses.addAll(chooseAddresses(table.getFailedPeers()));
@@ -151,8 +170,9 @@ final class Bootstrap {
             table.clearFailures(address);
           }
           if (response != null && response.contact().position() == table.getOwnPosition()) {
-            bootstrapPeers.removeIf(peer -> peer.address().equals(address));
+            ownAddresses.add(address);
           } else if (response != null) {
+            ownAddresses.remove(address);
             answered = true;
             responderListener.accept(response.contact());
           }
@@ -163,7 +183,7 @@ final class Bootstrap {
   private void checkAlone() {
     if (pendingCount == 0
         && !answered
-        && bootstrapPeers.isEmpty()
+        && describeOtherAddresses().isEmpty()
         && table.getEntries().isEmpty()) {
       aloneListener.run();
     }

@@ -20,6 +20,7 @@ import org.quorate.node.dht.RoutingTable.Entry;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.FindPeersReply;
@@ -68,7 +69,7 @@ public final class Dht implements PeerDirectory {
       Peer self,
       long incarnation,
       Genesis genesis,
-      List<Peer> bootstrapPeers,
+      BootstrapPeers bootstrapPeers,
       RouteCache routeCache,
       NetworkClock clock,
       LongPredicate ownsPosition) {

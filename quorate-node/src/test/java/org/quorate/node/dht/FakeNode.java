@@ -77,7 +77,7 @@ final class FakeNode implements Scheduler, Network, Storage {
             peer,
             overlay.random.nextLong(),
             Genesis.newBuilder().setEligibilityMillis(overlay.eligibilityMillis).build(),
-            bootstrapPeers,
+            () -> bootstrapPeers,
             routeCache,
             clock,
             target -> ownedShards.stream().anyMatch(s -> Shards.containsPosition(s, target)));

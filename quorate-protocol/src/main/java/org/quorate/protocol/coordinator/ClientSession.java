@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.wire.Message;
@@ -35,8 +35,7 @@ public final class ClientSession implements MessageHandler {
   }
 
   /** Creates a session that enters the network through the current {@code bootstrapPeers}. */
-  public ClientSession(
-      Environment environment, Supplier<List<Peer>> bootstrapPeers, String networkId) {
+  public ClientSession(Environment environment, BootstrapPeers bootstrapPeers, String networkId) {
 
     Requester requester = new Requester(environment);
     RouteCache routes = new RouteCache();

@@ -9,12 +9,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
@@ -35,7 +35,7 @@ final class RouteRequester {
   private final Requester requester;
   private final RouteCache routes;
   private final NetworkClock clock;
-  private final Supplier<List<Peer>> bootstrapSource;
+  private final BootstrapPeers bootstrapSource;
   private int bootstrapIndex = -1;
 
   /** The nodes that answered last, newest first. Under churn they outlive the invite's. */
@@ -46,7 +46,7 @@ final class RouteRequester {
       Requester requester,
       RouteCache routes,
       NetworkClock clock,
-      Supplier<List<Peer>> bootstrapSource) {
+      BootstrapPeers bootstrapSource) {
     this.environment = environment;
     this.requester = requester;
     this.routes = routes;
@@ -77,7 +77,7 @@ final class RouteRequester {
   /** Returns a node of the invite or, half of the time, an owner from the cache. */
   private @Nullable Peer drawPeer(boolean prefersBootstrap) {
     Random random = environment.random();
-    List<Peer> bootstrapPeers = bootstrapSource.get();
+    List<Peer> bootstrapPeers = bootstrapSource.getPeers();
     if (!prefersBootstrap && random.nextBoolean() || bootstrapPeers.isEmpty()) {
       List<ShardRoute> cached = routes.getRoutes();
       if (!cached.isEmpty()) {

@@ -31,6 +31,7 @@ import org.quorate.testkit.cluster.NodeLauncher;
 import org.quorate.testkit.profile.NetworkConditions;
 import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.NodeControl;
+import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 
 /** Node processes on this machine, or an existing network, with clients on real sockets. */
@@ -65,7 +66,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
       int loopCount) {
     NetworkConditions model = settings.createNetworkConditions();
     this.cluster = cluster;
-    invitePeers = invite.resolveBootstrapPeers();
+    invitePeers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
     InjectedConditions conditions = new InjectedConditions(model, () -> conditionsEnabled);
     AtomicInteger socketCount = new AtomicInteger();
     Supplier<InetSocketAddress> clientAddresses =

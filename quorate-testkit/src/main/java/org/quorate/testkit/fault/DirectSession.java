@@ -42,7 +42,7 @@ final class DirectSession implements Network, AutoCloseable {
     session =
         new ClientSession(
             environment,
-            new BootstrapAddresses(invite.getBootstrapAddresses())::getPeers,
+            new BootstrapAddresses(invite.getBootstrapAddresses()),
             invite.getNetworkId());
     endpoint.start(
         (sender, message) -> {

@@ -237,7 +237,7 @@ public final class SimulatedNode extends SimulatedPeer {
     return new NodeStateMachine(
         environment,
         storage,
-        new NodeSettings(getHost().getPeer(), genesis, bootstrapPeers, storeAuthentic));
+        new NodeSettings(getHost().getPeer(), genesis, () -> bootstrapPeers, storeAuthentic));
   }
 
   private SimulatedStorage openStorage(SimulatedProcess process) {
