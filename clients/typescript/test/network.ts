@@ -28,6 +28,8 @@ export class TestNetwork {
   readonly #services: Service[] = [];
   gateway?: Service;
   url = "";
+  /** JVM flags of the services that start from now on. */
+  javaOptions = "";
 
   async startCluster(nodeCount: number): Promise<void> {
     const options = [`--nodes=${nodeCount}`, `--data-directory=${this.directory}`];
@@ -45,7 +47,11 @@ export class TestNetwork {
 
   startService(...commandArguments: string[]): Service {
     const child = spawn(COMMAND, commandArguments, {
-      env: { ...process.env, QUORATE_GATEWAY_TOKEN: this.token },
+      env: {
+        ...process.env,
+        QUORATE_GATEWAY_TOKEN: this.token,
+        QUORATE_JAVA_OPTIONS: this.javaOptions,
+      },
     });
     const firstLine = new Promise<string>((resolve, reject) => {
       createInterface(child.stdout).once("line", resolve);
@@ -64,11 +70,8 @@ export class TestNetwork {
     return new QuorateClient({ url: this.url, token: this.token, timeoutMs: 60_000, ...options });
   }
 
-  killNode(index: number): void {
-    process.kill(
-      Number(readFileSync(join(this.directory, `node-${index}.pid`), "utf8")),
-      "SIGKILL",
-    );
+  killNode(index: number, signal: NodeJS.Signals = "SIGKILL"): void {
+    process.kill(Number(readFileSync(join(this.directory, `node-${index}.pid`), "utf8")), signal);
   }
 
   async stopAll(): Promise<void> {

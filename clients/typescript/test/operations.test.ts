@@ -11,6 +11,29 @@ import { stopService, TestNetwork } from "./network.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
 
+/** Runs in the page, and returns the WCAG contrast ratio of a badge. */
+function measureBadgeContrast(className: string): number {
+  const badge = document.body.appendChild(document.createElement("span"));
+  badge.className = `badge ${className}`;
+  const { color, backgroundColor } = getComputedStyle(badge);
+  const canvas = document.createElement("canvas").getContext("2d") as CanvasRenderingContext2D;
+  const [, background = 0, text = 0] = [
+    getComputedStyle(document.body).backgroundColor,
+    backgroundColor,
+    color,
+  ].map((layer) => {
+    canvas.fillStyle = layer;
+    canvas.fillRect(0, 0, 1, 1);
+    const [red = 0, green = 0, blue = 0] = Array.from(
+      canvas.getImageData(0, 0, 1, 1).data,
+      (byte) => ((byte / 255 + 0.055) / 1.055) ** 2.4,
+    );
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+  });
+  badge.remove();
+  return Math.max(background / text, text / background);
+}
+
 describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
   const network = new TestNetwork();
   const pageErrors: string[] = [];
@@ -24,6 +47,14 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
   async function submitLookup(name: string, text: string) {
     await page.getByLabel("Key or transaction ID").fill(text);
     await page.getByRole("button", { name, exact: true }).click();
+  }
+
+  async function expectChartGap(interruptStatus: () => Promise<void>) {
+    const lines = page.locator("#rate-chart polyline");
+    const lineCount = await lines.count();
+    await interruptStatus();
+    await waitForText("#health", "Healthy");
+    assert.ok((await lines.count()) > lineCount);
   }
 
   before(async () => {
@@ -69,7 +100,9 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
     await waitForText("#lookup-result pre", MARKUP);
     assert.equal(await page.locator("#busiest code").innerText(), MARKUP);
     assert.equal(await page.locator("main img").count(), 0);
-    assert.equal(await page.locator("#latency-chart polyline").count(), 2);
+    for (const series of ["primary", "secondary"]) {
+      assert.ok((await page.locator(`#latency-chart polyline.${series}`).count()) > 0);
+    }
   });
 
   test("looking up a transaction does not abort it", async () => {
@@ -82,6 +115,128 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
     await submitLookup("Transaction", id);
     await waitForText("#lookup-result", "committed");
   });
+
+  test("Enter looks an ID up as a transaction", async () => {
+    const { id } = await network
+      .createClient()
+      .runTransaction((transaction) =>
+        transaction.put("integer", new Uint8Array([0, 0, 0, 0, 0, 0, 0, 42])),
+      );
+    await page.getByLabel("Key or transaction ID").fill(` ${id.toUpperCase()} `);
+    await page.keyboard.press("Enter");
+
+    await waitForText("#lookup-result", "committed");
+    assert.doesNotMatch(await page.innerText("#lookup-result"), /never written/);
+  });
+
+  test("a lookup shows binary values in hex, and explains a malformed ID", async () => {
+    await submitLookup("Key", "integer");
+    await waitForText("#lookup-result", "00 00 00 00 00 00 00 2a");
+    for (const id of ["a/b", "..", "100%"]) {
+      await submitLookup("Transaction", id);
+      await waitForText("#lookup-result", "not a transaction ID");
+    }
+  });
+
+  test("a lookup never shows the previous result while it loads", async () => {
+    await submitLookup("Key", "late");
+    await waitForText("#lookup-result", "Version");
+    await page.route("**/v1/snapshot*", () => {}, { times: 1 });
+    await submitLookup("Key", "other");
+
+    assert.match(await page.innerText("#lookup-result"), /^Loading\s+other\s*$/);
+  });
+
+  test("selected text stays selected across refreshes", async () => {
+    const address = page.locator("#peers tr td:nth-child(2) code").first();
+    await address.selectText();
+    await page.waitForResponse("**/v1/status");
+    await page.waitForResponse("**/v1/status");
+
+    assert.equal(await page.evaluate(() => String(getSelection())), await address.innerText());
+  });
+
+  test("a phone shows a whole ID in the lookup field", async () => {
+    await page.setViewportSize({ width: 390, height: 800 });
+    const field = page.getByLabel("Key or transaction ID");
+    await field.fill(await network.createClient().createTransactionId());
+
+    for (const locator of [field, page.locator("html")]) {
+      assert.ok(await locator.evaluate((element) => element.scrollWidth <= element.clientWidth));
+    }
+    await page.setViewportSize({ width: 1280, height: 800 });
+  });
+
+  test("every badge has a contrast of at least 4.5", async () => {
+    for (const colorScheme of ["dark", "light"] as const) {
+      await page.emulateMedia({ colorScheme });
+      for (const className of ["good", "warning", "bad"]) {
+        const contrast = await page.evaluate(measureBadgeContrast, className);
+        assert.ok(contrast >= 4.5, `${colorScheme} ${className}: ${contrast}`);
+      }
+    }
+  });
+
+  test("a handoff is not shown as an outage", async () => {
+    await page.route("**/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      Object.assign(status.shards[0], { has_quorum: false, activating: true });
+      await route.fulfill({ json: { ...status, available: false, shards_without_quorum: [""] } });
+    });
+
+    await waitForText("#health.warning", "Handoff in progress");
+    await waitForText(".shard.warning", "handoff");
+    await page.unrouteAll({ behavior: "wait" });
+    await waitForText("#health", "Healthy");
+  });
+
+  test("a hidden tab leaves a gap in the chart", () =>
+    expectChartGap(async () => {
+      await page.evaluate(
+        'Object.defineProperty(document, "hidden", { value: true, configurable: true })',
+      );
+      await waitForText("#health", "Waiting");
+      await page.evaluate("delete document.hidden");
+    }));
+
+  test("a hanging gateway is shown with the age of the figures", () =>
+    expectChartGap(async () => {
+      network.gateway?.child.kill("SIGSTOP");
+      try {
+        // The probe fails before the status request does.
+        assert.match(
+          (
+            await page.waitForEvent(
+              "requestfailed",
+              (request) => !request.url().includes("snapshot"),
+            )
+          ).url(),
+          /health/,
+        );
+        await waitForText("#health", "The gateway does not answer");
+        await waitForText("#age", /Updated ([3-9]|\d\d+) s ago/);
+      } finally {
+        network.gateway?.child.kill("SIGCONT");
+      }
+    }));
+
+  test("a stopped gateway is named as the cause", () =>
+    expectChartGap(async () => {
+      await stopService(network.gateway);
+      await waitForText("#health", "The gateway is unreachable");
+      await network.startGateway();
+    }));
+
+  test("figures are unknown while all nodes are paused", () =>
+    expectChartGap(async () => {
+      const signalNodes = (signal: NodeJS.Signals) =>
+        [0, 1, 2].map((index) => network.killNode(index, signal));
+      signalNodes("SIGSTOP");
+      await waitForText("#health", "No node answers");
+      const totals = await page.locator("#record-total, #commit-rate").allInnerTexts();
+      signalNodes("SIGCONT");
+      assert.deepEqual(totals, ["unknown", "unknown"]);
+    }));
 
   test("a new node gets ready, replaces a killed one, and leaks no secret", async () => {
     const directory = join(network.directory, "added");
@@ -101,6 +256,8 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
     network.killNode(2);
     const shortId = node.log.match(/Started node (\w+)@/)?.[1];
     await waitForText("#handoffs", `+${shortId}`);
+    await waitForText("#peers tr:first-child", /127\.0\.0\.1:\d+departed.*last seen \d\d:/);
+    await waitForText("#peer-total", "3 / 4 1 departed");
     const metrics = await (await fetch(`${findUrl()}metrics`)).text();
     await stopService(node);
 

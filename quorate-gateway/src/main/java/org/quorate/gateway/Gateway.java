@@ -27,15 +27,12 @@ import org.quorate.gateway.metrics.StatusMetrics;
  * depends on, so any request, a retry included, may go to any gateway of the network.
  */
 public final class Gateway implements AutoCloseable {
-  /** However many callers ask, the nodes get one status request and one probe in this time. */
-  private static final Duration CACHE_DURATION = Duration.ofSeconds(1);
-
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
   private final Router router = new Router();
   private final AccessGuard guard;
   private final ConcurrencyLimit requestLimit;
+  private final StatusMonitor statusMonitor;
   private final WebServer server;
 
   /**
@@ -47,11 +44,10 @@ public final class Gateway implements AutoCloseable {
     guard = new AccessGuard(config);
     requestLimit = new ConcurrencyLimit(config.maxRequestCount(), "requests");
     ConcurrencyLimit watchLimit = new ConcurrencyLimit(config.maxWatchCount(), "watches");
-    Supplier<NetworkStatus> status =
-        cacheResult(client.withTimeout(STATUS_TIMEOUT)::getNetworkStatus);
+    statusMonitor = new StatusMonitor(client);
     PrometheusRegistry registry = new PrometheusRegistry();
     GatewayMetrics metrics = new GatewayMetrics(registry, router, requestLimit, watchLimit);
-    registry.register(StatusMetrics.createNetworkCollector(status));
+    registry.register(StatusMetrics.createNetworkCollector(statusMonitor::getStatus));
 
     ApiEndpoints api = new ApiEndpoints(client, metrics::countResult);
     addApiRoute("GET", "/v1/snapshot", api::readSnapshot);
@@ -64,14 +60,14 @@ public final class Gateway implements AutoCloseable {
     addApiRoute(
         "GET",
         "/v1/status",
-        exchange -> exchange.sendJson(200, JsonForms.formatStatus(status.get())));
+        exchange -> exchange.sendJson(200, statusMonitor.formatStatus()));
     router.addRoute(
         "GET",
         "/v1/watch",
         guard.requireToken(watchLimit.limitEndpoint(new WatchEndpoint(client))));
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
-    Supplier<Optional<String>> networkProblem = cacheResult(() -> probeNetwork(client));
+    Supplier<Optional<String>> networkProblem = Suppliers.memoizeWithExpiration(() -> probeNetwork(client), StatusMonitor.CACHE_DURATION)::get;
     MonitoringEndpoints.addHealthRoutes(
         router,
         () ->
@@ -87,6 +83,7 @@ public final class Gateway implements AutoCloseable {
             config.clientTimeout(),
             guard.requireSameSite(this::routeRequest),
             metrics);
+    statusMonitor.startPolling();
   }
 
   /** Returns the root URL, with the port that was bound. */
@@ -97,6 +94,7 @@ public final class Gateway implements AutoCloseable {
   /** Refuses new requests, answers those in flight within their timeouts, and ends the watches. */
   @Override
   public void close() {
+    statusMonitor.close();
     requestLimit.drainRequests();
     server.close();
   }
@@ -111,10 +109,6 @@ public final class Gateway implements AutoCloseable {
     } catch (UnavailableException exception) {
       throw new HttpError(Code.UNAVAILABLE, String.valueOf(exception.getMessage()));
     }
-  }
-
-  private static <T> Supplier<T> cacheResult(Supplier<T> source) {
-    return Suppliers.memoizeWithExpiration(source::get, CACHE_DURATION)::get;
   }
 
   /** Needs no quorum: an outage of one shard must not take every gateway out of service. */

@@ -21,7 +21,7 @@ final class StaticFiles {
     addFile(router, "/style.css", "page/style.css", "text/css; charset=utf-8");
     addFile(router, "/icon.svg", "page/icon.svg", "image/svg+xml");
     for (String name :
-        new String[] {"main.js", "dom.js", "activity.js", "topology.js", "lookup.js"}) {
+        new String[] {"main.js", "dom.js", "http.js", "activity.js", "topology.js", "lookup.js"}) {
       addFile(router, "/" + name, "page/" + name, "text/javascript; charset=utf-8");
     }
   }

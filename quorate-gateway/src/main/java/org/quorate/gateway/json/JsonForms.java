@@ -1,5 +1,7 @@
 package org.quorate.gateway.json;
 
+import java.time.temporal.ChronoUnit;
+import org.quorate.client.status.PeerHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -102,8 +104,22 @@ public final class JsonForms {
 
   /** Returns the totals of {@code status}, and an object for each shard and node. */
   public static String formatStatus(NetworkStatus status) {
+    return formatObject(json -> writeStatus(json, status));
+  }
+
+  /** Like the other overload, with {@code "silent_nodes": [{"id", "address", "last_seen"}]}. */
+  public static String formatStatus(NetworkStatus status, List<PeerHistory.Sighting> silentNodes) {
     return formatObject(
         json -> {
+          writeStatus(json, status);
+          writeArray(json, "silent_nodes", silentNodes, node -> {
+            writePeer(json, node.peer());
+            json.writeStringField("last_seen", node.time().truncatedTo(ChronoUnit.SECONDS).toString());
+          });
+        });
+  }
+
+  private static void writeStatus(JsonGenerator json, NetworkStatus status) throws IOException {
           json.writeBooleanField("available", status.isAvailable());
           json.writeBooleanField("at_target", status.isAtTarget());
           json.writeNumberField("node_count", status.nodes().size());
@@ -117,7 +133,6 @@ public final class JsonForms {
           writeArray(json, "shards", status.shards(), shard -> writeShard(json, shard));
           writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));
           writeActivity(json, status.computeActivity());
-        });
   }
 
   /** Returns the counts of an import, and the keys that it has left out. */
@@ -192,6 +207,7 @@ public final class JsonForms {
     json.writeNumberField("active_owner_count", shard.activeOwnerCount());
     json.writeNumberField("joining_owner_count", shard.joiningOwnerCount());
     json.writeBooleanField("has_quorum", shard.hasQuorum());
+    json.writeBooleanField("activating", shard.isActivating());
     json.writeBooleanField("at_target", shard.isAtTarget());
     json.writeNumberField("record_count", shard.recordCount());
     json.writeNumberField("record_bytes", shard.recordBytes());

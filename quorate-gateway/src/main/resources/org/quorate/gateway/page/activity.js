@@ -1,24 +1,38 @@
 // Commit rate, latency and the busiest records. The history lives in this page only.
 
-import { createElement, formatNumber, setChildren, setListItems } from "./dom.js";
+import {
+  createElement,
+  formatNumber,
+  setChildren,
+  setListItems,
+  setRowKey,
+  UNKNOWN,
+} from "./dom.js";
 
 const MAX_HISTORY_MS = 300_000;
 const MIN_HISTORY_MS = 30_000;
-const BUSIEST_SAMPLE_COUNT = 10;
+/** A longer interval means that the page was suspended. */
+const MAX_SAMPLE_INTERVAL_MS = 8_000;
+const BUSIEST_HISTORY_MS = 20_000;
 const BUSIEST_ROW_COUNT = 7;
 const PLOT = { left: 40, right: 356, top: 8, bottom: 132 };
 
 let samples = [];
 
+/** Adds a sample, which is null if the activity is unknown. */
 export function renderActivity(activity) {
   const time = Date.now();
   samples = [
     ...samples.filter((sample) => sample.time > time - MAX_HISTORY_MS),
     { ...activity, time },
   ];
-  const { lock_to_decision_p50_ms: p50, lock_to_decision_p99_ms: p99 } = activity;
-  setChildren("commit-rate", formatNumber(activity.commits_per_second));
-  setChildren("latency", p50 === null ? "–" : `${formatNumber(p50)} / ${formatNumber(p99)} ms`);
+  const { lock_to_decision_p50_ms: p50, lock_to_decision_p99_ms: p99 } = activity ?? {};
+  setChildren("commit-rate", activity ? formatNumber(activity.commits_per_second) : UNKNOWN);
+  const missingText = activity ? "–" : UNKNOWN;
+  setChildren(
+    "latency",
+    typeof p50 !== "number" ? missingText : `${formatNumber(p50)} / ${formatNumber(p99)} ms`,
+  );
   renderChart("rate-chart", { primary: "commits_per_second" });
   renderChart("latency-chart", {
     secondary: "lock_to_decision_p99_ms",
@@ -64,9 +78,11 @@ function renderChart(id, fieldsByClass) {
     createShape("text", { x: PLOT.right, y: PLOT.bottom + 15, "text-anchor": "end" }, "now"),
   );
   for (const [className, field] of Object.entries(fieldsByClass)) {
-    const known = samples.filter((sample) => sample[field] !== null);
-    if (known.length > 0) {
-      const points = known.map((sample) => `${toX(sample.time)},${toY(sample[field])}`).join(" ");
+    for (const known of splitAtGaps(field)) {
+      // The repeated first point makes a single sample visible.
+      const points = [known[0], ...known]
+        .map((sample) => `${toX(sample.time)},${toY(sample[field])}`)
+        .join(" ");
       const baseline = `${toX(known.at(-1).time)},${PLOT.bottom} ${toX(known[0].time)},${PLOT.bottom}`;
       shapes.push(
         createShape("polygon", { class: className, points: `${points} ${baseline}` }),
@@ -74,12 +90,30 @@ function renderChart(id, fieldsByClass) {
       );
     }
   }
-  setChildren(id, ...shapes);
+  document.getElementById(id).replaceChildren(...shapes);
+}
+
+/** Returns the runs of consecutive samples in which `field` is known. */
+function splitAtGaps(field) {
+  const runs = [];
+  let previous;
+  for (const sample of samples) {
+    const isKnown = typeof sample[field] === "number";
+    if (isKnown && previous && sample.time - previous.time <= MAX_SAMPLE_INTERVAL_MS) {
+      runs.at(-1).push(sample);
+    } else if (isKnown) {
+      runs.push([sample]);
+    }
+    previous = isKnown ? sample : undefined;
+  }
+  return runs;
 }
 
 /** Averages several windows, because one alone makes the order jump. */
 function renderBusiestRecords() {
-  const recent = samples.slice(-BUSIEST_SAMPLE_COUNT);
+  const recent = samples.filter(
+    (sample) => sample.busiest_records && sample.time > Date.now() - BUSIEST_HISTORY_MS,
+  );
   const ratesByKey = new Map();
   for (const { key, commits_per_second: rate } of recent.flatMap(
     (sample) => sample.busiest_records,
@@ -93,7 +127,7 @@ function renderBusiestRecords() {
     const item = createElement("li", "", createElement("code", "", key), formatNumber(rate));
     item.title = key;
     item.style.setProperty("--share", `${(100 * rate) / busiest[0][1]}%`);
-    return item;
+    return setRowKey(key, item);
   });
-  setListItems("busiest", items, "No recent commit.");
+  setListItems("busiest", items, recent.length > 0 ? "No recent commit." : "Unknown.");
 }

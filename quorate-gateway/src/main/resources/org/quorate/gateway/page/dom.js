@@ -1,6 +1,6 @@
 // Helpers of the status page. Strings become text nodes, and are never parsed as HTML.
 
-const REQUEST_TIMEOUT_MS = 15_000;
+export const UNKNOWN = "unknown";
 
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -9,8 +9,56 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Identifies `element` among its siblings from one refresh to the next, and returns it. */
+export function setRowKey(key, element) {
+  element.dataset.key = key;
+  return element;
+}
+
+/** Changes only what differs, so that selected text stays selected. */
 export function setChildren(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  updateChildren(document.getElementById(id), createElement("div", "", ...children));
+}
+
+function indexChildren(parent) {
+  return new Map(
+    [...parent.childNodes].map((child, index) => [
+      child.dataset?.key ?? `${child.nodeName} ${index}`,
+      child,
+    ]),
+  );
+}
+
+function updateChildren(parent, template) {
+  const current = indexChildren(parent);
+  const expected = indexChildren(template);
+  for (const [key, child] of current) {
+    if (!expected.has(key)) {
+      child.remove();
+    }
+  }
+  let next = parent.firstChild;
+  for (const [key, childTemplate] of expected) {
+    const child = current.get(key) ?? childTemplate;
+    if (!child.isEqualNode(childTemplate)) {
+      updateNode(child, childTemplate);
+    }
+    if (child === next) {
+      next = next.nextSibling;
+    } else {
+      parent.insertBefore(child, next);
+    }
+  }
+}
+
+function updateNode(node, template) {
+  if (node instanceof Text) {
+    node.data = template.data;
+    return;
+  }
+  Object.assign(node, { className: template.className, title: template.title });
+  node.style.cssText = template.style.cssText;
+  updateChildren(node, template);
 }
 
 export function setListItems(id, items, emptyText) {
@@ -21,16 +69,16 @@ export function formatNumber(value) {
   return value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 });
 }
 
-/** Returns the JSON at `path`, or throws an error with the response's `status`. */
-export async function fetchJson(path) {
-  const token = sessionStorage.getItem("token");
-  const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = await response.json();
-  if (!response.ok) {
-    throw Object.assign(new Error(body.message), { status: response.status });
-  }
-  return body;
+export function formatDuration(milliseconds) {
+  const units = [
+    ["d", 86_400_000],
+    ["h", 3_600_000],
+    ["min", 60_000],
+  ];
+  const [name, size] = units.find((unit) => milliseconds >= 2 * unit[1]) ?? ["s", 1000];
+  return `${Math.floor(milliseconds / size)} ${name}`;
+}
+
+export function formatTime(time) {
+  return new Date(time).toLocaleTimeString("en-GB");
 }

@@ -1,9 +1,26 @@
 // Lookup of a key or a transaction ID. It only uses GET, so it never aborts a transaction.
 
-import { createElement, fetchJson, setChildren } from "./dom.js";
+import { createElement, setChildren } from "./dom.js";
+import { fetchJson } from "./http.js";
 import { formatShard } from "./topology.js";
 
+const ID_PATTERN = /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/i;
+/** Control characters other than tabs and line breaks, which a browser does not draw. */
+const INVISIBLE_PATTERN = /[^\P{Cc}\t\n\r]/u;
+
 let latestLookup;
+
+function describeValue({ value, value_base64: base64 }) {
+  const bytes =
+    base64 === undefined
+      ? new TextEncoder().encode(value)
+      : Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+  const content =
+    base64 === undefined && !INVISIBLE_PATTERN.test(value)
+      ? { Value: value }
+      : { "Value, hex": Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(" ") };
+  return { ...content, Size: `${bytes.length} B` };
+}
 
 async function describeKey(key) {
   const query = new URLSearchParams({ key, timeout_ms: 5000 });
@@ -17,36 +34,62 @@ async function describeKey(key) {
     Owners: location.owners.map((owner) => owner.id.slice(0, 8)).join(" "),
   };
   if (snapshot.error) {
-    return { Error: snapshot.error.message, ...route };
+    return { Key: key, Error: snapshot.error.message, ...route };
   }
-  const { version, value, value_base64: base64 } = snapshot.records[0];
-  if (value === null) {
-    return { State: version === 0 ? "never written" : "absent", Version: version, ...route };
-  }
-  return { [base64 ? "Base64" : "Value"]: base64 ?? value, Version: version, ...route };
+  const [record] = snapshot.records;
+  const content =
+    record.value === null
+      ? { State: record.version === 0 ? "never written" : "absent" }
+      : describeValue(record);
+  return { Key: key, ...content, Version: record.version, ...route };
 }
 
-async function describeTransaction(id) {
-  const { outcome } = await fetchJson(
-    `v1/transactions/${encodeURIComponent(id.trim())}?timeout_ms=5000`,
-  );
+async function describeTransaction(text) {
+  const id = text.trim();
+  if (!ID_PATTERN.test(id)) {
+    throw new Error("This is not a transaction ID, such as 01a3f2c4-9b10-7c3e-8d21-5f0e6a7b8c9d.");
+  }
+  const { outcome } = await fetchJson(`v1/transactions/${id}?timeout_ms=5000`);
   return {
+    Transaction: id,
     Outcome:
       outcome === "unknown" ? "none recorded: running, never used, expired or no quorum" : outcome,
   };
 }
 
-export async function runLookup(event) {
-  event.preventDefault();
-  const text = document.getElementById("lookup-text").value;
-  const lookup = event.submitter.value === "key" ? describeKey(text) : describeTransaction(text);
+/** An application may also use an ID as a key, so such a record is shown too. */
+async function describeEither(text) {
+  if (!ID_PATTERN.test(text.trim())) {
+    return describeKey(text);
+  }
+  const [transaction, record] = await Promise.all([describeTransaction(text), describeKey(text)]);
+  return record.Version === 0 ? transaction : { ...transaction, ...record };
+}
+
+function showFields(fields) {
+  const rows = Object.entries(fields).flatMap(([name, value]) => [
+    createElement("dt", "", name),
+    createElement("dd", "", createElement("pre", "", value)),
+  ]);
+  setChildren("lookup-result", ...rows);
+}
+
+export function clearLookup() {
+  latestLookup = undefined;
+  showFields({});
+}
+
+export async function runLookup(kind) {
+  const input = document.getElementById("lookup-text");
+  if (!input.reportValidity()) {
+    return;
+  }
+  const describe = { key: describeKey, transaction: describeTransaction, either: describeEither };
+  const lookup = describe[kind](input.value);
   latestLookup = lookup;
+  showFields({ Loading: input.value });
   const fields = await lookup.catch((error) => ({ Error: error.message }));
   if (lookup === latestLookup) {
-    const rows = Object.entries(fields).flatMap(([name, value]) => [
-      createElement("dt", "", name),
-      createElement("dd", "", createElement("pre", "", value)),
-    ]);
-    setChildren("lookup-result", ...rows);
+    showFields(fields);
   }
 }

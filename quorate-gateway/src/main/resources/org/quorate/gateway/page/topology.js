@@ -1,12 +1,21 @@
 // Totals, the shard map, peers and handoffs.
 
-import { createElement, formatNumber, setChildren, setListItems } from "./dom.js";
+import {
+  createElement,
+  formatDuration,
+  formatNumber,
+  formatTime,
+  setChildren,
+  setListItems,
+  setRowKey,
+  UNKNOWN,
+} from "./dom.js";
 
 const MAX_ROW_COUNT = 512;
 const MAX_HANDOFF_COUNT = 100;
 
 let previousShards = new Map();
-let handoffItems = [];
+let handoffs = [];
 
 export function formatShard(prefix) {
   return `${prefix}*`;
@@ -14,48 +23,79 @@ export function formatShard(prefix) {
 
 export function renderTopology(status) {
   const healthyCount = status.shards.filter((shard) => shard.has_quorum).length;
-  setChildren("peer-total", `${status.reachable_node_count} / ${status.node_count}`);
+  const peers = listPeers(status);
+  const departedCount = peers.length - status.node_count;
+  setChildren(
+    "peer-total",
+    `${status.reachable_node_count} / ${peers.length}`,
+    createElement("small", "", departedCount > 0 ? ` ${departedCount} departed` : ""),
+  );
   setChildren(
     "shard-total",
     `${healthyCount} / ${healthyCount + status.shards_without_quorum.length}`,
   );
-  setChildren(
-    "record-total",
-    formatNumber(status.shards.reduce((sum, shard) => sum + shard.record_count, 0)),
-  );
+  setChildren("record-total", formatRecordTotal(status));
   renderShards(status);
-  renderPeers(status);
+  renderPeers(peers, status.shards);
   renderHandoffs(status.shards);
 }
 
-/** Keeps the order of a short list. A long one is cut, with its problems first. */
-function limitRows(rows, hasProblem) {
-  return rows.length <= MAX_ROW_COUNT
-    ? rows
-    : rows
-        .toSorted((first, second) => hasProblem(second) - hasProblem(first))
-        .slice(0, MAX_ROW_COUNT);
+/** Only an active owner knows how many records its shard has. */
+function formatRecordTotal(status) {
+  const known = status.shards.filter((shard) => shard.active_owner_count > 0);
+  if (known.length === 0) {
+    return UNKNOWN;
+  }
+  const prefixes = new Set(known.map((shard) => shard.shard));
+  const isComplete = status.shards_without_quorum.every((prefix) => prefixes.has(prefix));
+  const total = formatNumber(known.reduce((sum, shard) => sum + shard.record_count, 0));
+  return isComplete ? total : `at least ${total}`;
+}
+
+function listPeers(status) {
+  const silentNodes = new Map(status.silent_nodes.map((node) => [node.id, node]));
+  const listedIds = new Set(status.nodes.map((node) => node.id));
+  return [
+    ...status.nodes.map((node) => ({ ...silentNodes.get(node.id), ...node })),
+    ...status.silent_nodes
+      .filter((node) => !listedIds.has(node.id))
+      .map((node) => ({ ...node, hasDeparted: true })),
+  ];
+}
+
+/** Puts the problems first, and cuts a long list. */
+function orderRows(rows, describeRow) {
+  const getRank = (row) => ["bad", "warning", "good"].indexOf(describeRow(row)[0]);
+  return rows.toSorted((first, second) => getRank(first) - getRank(second)).slice(0, MAX_ROW_COUNT);
 }
 
 function createTile(className, prefix, ...lines) {
   const details = lines.map((line) => createElement("small", "", line));
-  return createElement(
-    "div",
-    `shard ${className}`,
-    createElement("code", "", formatShard(prefix)),
-    ...details,
-  );
+  const title = createElement("code", "", formatShard(prefix));
+  return setRowKey(prefix, createElement("div", `shard ${className}`, title, ...details));
+}
+
+function describeShard(shard) {
+  if (!shard.has_quorum && !shard.activating) {
+    return ["bad", "no quorum"];
+  }
+  if (shard.activating || shard.joining_owner_count > 0) {
+    return ["warning", "handoff"];
+  }
+  return shard.at_target ? ["good", "at target"] : ["warning", "degraded"];
 }
 
 function renderShards(status) {
-  const tiles = limitRows(status.shards, (shard) => !shard.at_target).map((shard) => {
-    const health = shard.at_target ? "good" : "warning";
+  const tiles = orderRows(status.shards, describeShard).map((shard) => {
+    const [className, state] = describeShard(shard);
     const tile = createTile(
-      shard.has_quorum ? health : "bad",
+      className,
       shard.shard,
       `${shard.active_owner_count} of ${shard.owners.length} owners active`,
-      `${formatNumber(shard.record_count)} records`,
-      `epoch ${shard.epoch}`,
+      shard.active_owner_count > 0
+        ? `${formatNumber(shard.record_count)} records`
+        : "records unknown",
+      `epoch ${shard.epoch}, ${state}`,
     );
     tile.title = shard.owners.map((owner) => `${owner.id.slice(0, 8)} ${owner.address}`).join("\n");
     return tile;
@@ -70,6 +110,9 @@ function renderShards(status) {
 }
 
 function describePeer(node) {
+  if (node.hasDeparted) {
+    return ["warning", "departed"];
+  }
   if (!node.reachable) {
     return ["bad", "unreachable"];
   }
@@ -79,25 +122,22 @@ function describePeer(node) {
   return node.eligible ? ["good", "up"] : ["warning", "not eligible"];
 }
 
-function formatUptime(milliseconds) {
-  const units = [
-    ["d", 86_400_000],
-    ["h", 3_600_000],
-    ["min", 60_000],
-  ];
-  const [name, size] = units.find((unit) => milliseconds >= 2 * unit[1]) ?? ["s", 1000];
-  return `${Math.floor(milliseconds / size)} ${name}`;
+function formatPresence(node) {
+  if (node.reachable) {
+    return formatDuration(node.uptime_ms);
+  }
+  return node.last_seen ? `last seen ${formatTime(node.last_seen)}` : "–";
 }
 
-function renderPeers(status) {
+function renderPeers(peers, shards) {
   const ownerships = Map.groupBy(
-    status.shards.flatMap((shard) => shard.owners),
+    shards.flatMap((shard) => shard.owners),
     (owner) => owner.id,
   );
-  const nodes = status.nodes.toSorted((first, second) =>
+  const nodes = peers.toSorted((first, second) =>
     first.address.localeCompare(second.address, "en", { numeric: true }),
   );
-  const rows = limitRows(nodes, (node) => describePeer(node)[0] !== "good").map((node) => {
+  const rows = orderRows(nodes, describePeer).map((node) => {
     const [className, state] = describePeer(node);
     const cells = [
       createElement("code", "", node.id.slice(0, 8)),
@@ -105,9 +145,10 @@ function renderPeers(status) {
       createElement("span", `status ${className}`, state),
       ownerships.get(node.id)?.length ?? 0,
       node.lock_count ?? "–",
-      node.reachable ? formatUptime(node.uptime_ms) : "–",
+      formatPresence(node),
     ];
-    return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+    const row = createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+    return setRowKey(node.id, row);
   });
   setChildren("peers", ...rows);
 }
@@ -135,32 +176,30 @@ function describeHandoff(shard) {
   return ` epoch ${shard.epoch}: ${changes.join(", ") || "same peers"}`;
 }
 
-function createHandoffItem(label, shard, description) {
-  return createElement(
+function createHandoffItem({ label, shard, description }) {
+  const item = createElement(
     "li",
     "",
     createElement("time", "", label),
     createElement("code", "", formatShard(shard.shard)),
     description,
   );
+  return setRowKey(item.textContent, item);
 }
 
 function renderHandoffs(shards) {
-  const time = new Date().toLocaleTimeString("en-GB");
-  const finished = shards.flatMap((shard) => {
-    const description = describeHandoff(shard);
-    return description ? [createHandoffItem(time, shard, description)] : [];
-  });
-  handoffItems = [...finished, ...handoffItems].slice(0, MAX_HANDOFF_COUNT);
+  const label = formatTime(Date.now());
+  const finished = shards
+    .map((shard) => ({ label, shard, description: describeHandoff(shard) }))
+    .filter((handoff) => handoff.description);
+  handoffs = [...finished, ...handoffs].slice(0, MAX_HANDOFF_COUNT);
   previousShards = new Map(shards.map((shard) => [shard.shard, shard]));
   const running = shards
     .filter((shard) => shard.joining_owner_count > 0)
-    .map((shard) =>
-      createHandoffItem(
-        "running",
-        shard,
-        ` epoch ${shard.epoch}: ${shard.joining_owner_count} joining`,
-      ),
-    );
-  setListItems("handoffs", [...running, ...handoffItems], "None so far.");
+    .map((shard) => ({
+      label: "running",
+      shard,
+      description: ` epoch ${shard.epoch}: ${shard.joining_owner_count} joining`,
+    }));
+  setListItems("handoffs", [...running, ...handoffs].map(createHandoffItem), "None so far.");
 }

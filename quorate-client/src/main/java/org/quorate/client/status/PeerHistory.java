@@ -1,0 +1,61 @@
+package org.quorate.client.status;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.quorate.protocol.Peer;
+
+/** Remembers the nodes that have stopped answering, which a status omits once they are replaced. */
+public final class PeerHistory {
+  private static final Duration RETENTION = Duration.ofDays(1);
+  private static final int MAX_SILENT_NODE_COUNT = 1_000;
+
+  /** A node, and the time of the latest status in which it answered. */
+  public record Sighting(Peer peer, Instant time) {}
+
+  private Map<ByteString, Sighting> reachableNodes = new HashMap<>();
+  private List<Sighting> silentNodes = ImmutableList.of();
+
+  /**
+   * Adds {@code status}, and returns the nodes that answered in the past day but no longer do, the
+   * latest 1,000 at most.
+   *
+   * @param askPeers collects a status that includes some nodes, which may merely own nothing now
+   */
+  public synchronized List<Sighting> recordStatus(
+      NetworkStatus status, Instant time, Function<List<Peer>, NetworkStatus> askPeers) {
+    Map<ByteString, Sighting> missing = reachableNodes;
+    reachableNodes = indexReachableNodes(status, time);
+    missing.keySet().removeAll(reachableNodes.keySet());
+    Map<ByteString, Sighting> unlisted = new HashMap<>(missing);
+    status.nodes().forEach(node -> unlisted.remove(node.peer().publicKey()));
+    if (!unlisted.isEmpty()) {
+      List<Peer> peers = unlisted.values().stream().map(Sighting::peer).collect(Collectors.toList());
+      missing.keySet().removeAll(indexReachableNodes(askPeers.apply(peers), time).keySet());
+    }
+    silentNodes =
+        Stream.concat(missing.values().stream(), silentNodes.stream())
+            .filter(node -> !reachableNodes.containsKey(node.peer().publicKey()))
+            .filter(node -> node.time().plus(RETENTION).isAfter(time))
+            .limit(MAX_SILENT_NODE_COUNT)
+            .collect(Collectors.toList());
+    return ImmutableList.copyOf(silentNodes);
+  }
+
+  private static Map<ByteString, Sighting> indexReachableNodes(NetworkStatus status, Instant time) {
+    Map<ByteString, Sighting> sightings = new HashMap<>();
+    for (NodeStatus node : status.nodes()) {
+      if (node.isReachable()) {
+        sightings.put(node.peer().publicKey(), new Sighting(node.peer(), time));
+      }
+    }
+    return sightings;
+  }
+}

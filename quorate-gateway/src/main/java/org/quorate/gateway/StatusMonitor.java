@@ -1,0 +1,75 @@
+package org.quorate.gateway;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.UnavailableException;
+import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.PeerHistory;
+import org.quorate.gateway.json.JsonForms;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects the network's status on demand, and periodically so that it notices departures. */
+final class StatusMonitor implements AutoCloseable {
+  /** However many callers ask, the nodes get one request in this time. */
+  static final Duration CACHE_DURATION = Duration.ofSeconds(1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StatusMonitor.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(6);
+  private static final long POLL_INTERVAL_SECONDS = 60;
+
+  private record Report(NetworkStatus status, List<PeerHistory.Sighting> silentNodes) {}
+
+  private final QuorateClient client;
+  private final PeerHistory history = new PeerHistory();
+  private final Supplier<Report> cachedReport =
+      Suppliers.memoizeWithExpiration(this::collectReport, CACHE_DURATION)::get;
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("quorate-status").build());
+
+  StatusMonitor(QuorateClient client) {
+    this.client = client.withTimeout(STATUS_TIMEOUT);
+  }
+
+  void startPolling() {
+    var unused =
+        poller.scheduleWithFixedDelay(this::pollStatus, 0, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  NetworkStatus getStatus() {
+    return cachedReport.get().status();
+  }
+
+  String formatStatus() {
+    Report report = cachedReport.get();
+    return JsonForms.formatStatus(report.status(), report.silentNodes());
+  }
+
+  @Override
+  public void close() {
+    poller.shutdown();
+  }
+
+  private void pollStatus() {
+    try {
+      var unused = cachedReport.get();
+    } catch (UnavailableException exception) {
+      LOGGER.debug("Cannot collect the status", exception);
+    }
+  }
+
+  private Report collectReport() {
+    Instant time = Instant.now();
+    NetworkStatus status = client.getNetworkStatus();
+    return new Report(status, history.recordStatus(status, time, client::getNetworkStatus));
+  }
+}

@@ -1,0 +1,24 @@
+// Requests to the gateway. Every error has a message that the page can show.
+
+const REQUEST_TIMEOUT_MS = 15_000;
+
+/** Returns the JSON at `path`, or throws an error with the response's `status`, if any. */
+export async function fetchJson(path, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const signal = AbortSignal.timeout(timeoutMs);
+  const throwConnectionError = () => {
+    throw new Error(signal.aborted ? "The gateway does not answer" : "The gateway is unreachable");
+  };
+  const response = await fetch(path, { headers, signal }).catch(throwConnectionError);
+  const text = await response.text().catch(throwConnectionError);
+  if (!response.headers.get("Content-Type")?.startsWith("application/json")) {
+    throw new Error(`A proxy answered with HTTP status ${response.status}`);
+  }
+  // JSON.parse would round a version above 2^53.
+  const body = JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
+  if (!response.ok) {
+    throw Object.assign(new Error(body.message), { status: response.status });
+  }
+  return body;
+}
