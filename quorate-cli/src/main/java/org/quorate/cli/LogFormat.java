@@ -1,12 +1,12 @@
 package org.quorate.cli;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableMap;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.logging.LogRecord;
+import org.quorate.gateway.json.JsonForms;
 
 /** The forms of a log record. In each, text from users and peers cannot start another record. */
 enum LogFormat {
@@ -29,18 +29,17 @@ enum LogFormat {
     String logger = String.valueOf(record.getLoggerName());
     Throwable thrown = record.getThrown();
     if (this == JSON) {
-      ObjectNode json =
-          JsonNodeFactory.instance
-              .objectNode()
+      ImmutableMap.Builder<String, String> fields =
+          ImmutableMap.<String, String>builder()
               .put("time", formatTime(record))
               .put("level", level)
               .put("logger", logger)
               .put("thread", Thread.currentThread().getName())
               .put("message", message);
       if (thrown != null) {
-        json.put("exception", Throwables.getStackTraceAsString(thrown));
+        fields.put("exception", Throwables.getStackTraceAsString(thrown));
       }
-      return json.toString();
+      return JsonForms.formatFields(fields.buildOrThrow());
     }
     String className = logger.substring(logger.lastIndexOf('.') + 1);
     StringBuilder text =

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
-import org.quorate.client.status.NetworkStatus;
 import org.quorate.gateway.http.ConcurrencyLimit;
 import org.quorate.gateway.http.Endpoint;
 import org.quorate.gateway.http.Exchange;
@@ -17,7 +16,6 @@ import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.http.Router;
 import org.quorate.gateway.http.WebServer;
-import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.metrics.GatewayMetrics;
 import org.quorate.gateway.metrics.MonitoringEndpoints;
 import org.quorate.gateway.metrics.StatusMetrics;
@@ -58,16 +56,16 @@ public final class Gateway implements AutoCloseable {
     addApiRoute("POST", "/v1/transactions/{id}/resolve", api::resolveOutcome);
     addApiRoute("GET", "/v1/locate", api::locateKey);
     addApiRoute(
-        "GET",
-        "/v1/status",
-        exchange -> exchange.sendJson(200, statusMonitor.formatStatus()));
+        "GET", "/v1/status", exchange -> exchange.sendJson(200, statusMonitor.formatStatus()));
     router.addRoute(
         "GET",
         "/v1/watch",
         guard.requireToken(watchLimit.limitEndpoint(new WatchEndpoint(client))));
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
-    Supplier<Optional<String>> networkProblem = Suppliers.memoizeWithExpiration(() -> probeNetwork(client), StatusMonitor.CACHE_DURATION)::get;
+    Supplier<Optional<String>> networkProblem =
+        Suppliers.memoizeWithExpiration(() -> probeNetwork(client), StatusMonitor.CACHE_DURATION)
+            ::get;
     MonitoringEndpoints.addHealthRoutes(
         router,
         () ->

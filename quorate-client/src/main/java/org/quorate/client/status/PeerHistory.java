@@ -4,12 +4,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quorate.protocol.Peer;
 
 /** Remembers the nodes that have stopped answering, which a status omits once they are replaced. */
@@ -37,7 +37,8 @@ public final class PeerHistory {
     Map<ByteString, Sighting> unlisted = new HashMap<>(missing);
     status.nodes().forEach(node -> unlisted.remove(node.peer().publicKey()));
     if (!unlisted.isEmpty()) {
-      List<Peer> peers = unlisted.values().stream().map(Sighting::peer).collect(Collectors.toList());
+      List<Peer> peers =
+          unlisted.values().stream().map(Sighting::peer).collect(Collectors.toList());
       missing.keySet().removeAll(indexReachableNodes(askPeers.apply(peers), time).keySet());
     }
     silentNodes =

@@ -1,7 +1,5 @@
 package org.quorate.gateway.json;
 
-import java.time.temporal.ChronoUnit;
-import org.quorate.client.status.PeerHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -10,9 +8,11 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.quorate.api.Outcome;
@@ -23,6 +23,7 @@ import org.quorate.client.ImportCounts;
 import org.quorate.client.status.NetworkActivity;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
+import org.quorate.client.status.PeerHistory;
 import org.quorate.client.status.ShardStatus;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -112,27 +113,32 @@ public final class JsonForms {
     return formatObject(
         json -> {
           writeStatus(json, status);
-          writeArray(json, "silent_nodes", silentNodes, node -> {
-            writePeer(json, node.peer());
-            json.writeStringField("last_seen", node.time().truncatedTo(ChronoUnit.SECONDS).toString());
-          });
+          writeArray(
+              json,
+              "silent_nodes",
+              silentNodes,
+              node -> {
+                writePeer(json, node.peer());
+                json.writeStringField(
+                    "last_seen", node.time().truncatedTo(ChronoUnit.SECONDS).toString());
+              });
         });
   }
 
   private static void writeStatus(JsonGenerator json, NetworkStatus status) throws IOException {
-          json.writeBooleanField("available", status.isAvailable());
-          json.writeBooleanField("at_target", status.isAtTarget());
-          json.writeNumberField("node_count", status.nodes().size());
-          json.writeNumberField("reachable_node_count", status.countReachableNodes());
-          json.writeNumberField("shard_count", status.shards().size());
-          json.writeArrayFieldStart("shards_without_quorum");
-          for (long shard : status.findShardsWithoutQuorum()) {
-            json.writeString(Shards.formatPrefix(shard));
-          }
-          json.writeEndArray();
-          writeArray(json, "shards", status.shards(), shard -> writeShard(json, shard));
-          writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));
-          writeActivity(json, status.computeActivity());
+    json.writeBooleanField("available", status.isAvailable());
+    json.writeBooleanField("at_target", status.isAtTarget());
+    json.writeNumberField("node_count", status.nodes().size());
+    json.writeNumberField("reachable_node_count", status.countReachableNodes());
+    json.writeNumberField("shard_count", status.shards().size());
+    json.writeArrayFieldStart("shards_without_quorum");
+    for (long shard : status.findShardsWithoutQuorum()) {
+      json.writeString(Shards.formatPrefix(shard));
+    }
+    json.writeEndArray();
+    writeArray(json, "shards", status.shards(), shard -> writeShard(json, shard));
+    writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));
+    writeActivity(json, status.computeActivity());
   }
 
   /** Returns the counts of an import, and the keys that it has left out. */
@@ -154,10 +160,16 @@ public final class JsonForms {
 
   /** Returns {@code {"error", "message"}}. */
   public static String formatError(String code, String message) {
+    return formatFields(ImmutableMap.of("error", code, "message", message));
+  }
+
+  /** Returns an object of strings and numbers. */
+  public static String formatFields(Map<String, ?> fields) {
     return formatObject(
         json -> {
-          json.writeStringField("error", code);
-          json.writeStringField("message", message);
+          for (Map.Entry<String, ?> field : fields.entrySet()) {
+            json.writeObjectField(field.getKey(), field.getValue());
+          }
         });
   }
 
