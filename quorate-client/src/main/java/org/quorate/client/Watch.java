@@ -1,10 +1,14 @@
 package org.quorate.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.KeyWatch;
 import org.slf4j.Logger;
@@ -15,13 +19,17 @@ public final class Watch implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
 
   private final Connection connection;
-  private final Consumer<Map<String, VersionedValue>> listener;
   private final KeyWatch keyWatch;
 
-  /** The newest snapshot that the listener has not received. */
-  private @Nullable Map<String, VersionedValue> pendingSnapshot;
+  /** Runs the calls of both listeners in order, off the event loop. */
+  private final Executor listenerCalls =
+      MoreExecutors.newSequentialExecutor(AsyncCalls::runInBackground);
 
-  private boolean isDelivering;
+  /** Accessed only through {@link #listenerCalls}, as is {@link #reportedState}. */
+  private Consumer<WatchState> stateListener = state -> {};
+
+  private WatchState reportedState = WatchState.CONNECTING;
+  private volatile WatchState state = WatchState.CONNECTING;
   private volatile boolean isClosed;
 
   /** Starts the watch. Called on the event loop. */
@@ -31,8 +39,45 @@ public final class Watch implements AutoCloseable {
       List<String> keys,
       Consumer<Map<String, VersionedValue>> listener) {
     this.connection = connection;
-    this.listener = listener;
-    this.keyWatch = session.startWatch(keys, this::offerSnapshot);
+    this.keyWatch =
+        session.startWatch(
+            keys,
+            new KeyWatch.Listener() {
+              @Override
+              public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {
+                callListener(() -> listener.accept(records));
+                callListener(() -> connection.executeTask(onConsumed));
+              }
+
+              @Override
+              public void handleState(WatchState newState) {
+                state = newState;
+                callListener(
+                    () -> {
+                      reportedState = newState;
+                      stateListener.accept(newState);
+                    });
+              }
+            });
+  }
+
+  /** Returns whether the watch currently learns of changes. */
+  public WatchState getState() {
+    return state;
+  }
+
+  /**
+   * Passes the current state to {@code listener}, and then each new one. It replaces an earlier
+   * state listener. Its calls and those of the snapshot listener never overlap. After an outage, a
+   * snapshot with the missed changes precedes {@link WatchState#CONNECTED}.
+   */
+  public void setStateListener(Consumer<WatchState> listener) {
+    requireNonNull(listener, "listener is null");
+    callListener(
+        () -> {
+          stateListener = listener;
+          listener.accept(reportedState);
+        });
   }
 
   /**
@@ -45,29 +90,17 @@ public final class Watch implements AutoCloseable {
     connection.executeTask(keyWatch::close);
   }
 
-  private synchronized void offerSnapshot(Map<String, VersionedValue> snapshot) {
-    pendingSnapshot = snapshot;
-    if (!isDelivering) {
-      isDelivering = true;
-      AsyncCalls.runInBackground(this::deliverSnapshots);
-    }
-  }
-
-  private synchronized @Nullable Map<String, VersionedValue> takeSnapshot() {
-    Map<String, VersionedValue> snapshot =
-        isClosed || connection.isClosed() ? null : pendingSnapshot;
-    pendingSnapshot = null;
-    isDelivering = snapshot != null;
-    return snapshot;
-  }
-
-  private void deliverSnapshots() {
-    for (var snapshot = takeSnapshot(); snapshot != null; snapshot = takeSnapshot()) {
-      try {
-        listener.accept(snapshot);
-      } catch (RuntimeException exception) {
-        LOGGER.warn("A watch listener failed; the watch continues", exception);
-      }
-    }
+  private void callListener(Runnable call) {
+    listenerCalls.execute(
+        () -> {
+          try {
+            if (!isClosed && !connection.isClosed()) {
+              call.run();
+            }
+          } catch (Throwable failure) {
+            // Kotlin throws checked exceptions undeclared, and a failed assertion is an Error.
+            LOGGER.error("A watch listener failed; the watch continues", failure);
+          }
+        });
   }
 }

@@ -18,7 +18,7 @@ public final class Limits {
   /** The largest sum of the keys and values that one transaction writes. */
   public static final int MAX_TRANSACTION_BYTES = 1024 * 1024;
 
-  /** The highest version that an import may restore; it leaves room for further commits. */
+  /** The highest version that an import or a write may ask for; 2^61 further commits fit. */
   public static final long MAX_IMPORTED_VERSION = 1L << 62;
 
   private Limits() {}
@@ -30,16 +30,21 @@ public final class Limits {
    */
   public static void checkImportedRecord(String key, VersionedValue record) {
     checkKey(key);
-    checkArgument(
-        record.getVersion() >= 0 && record.getVersion() <= MAX_IMPORTED_VERSION,
-        "version %s is outside [0, %s]",
-        record.getVersion(),
-        MAX_IMPORTED_VERSION);
+    checkRequestedVersion("version", record.getVersion());
     checkArgument(
         record.getSize() <= MAX_VALUE_BYTES,
         "value has %s bytes; the limit is %s",
         record.getSize(),
         MAX_VALUE_BYTES);
+  }
+
+  static void checkRequestedVersion(String name, long version) {
+    checkArgument(
+        version >= 0 && version <= MAX_IMPORTED_VERSION,
+        "%s %s is outside [0, %s]",
+        name,
+        version,
+        MAX_IMPORTED_VERSION);
   }
 
   /**

@@ -8,6 +8,8 @@ public enum RefusalKind {
   ABOVE_MAXIMUM(RefusalReason.GUARD),
   /** The value under an {@code add} is not a decimal 64-bit integer. */
   NOT_A_NUMBER(RefusalReason.GUARD),
+  /** The version of the record is near 2^63, which only release 0.1.0 permitted. */
+  VERSION_EXHAUSTED(RefusalReason.GUARD),
   /** An {@code append} would have exceeded {@link Limits#MAX_VALUE_BYTES}. */
   VALUE_TOO_LARGE(RefusalReason.GUARD),
   /** The record does not have the version that the request expects. */

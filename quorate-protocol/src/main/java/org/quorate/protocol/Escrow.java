@@ -66,7 +66,7 @@ public final class Escrow {
   /** Returns whether every guard in {@code claims}, which is not empty, holds in the worst case. */
   public static boolean permitsClaims(Vote.Base base, List<Claim> claims) {
     boolean isAppend = claims.get(0).getAppend();
-    if (!isAppend && !base.hasNumber()) {
+    if ((!isAppend && !base.hasNumber()) || Records.isVersionExhausted(base.getVersion())) {
       return false;
     }
     long lowest = isAppend ? base.getLength() : base.getNumber();

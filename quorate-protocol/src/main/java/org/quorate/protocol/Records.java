@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
@@ -25,6 +26,9 @@ public final class Records {
 
   /** Timestamps from peers are below this, so that sums of them cannot overflow. */
   public static final long TIMESTAMP_LIMIT = 1L << 62;
+
+  /** No commit follows a version above this. Only a store of release 0.1.0 can hold one. */
+  private static final long MAX_WRITABLE_VERSION = Limits.MAX_IMPORTED_VERSION + (1L << 61);
 
   private static final int MAX_NUMBER_LENGTH = 20;
 
@@ -71,6 +75,11 @@ public final class Records {
     long number = requireNonNull(parseNumber(record), "add on a value that is not an integer");
     return ByteString.copyFromUtf8(
         Long.toString(Math.addExact(number, change.getAdd().getDelta())));
+  }
+
+  /** Returns whether {@code version} is too close to an overflow for any commit to follow it. */
+  public static boolean isVersionExhausted(long version) {
+    return version < 0 || version > MAX_WRITABLE_VERSION;
   }
 
   /** Returns the version that follows {@code record} when {@code lock} commits. */

@@ -2,11 +2,15 @@ package org.quorate.node.owner;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.PinnedRows;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
@@ -20,18 +24,27 @@ import org.quorate.protocol.wire.ScanRequest;
  * Pins ranges and serves their pages.
  *
  * <p>A pin is a read of a whole range at one timestamp, in the epoch of the pin. The read marks
- * rise only at the first page or at the end of that epoch, when the timestamp is normally in the
- * past. Later epochs inherit the marks, so they commit nothing at or below it, and a former owner's
- * pages stay valid.
+ * rise only at the export's MARK step or at the end of that epoch. Later epochs inherit the marks,
+ * so they commit nothing at or below it, and a former owner's pages stay valid.
  */
 final class ExportService {
   private static final long MAX_LEASE_MILLIS = 300_000;
+  private static final int MAX_VALIDATION_COUNT = 64;
 
   private final OwnerContext context;
   private final PinnedRows pins;
+  private final WriteBarriers barriers;
 
-  ExportService(OwnerContext context) {
+  /**
+   * The latest timestamp at each export's first VALIDATE step. Commits resume then, so it also
+   * answers retransmissions and other ranges. A new role brings rows that it does not cover.
+   */
+  private final Map<Long, Long> validatedTimestamps = new BoundedMap<>(MAX_VALIDATION_COUNT);
+
+  ExportService(OwnerContext context, WriteBarriers barriers) {
     this.context = context;
+    this.barriers = barriers;
+    context.roles().addListener(role -> validatedTimestamps.clear());
     this.pins = context.rows().getPinnedRows();
     context.roles().addListener(this::raiseMarksOfShard);
   }
@@ -45,13 +58,17 @@ final class ExportService {
         timestamp > 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
     long leaseMillis = Math.min(request.getLeaseMillis(), MAX_LEASE_MILLIS);
     PinnedRows.Pin pin = pins.findPin(request.getPinId());
-    if (leaseMillis <= 0) {
+    if (request.getStep() == PinRequest.Step.DEFER && leaseMillis <= 0) {
+      barriers.removeBarrier(request.getBarrierId());
+    } else if (request.getStep() != PinRequest.Step.PIN) {
+      runStep(sender, message, leaseMillis);
+    } else if (leaseMillis <= 0) {
       pins.removePin(request.getPinId());
     } else if (pin != null) {
       pins.putPin(request.getPinId(), pin, leaseMillis);
       sendPinReply(sender, message, 0);
     } else if (message.getRequestId() != 0) {
-      createPin(sender, message, leaseMillis);
+      runStep(sender, message, leaseMillis);
     }
   }
 
@@ -83,31 +100,66 @@ final class ExportService {
     context.peer().sendReply(sender, message, Message.newBuilder().setScanReply(reply));
   }
 
-  private void createPin(Peer sender, Message message, long leaseMillis) {
+  private void runStep(Peer sender, Message message, long leaseMillis) {
     PinRequest request = message.getPinRequest();
     long start = Shards.getStart(request.getRange());
     Role role = context.gate().admitRequest(sender, message, start, request.getEpoch());
     if (role == null
         || role.getId().getEpoch() != request.getEpoch()
-        || !Shards.containsShard(role.getShard(), request.getRange())
-        || pins.isFull()) {
+        || !Shards.containsShard(role.getShard(), request.getRange())) {
       return;
     }
-    long latest = pins.getHighestRecordTimestamp();
-    for (LiveRow row : context.rows().getPendingRows(start, Shards.getEnd(request.getRange()))) {
-      latest = Math.max(latest, ReadService.findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+    long timestamp = request.getTimestamp();
+    long barrierId = request.getBarrierId();
+    long latest;
+    if (request.getStep() == PinRequest.Step.VALIDATE) {
+      latest = validatedTimestamps.computeIfAbsent(barrierId, unused -> findLatestTimestamp());
+      barriers.removeBarrier(barrierId);
+    } else {
+      latest = findLatestTimestamp();
     }
-    if (latest > request.getTimestamp()) {
+    if (latest > timestamp) {
       sendPinReply(sender, message, latest);
       return;
     }
-    long imageId = context.peer().environment().createId() >>> 2;
-    pins.putPin(
-        request.getPinId(),
-        new PinnedRows.Pin(imageId, request.getRange(), request.getTimestamp()),
-        leaseMillis);
-    context.readMarks().reserveMark(request.getTimestamp());
+    switch (request.getStep()) {
+      case PIN -> {
+        if (pins.isFull()) {
+          return;
+        }
+        long imageId = context.peer().environment().createId() >>> 2;
+        pins.putPin(
+            request.getPinId(),
+            new PinnedRows.Pin(imageId, request.getRange(), timestamp),
+            leaseMillis);
+        context.readMarks().reserveMark(timestamp);
+      }
+      case DEFER -> {
+        if (!validatedTimestamps.containsKey(barrierId)) {
+          barriers.putBarrier(barrierId, ImmutableSet.of(), timestamp, leaseMillis);
+        }
+      }
+      case MARK -> {
+        context.readMarks().raiseFloor(timestamp);
+        if (!context.readMarks().isDurable(timestamp)) {
+          // The request is retransmitted.
+          return;
+        }
+      }
+      default -> {}
+    }
     sendPinReply(sender, message, 0);
+  }
+
+  /** Returns the highest timestamp at which a commit of any record here may be acknowledged. */
+  private long findLatestTimestamp() {
+    long latest = pins.getHighestRecordTimestamp();
+    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
+      if (!Keys.isReceiptKey(row.getKey())) {
+        latest = Math.max(latest, ReadService.findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+      }
+    }
+    return latest;
   }
 
   private void sendPinReply(Peer sender, Message message, long latestTimestamp) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordAges;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -141,6 +142,9 @@ final class ReadService {
       admissions.releaseTurn(row, request.getAdmission().getPriority());
       return null;
     }
+    if (request.getLatestTimestampsOnly()) {
+      return createIncompleteAnswer(role, row, findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+    }
     if (timestamp == 0) {
       Record record =
           request.getOmitValues()
@@ -257,13 +261,17 @@ final class ReadService {
     return latest;
   }
 
-  private static ReadReply.Entry createAnswer(
+  private ReadReply.Entry createAnswer(
       Role role, LiveRow row, long timestamp, boolean inlinesValue) {
     if (row.getRecord().getTimestamp() > timestamp) {
       return createIncompleteAnswer(role, row, row.getRecord().getTimestamp());
     }
     ReadReply.Entry.Builder answer =
         ReadReply.Entry.newBuilder().setVoter(role.getVoter()).setRecord(row.getRecord());
+    if (row.getRecord().getVersion() > 0) {
+      answer.setAgeMillis(
+          context.rows().getPinnedRows().getRecordAges().getAgeMillis(row.getPosition()));
+    }
     int valueBytes = row.getRecord().getValue().size();
     if (valueBytes > LargeValues.MAX_INLINE_BYTES && !inlinesValue) {
       answer.setRecord(row.getRecord().toBuilder().clearValue()).setOmittedValueBytes(valueBytes);
@@ -300,6 +308,11 @@ final class ReadService {
     }
     if (byteCount > MAX_TIMED_REPLY_BYTES) {
       reply.clearHeldMillis();
+      for (int index = 0; index < reply.getEntriesCount(); index++) {
+        if (reply.getEntries(index).getAgeMillis() < RecordAges.MAX_AGE_MILLIS) {
+          reply.setEntries(index, reply.getEntries(index).toBuilder().clearAgeMillis());
+        }
+      }
     } else {
       reply.setNetworkTimeMillis(context.peer().clock().getMillis());
     }

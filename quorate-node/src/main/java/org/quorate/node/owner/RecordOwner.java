@@ -1,5 +1,6 @@
 package org.quorate.node.owner;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class RecordOwner implements LockService.Listener {
   private final OwnerContext context;
   private final ReadService reads;
   private final WatchService watches;
+  private final WriteBarriers barriers;
   private final ExportService exports;
   private final ValueCache values;
   private final EscrowQueue escrow;
@@ -50,7 +52,8 @@ public final class RecordOwner implements LockService.Listener {
     this.context = context;
     reads = new ReadService(context);
     watches = new WatchService(context);
-    exports = new ExportService(context);
+    barriers = new WriteBarriers(context.peer());
+    exports = new ExportService(context, barriers);
     values = new ValueCache(context);
     escrow = new EscrowQueue(context);
     locks = new LockService(context, escrow, this);
@@ -74,7 +77,17 @@ public final class RecordOwner implements LockService.Listener {
       case PIN_REQUEST -> exports.handlePinRequest(sender, message);
       case SCAN_REQUEST -> exports.handleScanRequest(sender, message);
       case WATCH_REQUEST -> watches.handleRequest(sender, message);
-      case LOCK_REQUEST -> handleLockRequest(sender, message);
+      case BARRIER_REQUEST -> barriers.handleRequest(message.getBarrierRequest());
+      case LOCK_REQUEST -> {
+        LockRequest request = message.getLockRequest();
+        LockService.checkRequest(request);
+        barriers.runAfterBarriers(
+            message,
+            Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),
+            request.getTimestamp(),
+            request.getCommitTimestamp(),
+            () -> handleLockRequest(sender, message));
+      }
       case ESCROW_REQUEST -> escrow.handleRequest(sender, message);
       case VALUE_OFFER -> values.handleOffer(sender, message);
       case VALUE_REQUEST -> values.handleValueRequest(sender, message);
@@ -128,7 +141,6 @@ public final class RecordOwner implements LockService.Listener {
   }
 
   private void handleLockRequest(Peer sender, Message received) {
-    LockService.checkRequest(received.getLockRequest());
     Message message = values.resolveReferences(received, () -> handleLockRequest(sender, received));
     LockRequest request = message.getLockRequest();
     long abandonedId = request.getAbandonedAttemptId();

@@ -51,6 +51,7 @@ public final class PinnedRows {
   private final NodeStore store;
   private final RowStore rows;
   private final Map<Long, Lease> leasesByPinId = new LinkedHashMap<>();
+  private final RecordAges ages;
   private long highestRecordTimestamp;
   private long writtenBound;
   private final CoalescedTask expiry;
@@ -64,12 +65,17 @@ public final class PinnedRows {
         new CoalescedTask(environment.scheduler(), SWEEP_INTERVAL_MILLIS, this::sweepCopies);
     this.store = store;
     this.rows = rows;
+    this.ages = new RecordAges(environment);
     writtenBound = store.getNumber(BOUND_KEY);
     highestRecordTimestamp = writtenBound;
     sweep.scheduleIf(true);
   }
 
-  /** Returns an upper bound of the timestamps of all records in the store. */
+  public RecordAges getRecordAges() {
+    return ages;
+  }
+
+  /** Returns an upper bound of the timestamps of all records in the store, receipts aside. */
   public long getHighestRecordTimestamp() {
     return highestRecordTimestamp;
   }
@@ -134,6 +140,10 @@ public final class PinnedRows {
 
   /** Runs before {@code next} replaces {@code record}; {@code next} is null for a deletion. */
   void handleChange(long position, Record record, Collection<Lock> locks, @Nullable Record next) {
+    if (Keys.isReceiptKey(record.getKey())) {
+      return;
+    }
+    ages.recordChange(position);
     long nextTimestamp = next == null ? Long.MAX_VALUE : next.getTimestamp();
     if (next != null && nextTimestamp > highestRecordTimestamp) {
       highestRecordTimestamp = nextTimestamp;
@@ -142,9 +152,7 @@ public final class PinnedRows {
         store.putNumber(BOUND_KEY, writtenBound);
       }
     }
-    if (leasesByPinId.isEmpty()
-        || Keys.isReceiptKey(record.getKey())
-        || (record.getVersion() == 0 && locks.isEmpty())) {
+    if (leasesByPinId.isEmpty() || (record.getVersion() == 0 && locks.isEmpty())) {
       return;
     }
     for (Pin pin : getPins()) {

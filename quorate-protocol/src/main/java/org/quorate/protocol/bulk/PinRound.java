@@ -13,8 +13,9 @@ import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PinRequest;
 
-/** Pins every position at one timestamp, each at a majority of one configuration. */
+/** Runs one step of an export on every position, each at a majority of one configuration. */
 final class PinRound {
   /** Receives the result of a round. */
   interface Listener {
@@ -29,16 +30,16 @@ final class PinRound {
 
   private final ClientSession session;
   private final PeerContext context;
-  private final long timestamp;
+  private final PinRequest template;
   private final Listener listener;
   private final List<RangePin> pins = new ArrayList<>();
   private final Set<Long> unpinnedRanges = new LinkedHashSet<>();
   private boolean isClosed;
 
-  PinRound(ClientSession session, long timestamp, Listener listener) {
+  PinRound(ClientSession session, PinRequest template, Listener listener) {
     this.session = session;
     this.context = session.getContext();
-    this.timestamp = timestamp;
+    this.template = template;
     this.listener = listener;
   }
 
@@ -58,10 +59,12 @@ final class PinRound {
         Iterables.transform(Iterables.limit(unpinnedRanges, 4), Shards::formatPrefix));
   }
 
-  /** Ends the round and releases its pins. */
+  /** Ends the round and releases its pins or barriers. */
   void close() {
     isClosed = true;
-    pins.forEach(pin -> pin.sendLease(0));
+    if (template.getLeaseMillis() > 0) {
+      pins.forEach(pin -> pin.sendLease(0));
+    }
     pins.clear();
   }
 
@@ -101,7 +104,7 @@ final class PinRound {
     PinCall(long range, ShardRoute route) {
       this.range = range;
       this.route = route;
-      this.pin = new RangePin(context, range, route, timestamp);
+      this.pin = new RangePin(context, range, route, template);
     }
 
     void start() {
@@ -138,8 +141,9 @@ final class PinRound {
       int ownerCount = route.owners().size();
       boolean isMoved = !route.equals(context.routes().findRoute(Shards.getStart(range)));
       isDecided = true;
-      // Each late owner is one spare owner less, so a later timestamp is worth another round.
-      if (lateCount > (ownerCount - pin.getQuorumSize()) / 2) {
+      int spareCount = ownerCount - pin.getQuorumSize();
+      // Each owner without the pin is one spare less, so a later timestamp is worth another round.
+      if (lateCount > (template.getStep() == PinRequest.Step.PIN ? spareCount / 2 : spareCount)) {
         listener.handleLate(latestTimestamp);
       } else if (pinnedCount >= pin.getQuorumSize()) {
         unpinnedRanges.remove(range);
@@ -148,7 +152,9 @@ final class PinRound {
         }
       } else if (isMoved || replyCount == ownerCount) {
         pins.remove(pin);
-        pin.sendLease(0);
+        if (template.getStep() == PinRequest.Step.PIN) {
+          pin.sendLease(0);
+        }
         if (lateCount > 0) {
           listener.handleLate(latestTimestamp);
         } else if (isMoved) {

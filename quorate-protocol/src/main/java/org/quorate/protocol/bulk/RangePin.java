@@ -24,17 +24,15 @@ final class RangePin {
   /** The owners that may have the pin, the most promising first. */
   private final List<Peer> owners;
 
-  RangePin(PeerContext context, long range, ShardRoute route, long timestamp) {
+  RangePin(PeerContext context, long range, ShardRoute route, PinRequest template) {
     this.context = context;
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
     this.request =
-        PinRequest.newBuilder()
+        template.toBuilder()
             .setPinId(context.environment().createId())
             .setRange(range)
             .setEpoch(route.getEpoch())
-            .setTimestamp(timestamp)
-            .setLeaseMillis(LEASE_MILLIS)
             .build();
   }
 

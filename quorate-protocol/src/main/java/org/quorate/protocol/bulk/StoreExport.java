@@ -1,8 +1,7 @@
 package org.quorate.protocol.bulk;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
@@ -18,6 +16,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -25,7 +24,9 @@ import org.quorate.protocol.wire.Record;
  *
  * <p>It first pins a timestamp slightly in the future at a majority of every shard. An owner
  * accepts only if nothing in its rows is above it, so the snapshot has every commit that was
- * acknowledged before. The scan starts once that time has passed, so it delays no commit.
+ * acknowledged before. It then raises the read marks of all shards, and confirms that nothing has
+ * committed above the timestamp yet. Every commit that the snapshot includes has therefore begun
+ * before any that it excludes is acknowledged. The owners defer such commits for that round trip.
  */
 public final class StoreExport {
   /** Receives the pages, and then exactly one of the other two calls. */
@@ -54,7 +55,10 @@ public final class StoreExport {
   private final Deque<Slice> slices = new ArrayDeque<>();
   private final Set<PageRead> reads = new LinkedHashSet<>();
   private final Map<Peer, Long> replyMillisByOwner = new HashMap<>();
-  private @Nullable PinRound round;
+
+  /** The round of each step that has started for the current timestamp, the pins first. */
+  private final List<PinRound> rounds = new ArrayList<>();
+
   private int activeSliceCount;
   private Timer pinDeadline = Timer.NONE;
   private Timer timer = Timer.NONE;
@@ -78,9 +82,10 @@ public final class StoreExport {
             timeoutMillis,
             () ->
                 fail(
-                    (round == null
+                    (rounds.isEmpty()
                             ? "no shard map"
-                            : "no quorum of the shards " + round.listUnpinnedPrefixes())
+                            : "no quorum of the shards "
+                                + rounds.get(rounds.size() - 1).listUnpinnedPrefixes())
                         + " within the timeout of "
                         + timeoutMillis
                         + " ms"));
@@ -88,7 +93,7 @@ public final class StoreExport {
         timeoutMillis,
         isFetched -> {
           if (isFetched && !isClosed) {
-            startRound(0, context.getSlowRoundTripMillis());
+            startSteps(0, 2 * context.getSlowRoundTripMillis());
           }
         });
   }
@@ -99,40 +104,65 @@ public final class StoreExport {
     pinDeadline.cancel();
     timer.cancel();
     reads.forEach(PageRead::cancel);
-    if (round != null) {
-      round.close();
-    }
+    closeRounds();
   }
 
-  private void startRound(long minTimestamp, long leadMillis) {
-    if (round != null) {
-      round.close();
-    }
+  private void closeRounds() {
+    rounds.forEach(PinRound::close);
+    rounds.clear();
+  }
+
+  /**
+   * No commit may pass the timestamp before the barriers stand, so it leads by {@code leadMillis}.
+   */
+  private void startSteps(long minTimestamp, long leadMillis) {
+    closeRounds();
     context.countEvent("export_pin_rounds");
-    long dueMillis = context.getMonotonicMillis() + leadMillis;
-    long timestamp = Math.max(minTimestamp, context.clock().getTimestamp()) + leadMillis * 1_000;
-    round =
+    startStep(
+        PinRequest.newBuilder()
+            .setBarrierId(context.environment().createId())
+            .setTimestamp(
+                Math.max(minTimestamp, context.clock().getTimestamp()) + leadMillis * 1_000)
+            .setLeaseMillis(RangePin.LEASE_MILLIS)
+            .build(),
+        leadMillis);
+  }
+
+  private void startStep(PinRequest request, long leadMillis) {
+    PinRound round =
         new PinRound(
             session,
-            timestamp,
+            request,
             new PinRound.Listener() {
               @Override
               public void handlePinned() {
-                pinDeadline.cancel();
-                long delayMillis = Math.max(dueMillis - context.getMonotonicMillis(), 0);
-                timer = context.schedule(delayMillis, StoreExport.this::startScan);
+                finishStep(request, leadMillis);
               }
 
               @Override
               public void handleLate(long latestTimestamp) {
-                startRound(latestTimestamp, Math.min(2 * leadMillis, MAX_LEAD_MILLIS));
+                startSteps(
+                    latestTimestamp,
+                    Math.max(leadMillis, Math.min(2 * leadMillis, MAX_LEAD_MILLIS)));
               }
             });
+    rounds.add(round);
     round.start();
   }
 
+  private void finishStep(PinRequest request, long leadMillis) {
+    if (request.getStep() == PinRequest.Step.VALIDATE) {
+      pinDeadline.cancel();
+      startScan();
+      return;
+    }
+    PinRequest.Builder next = request.toBuilder().setStepValue(request.getStepValue() + 1);
+    int leaseMillis = next.getStep() == PinRequest.Step.DEFER ? (int) (3 * leadMillis) : 0;
+    startStep(next.setLeaseMillis(leaseMillis).build(), leadMillis);
+  }
+
   private void startScan() {
-    List<RangePin> pins = requireNonNull(round).getPins();
+    List<RangePin> pins = rounds.get(0).getPins();
     int sliceCount = Integer.highestOneBit(Math.max(2 * MAX_PAGE_COUNT / pins.size(), 1));
     for (int index = 0; index < sliceCount; index++) {
       for (RangePin pin : pins) {
@@ -146,7 +176,7 @@ public final class StoreExport {
   }
 
   private void renewPins() {
-    requireNonNull(round).getPins().forEach(pin -> pin.sendLease(RangePin.LEASE_MILLIS));
+    rounds.get(0).getPins().forEach(pin -> pin.sendLease(RangePin.LEASE_MILLIS));
     timer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewPins);
   }
 
@@ -196,6 +226,7 @@ public final class StoreExport {
       for (Record record : records) {
         page.put(record.getKey().toStringUtf8(), Records.toVersionedValue(record));
       }
+      session.getCoordinator().getWatches().observeRecords(page);
       listener.handlePage(page, () -> continueAt(end));
     }
 

@@ -54,7 +54,7 @@ final class CallSnapshots {
     return fetch != null && fetch.read.getContendedKey() != null;
   }
 
-  /** Passes a snapshot of {@code keys} and the receipt, from the prefetch if it covers them. */
+  /** Passes a snapshot of {@code keys} and the receipt that reflects every commit so far. */
   void fetchRecords(
       Set<ByteString> keys,
       Set<ByteString> updateKeys,
@@ -62,9 +62,7 @@ final class CallSnapshots {
       Consumer<Map<ByteString, Record>> consumer) {
     Set<ByteString> allKeys = new LinkedHashSet<>(keys);
     allKeys.add(receiptKey);
-    if (fetch == null || !fetch.keys.containsAll(allKeys)) {
-      startFetch(allKeys, updateKeys, ignoredAttemptId);
-    }
+    startFetch(allKeys, updateKeys, ignoredAttemptId);
     requireNonNull(fetch).deliverTo(consumer);
   }
 
@@ -112,22 +110,16 @@ final class CallSnapshots {
 
   /** A snapshot for the current execution, or one started ahead for the next. */
   private final class Fetch {
-    private final Set<ByteString> keys;
     private final SnapshotRead read;
-    private @Nullable Map<ByteString, Record> records;
     private @Nullable Consumer<Map<ByteString, Record>> consumer;
 
     Fetch(Set<ByteString> keys, long ignoredAttemptId) {
-      this.keys = keys;
       this.read = new SnapshotRead(context, keys, this::handleRecords);
       read.ignoreAttempt(ignoredAttemptId, call::hasAttempt);
     }
 
     void deliverTo(Consumer<Map<ByteString, Record>> recipient) {
       consumer = recipient;
-      if (records != null) {
-        handleRecords(records);
-      }
     }
 
     private void handleRecords(@Nullable Map<ByteString, Record> result) {
@@ -139,7 +131,6 @@ final class CallSnapshots {
         }
         return;
       }
-      records = result;
       decisionShardReachable = read.hasWritableQuorum(receiptKey);
       timestamp = Math.max(timestamp, read.getTimestamp());
       Record receipt = requireNonNull(result.get(receiptKey));

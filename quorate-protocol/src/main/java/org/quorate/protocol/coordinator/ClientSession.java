@@ -1,13 +1,8 @@
 package org.quorate.protocol.coordinator;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.VersionedValue;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
@@ -21,9 +16,7 @@ import org.quorate.protocol.wire.StatusRequest;
 
 /** The protocol state of one client identity. Every method is called on the event loop. */
 public final class ClientSession implements MessageHandler {
-  private static final int MAX_WATCH_COUNT = 4_096;
 
-  private final List<KeyWatch> watches = new ArrayList<>();
   private final PeerContext context;
   private final BootstrapResolver resolver;
   private final RouteListing listing;
@@ -100,22 +93,15 @@ public final class ClientSession implements MessageHandler {
    *
    * @throws IllegalStateException if too many watches are open
    */
-  public KeyWatch startWatch(List<String> keys, Consumer<Map<String, VersionedValue>> listener) {
-    watches.removeIf(KeyWatch::isClosed);
-    checkState(
-        watches.size() < MAX_WATCH_COUNT,
-        "%s watches are open, which is the limit",
-        MAX_WATCH_COUNT);
-    KeyWatch watch = new KeyWatch(context, keys, listener);
-    watches.add(watch);
-    watch.renewSubscriptions();
+  public KeyWatch startWatch(List<String> keys, KeyWatch.Listener listener) {
+    KeyWatch watch = new KeyWatch(context, coordinator.getWatches(), keys, listener);
+    watch.start();
     return watch;
   }
 
   /** Renews every watch now, as is due after a sleep or a change of address. */
   public void renewWatches() {
-    watches.removeIf(KeyWatch::isClosed);
-    watches.forEach(KeyWatch::renewSubscriptions);
+    coordinator.getWatches().renewSubscriptions();
   }
 
   @Override

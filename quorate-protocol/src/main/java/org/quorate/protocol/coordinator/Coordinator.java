@@ -40,12 +40,17 @@ public final class Coordinator {
   private final PeerContext context;
   private final BoundIds ids;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
+  private final WatchRegistry watches = new WatchRegistry();
   private boolean isExemptFromShedding;
 
   /** Creates a coordinator with no call in progress. */
   public Coordinator(PeerContext context, String networkId) {
     this.context = context;
     this.ids = new BoundIds(context, networkId);
+  }
+
+  public WatchRegistry getWatches() {
+    return watches;
   }
 
   /**
@@ -93,16 +98,21 @@ public final class Coordinator {
       return;
     }
     Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
-    SnapshotRead read =
-        new SnapshotRead(
+    OrderedRead read =
+        new OrderedRead(
             context,
             new LinkedHashSet<>(encodeKeys(keys)),
             records -> {
               deadline.timer.cancel();
-              callback.accept(records == null ? null : decodeRecords(keys, records));
+              Map<String, VersionedValue> values =
+                  records == null ? null : decodeRecords(keys, records);
+              if (values != null) {
+                watches.observeRecords(values);
+              }
+              callback.accept(values);
             });
-    read.setSheddingRank(computeSheddingRank(keys.hashCode()));
-    deadline.startWhenConnected(keys, read::start, read::cancel);
+    int rank = computeSheddingRank(keys.hashCode());
+    deadline.startWhenConnected(keys, () -> read.start(rank), read::cancel);
   }
 
   /**
@@ -158,6 +168,7 @@ public final class Coordinator {
       long timeoutMillis,
       TransactionBody body,
       Consumer<TransactionResult> callback) {
+    ObservedBody observedBody = new ObservedBody(body, watches);
     boolean isFirstUse = ids.markUsed(id);
     TransactionCall call =
         new TransactionCall(
@@ -165,9 +176,10 @@ public final class Coordinator {
             id,
             isFirstUse,
             timeoutMillis,
-            body,
+            observedBody,
             result -> {
               firstCalls.remove(id);
+              observedBody.observeResult(result);
               if (!(result instanceof TransactionResult.Unknown)) {
                 ids.closeId(id);
               }
@@ -216,14 +228,18 @@ public final class Coordinator {
 
   /** Resolves {@code id} as an ID of this network. */
   void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+    ObservedBody body = new ObservedBody(TransactionContext::cancel, watches);
     TransactionCall call =
         new TransactionCall(
             context,
             id,
             /* isOnlyUse= */ false,
             timeoutMillis,
-            TransactionContext::cancel,
-            result -> callback.accept(getOutcome(result)));
+            body,
+            result -> {
+              body.observeResult(result);
+              callback.accept(getOutcome(result));
+            });
     connect(ImmutableList.of(), timeoutMillis, call::start);
   }
 

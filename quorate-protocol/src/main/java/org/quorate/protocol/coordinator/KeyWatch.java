@@ -4,17 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
@@ -30,18 +36,33 @@ import org.quorate.protocol.wire.WatchRequest;
  * therefore delays a result until the next renewal, and has no other effect.
  */
 public final class KeyWatch {
+  /** Receives the events of a watch, on the event loop. */
+  public interface Listener {
+    /** Passes a snapshot. The next one is read after {@code onConsumed} has run. */
+    void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed);
+
+    /** Passes each new state. The first state, {@code CONNECTING}, is not passed. */
+    void handleState(WatchState state);
+  }
+
   /** Below the 30 s after which many NAT devices forget a UDP mapping. */
   private static final int RENEWAL_INTERVAL_MILLIS = 20_000;
 
-  private static final int LEASE_MILLIS = RENEWAL_INTERVAL_MILLIS * 3 / 2;
-  private static final long RETRY_DELAY_MILLIS = 1_000;
+  /** Outlasts a rotation through all owners. */
+  private static final int LEASE_MILLIS = RENEWAL_INTERVAL_MILLIS * 9 / 2;
+
+  private static final long MIN_SUBSCRIPTION_TIMEOUT_MILLIS = 3_000;
+  private static final long MIN_RETRY_DELAY_MILLIS = 1_000;
+  private static final long MAX_RETRY_DELAY_MILLIS = 3_600_000;
   private static final long CLOCK_TIMEOUT_MILLIS = 8_000;
 
   private final PeerContext context;
+  private final WatchRegistry registry;
   private final List<String> keys;
   private final Set<ByteString> encodedKeys;
-  private final Consumer<Map<String, VersionedValue>> listener;
-  private final SnapshotRead read;
+  private final Listener listener;
+  private final OrderedRead read;
+  private final OwnerRotation rotation;
   private final long watchId;
 
   /** For each key, the highest commit timestamp that an owner has reported. */
@@ -49,25 +70,37 @@ public final class KeyWatch {
 
   private final Set<ByteString> unsubscribedKeys = new LinkedHashSet<>();
 
+  /** The keys for which an owner in the latest quorum has rejected the subscription. */
+  private final Set<ByteString> rejectedKeys = new LinkedHashSet<>();
+
+  /** The owners that have answered a renewal while the watch is disconnected. */
+  private final Set<Peer> reachableOwners = new HashSet<>();
+
   /** The latest snapshot; empty before the first. */
   private Map<ByteString, Record> records = ImmutableMap.of();
 
+  private WatchState state = WatchState.CONNECTING;
+  private long stateChangeMillis;
   private @Nullable SubscriptionCall subscriptionCall;
   private Timer renewalTimer = Timer.NONE;
 
-  /** True during a read and during the delay before a retry. */
-  private boolean isReading;
+  /** Set during the delay that follows a failure. */
+  private @Nullable Timer retryTimer;
 
+  private boolean isReading;
+  private boolean isDelivering;
   private boolean isClosed;
 
-  KeyWatch(PeerContext context, List<String> keys, Consumer<Map<String, VersionedValue>> listener) {
-
+  KeyWatch(PeerContext context, WatchRegistry registry, List<String> keys, Listener listener) {
     checkArgument(!keys.isEmpty(), "a watch needs at least 1 key");
     this.context = context;
+    this.registry = registry;
     this.keys = keys;
     this.encodedKeys = new LinkedHashSet<>(Coordinator.encodeKeys(keys));
     this.listener = listener;
-    this.read = new SnapshotRead(context, encodedKeys, this::handleSnapshot);
+    this.read = new OrderedRead(context, encodedKeys, this::handleSnapshot);
+    this.rotation = new OwnerRotation(context.routes());
+    registry.addWatch(this);
     this.watchId = context.requester().registerHandler(this::handleNotice);
   }
 
@@ -76,30 +109,83 @@ public final class KeyWatch {
     isClosed = true;
     read.cancel();
     renewalTimer.cancel();
+    cancelRetry();
     closeSubscriptionCall();
+    registry.removeWatch(this);
     context.requester().unregisterHandler(watchId);
   }
 
-  boolean isClosed() {
-    return isClosed;
+  void start() {
+    renewalTimer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewAtNextOwners);
+    renewSubscriptions();
   }
 
-  /** Starts the watch, or subscribes to every key anew. */
+  List<String> getKeys() {
+    return keys;
+  }
+
+  /** Keeps the read in progress from delivering a version of {@code key} below {@code version}. */
+  void requireVersion(String key, long version) {
+    read.requireVersion(ByteString.copyFromUtf8(key), version);
+  }
+
+  /** Subscribes to every key anew at a quorum, without waiting for a pending retry. */
   void renewSubscriptions() {
-    renewalTimer.cancel();
-    renewalTimer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewSubscriptions);
+    cancelRetry();
     closeSubscriptionCall();
     unsubscribedKeys.addAll(encodedKeys);
-    advanceState();
+    startNextCall();
   }
 
-  private void advanceState() {
-    if (isClosed || isReading) {
+  private void renewAtNextOwners() {
+    renewalTimer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewAtNextOwners);
+    if (state == WatchState.POLLING) {
+      renewSubscriptions();
+      return;
+    }
+    // A timeout of one slow round trip permits no retransmission.
+    int roundTripCount = state == WatchState.DISCONNECTED ? 1 : 2;
+    rotation
+        .selectOwners(encodedKeys, reachableOwners)
+        .forEach(
+            (owner, ownedKeys) ->
+                context
+                    .requester()
+                    .call(
+                        owner,
+                        createRequest(ownedKeys),
+                        /* expectedReplyBytes= */ 0,
+                        roundTripCount * context.getSlowRoundTripMillis(),
+                        reply -> handleRenewalReply(owner, reply)));
+  }
+
+  /** One owner decides nothing: a reply that contradicts the state makes the watch ask a quorum. */
+  private void handleRenewalReply(Peer owner, @Nullable Message reply) {
+    if (reply != null) {
+      reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
+      handleNotice(owner, reply);
+    }
+    boolean contradictsState =
+        state == WatchState.DISCONNECTED
+            ? reply != null && reachableOwners.add(owner)
+            : reply == null
+                || !reply.hasWatchReply()
+                || Iterables.any(
+                    reply.getWatchReply().getEntriesList(), WatchReply.Entry::getRejected);
+    if (contradictsState && subscriptionCall == null) {
+      renewSubscriptions();
+    }
+  }
+
+  private void startNextCall() {
+    if (isClosed || isReading || retryTimer != null) {
       return;
     }
     if (isOutdated()) {
-      isReading = true;
-      context.resolver().synchronizeClock(CLOCK_TIMEOUT_MILLIS, this::startRead);
+      if (!isDelivering) {
+        isReading = true;
+        context.resolver().synchronizeClock(keys, CLOCK_TIMEOUT_MILLIS, this::startRead);
+      }
     } else if (subscriptionCall == null && !unsubscribedKeys.isEmpty()) {
       subscriptionCall = new SubscriptionCall();
       unsubscribedKeys.clear();
@@ -122,37 +208,77 @@ public final class KeyWatch {
       return;
     }
     if (isSynchronized) {
-      read.start();
+      read.start(SheddingRanks.EXEMPT);
     } else {
       handleSnapshot(null);
     }
   }
 
   private void handleSnapshot(@Nullable Map<ByteString, Record> snapshot) {
-    if (snapshot == null || snapshot.equals(records)) {
-      if (snapshot != null) {
-        // No quorum has the reported commit, as after a recovery with data loss.
-        unsubscribedKeys.addAll(encodedKeys);
-        reportedTimestamps.clear();
-      }
-      context.schedule(RETRY_DELAY_MILLIS, this::finishRead);
+    isReading = false;
+    closeSubscriptionCall();
+    if (snapshot == null) {
+      handleUnavailable();
       return;
     }
-    for (ByteString key : encodedKeys) {
-      if (!Objects.equals(snapshot.get(key), records.get(key))) {
-        unsubscribedKeys.add(key);
-      }
+    if (snapshot.equals(records)) {
+      // No quorum has the reported commit, as after a recovery with data loss.
+      reportedTimestamps.clear();
+      scheduleRetry(MIN_RETRY_DELAY_MILLIS);
+    } else {
+      unsubscribedKeys.addAll(Maps.difference(snapshot, records).entriesDiffering().keySet());
+      unsubscribedKeys.removeAll(rejectedKeys);
+      records = snapshot;
+      isDelivering = true;
+      context.countEvent("watch_snapshots");
+      Map<String, VersionedValue> decoded = Coordinator.decodeRecords(keys, snapshot);
+      registry.observeRecords(decoded);
+      listener.handleSnapshot(decoded, this::finishDelivery);
     }
-    records = snapshot;
-    closeSubscriptionCall();
-    context.countEvent("watch_snapshots");
-    listener.accept(Coordinator.decodeRecords(keys, snapshot));
-    finishRead();
+    handleAvailable();
+    startNextCall();
   }
 
-  private void finishRead() {
-    isReading = false;
-    advanceState();
+  private void finishDelivery() {
+    isDelivering = false;
+    startNextCall();
+  }
+
+  private void handleAvailable() {
+    reachableOwners.clear();
+    setState(rejectedKeys.isEmpty() ? WatchState.CONNECTED : WatchState.POLLING);
+  }
+
+  /** The delay grows with the outage. Renewals go on meanwhile, and notice an owner's return. */
+  private void handleUnavailable() {
+    setState(WatchState.DISCONNECTED);
+    long outageMillis = context.getMonotonicMillis() - stateChangeMillis;
+    scheduleRetry(
+        Longs.constrainToRange(outageMillis / 2, MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS));
+    if (rotation.containsQuorums(encodedKeys, reachableOwners)) {
+      // Some of these owners have failed again, so the renewals have to include them.
+      reachableOwners.clear();
+    }
+  }
+
+  private void setState(WatchState newState) {
+    if (state != newState && !isClosed) {
+      state = newState;
+      stateChangeMillis = context.getMonotonicMillis();
+      listener.handleState(newState);
+    }
+  }
+
+  private void scheduleRetry(long delayMillis) {
+    cancelRetry();
+    retryTimer = context.schedule(delayMillis, this::renewSubscriptions);
+  }
+
+  private void cancelRetry() {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+    }
   }
 
   private void handleNotice(Peer sender, Message message) {
@@ -164,7 +290,21 @@ public final class KeyWatch {
         unsubscribedKeys.add(entry.getKey());
       }
     }
-    advanceState();
+    startNextCall();
+  }
+
+  private Message.Builder createRequest(List<ByteString> ownedKeys) {
+    WatchRequest.Builder request =
+        WatchRequest.newBuilder().setWatchId(watchId).setLeaseMillis(LEASE_MILLIS);
+    for (ByteString key : ownedKeys) {
+      ShardRoute route = context.routes().findRoute(Keys.computePosition(key));
+      request.addEntries(
+          WatchRequest.Entry.newBuilder()
+              .setKey(key)
+              .setEpoch(route == null ? 0 : route.getEpoch())
+              .setKnownTimestamp(getKnownTimestamp(key)));
+    }
+    return Message.newBuilder().setWatchRequest(request);
   }
 
   /** Ends the call in progress, and leaves the keys that it has not subscribed to the next one. */
@@ -174,6 +314,10 @@ public final class KeyWatch {
       for (QuorumCall.Target<WatchReply.Entry> target : subscriptionCall.getTargets()) {
         if (!target.getTally().hasQuorum()) {
           unsubscribedKeys.add(target.getKey());
+        } else if (target.getTally().countReplies(WatchReply.Entry::getRejected) > 0) {
+          rejectedKeys.add(target.getKey());
+        } else {
+          rejectedKeys.remove(target.getKey());
         }
       }
       subscriptionCall = null;
@@ -182,22 +326,18 @@ public final class KeyWatch {
 
   /** Subscribes at a quorum, which includes an owner that holds a lock of any later commit. */
   private final class SubscriptionCall extends QuorumCall<WatchReply.Entry> {
+    private final long deadlineMillis;
+
     SubscriptionCall() {
       super(KeyWatch.this.context, unsubscribedKeys, entry -> true);
+      deadlineMillis =
+          context.getMonotonicMillis()
+              + Math.max(MIN_SUBSCRIPTION_TIMEOUT_MILLIS, 8 * context.getSlowRoundTripMillis());
     }
 
     @Override
     protected Message.Builder buildRequest(List<Target<WatchReply.Entry>> owned) {
-      WatchRequest.Builder request =
-          WatchRequest.newBuilder().setWatchId(watchId).setLeaseMillis(LEASE_MILLIS);
-      for (Target<WatchReply.Entry> target : owned) {
-        request.addEntries(
-            WatchRequest.Entry.newBuilder()
-                .setKey(target.getKey())
-                .setEpoch(target.getEpoch())
-                .setKnownTimestamp(getKnownTimestamp(target.getKey())));
-      }
-      return Message.newBuilder().setWatchRequest(request);
+      return createRequest(Lists.transform(owned, Target::getKey));
     }
 
     @Override
@@ -209,6 +349,18 @@ public final class KeyWatch {
         closeSubscriptionCall();
       }
       handleNotice(sender, message);
+      // After an outage, a watch that has missed a commit is connected once it has delivered it.
+      if (isComplete() && !(state == WatchState.DISCONNECTED && isOutdated())) {
+        handleAvailable();
+      }
+    }
+
+    @Override
+    protected void handleTimeout() {
+      if (context.getMonotonicMillis() >= deadlineMillis && !isReading) {
+        closeSubscriptionCall();
+        handleUnavailable();
+      }
     }
   }
 }

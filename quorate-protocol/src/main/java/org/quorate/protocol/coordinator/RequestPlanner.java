@@ -72,6 +72,20 @@ final class RequestPlanner {
   /** Describes a guard of {@code request} that breaks on {@code records}, or null. */
   static @Nullable FailedCondition findBrokenGuard(
       TransactionRequest request, Map<ByteString, Record> records) {
+    Map<String, Long> versions = new LinkedHashMap<>(request.getExpectedVersions());
+    records.forEach((key, record) -> versions.put(key.toStringUtf8(), record.getVersion()));
+    for (Map.Entry<String, Long> entry : versions.entrySet()) {
+      if (Records.isVersionExhausted(entry.getValue())) {
+        return new FailedCondition(
+            RefusalKind.VERSION_EXHAUSTED,
+            entry.getKey(),
+            "no commit can follow version "
+                + entry.getValue()
+                + " of key \""
+                + entry.getKey()
+                + "\"");
+      }
+    }
     for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
       Record record = records.get(ByteString.copyFromUtf8(entry.getKey()));
       Write write = entry.getValue();

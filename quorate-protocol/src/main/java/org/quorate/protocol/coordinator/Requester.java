@@ -86,7 +86,17 @@ public final class Requester {
       Message.Builder request,
       long timeoutMillis,
       Consumer<@Nullable Message> callback) {
-    Call call = new Call(peer, request, timeoutMillis, callback);
+    return call(peer, request, EXPECTED_REPLY_BYTES, timeoutMillis, callback);
+  }
+
+  /** Makes such a call with only the padding that a reply of {@code expectedReplyBytes} needs. */
+  Timer call(
+      Peer peer,
+      Message.Builder request,
+      int expectedReplyBytes,
+      long timeoutMillis,
+      Consumer<@Nullable Message> callback) {
+    Call call = new Call(peer, request, expectedReplyBytes, timeoutMillis, callback);
     call.transmit();
     return call;
   }
@@ -94,6 +104,7 @@ public final class Requester {
   private final class Call implements MessageHandler, Timer {
     private final Peer peer;
     private final Message request;
+    private final int expectedReplyBytes;
     private final long startMillis = environment.getMonotonicMillis();
     private final long timeoutMillis;
     private final Consumer<@Nullable Message> callback;
@@ -103,9 +114,11 @@ public final class Requester {
     Call(
         Peer peer,
         Message.Builder request,
+        int expectedReplyBytes,
         long timeoutMillis,
         Consumer<@Nullable Message> callback) {
       this.peer = peer;
+      this.expectedReplyBytes = expectedReplyBytes;
       this.timeoutMillis = timeoutMillis;
       this.callback = callback;
       this.request = request.setRequestId(registerHandler(this)).build();
@@ -121,7 +134,7 @@ public final class Requester {
         callback.accept(null);
         return;
       }
-      environment.network().send(peer, request, EXPECTED_REPLY_BYTES);
+      environment.network().send(peer, request, expectedReplyBytes);
       long delayMillis = Math.min(getRetransmitMillis(++sendCount), remainingMillis);
       timer = environment.scheduler().schedule(Math.max(delayMillis, 0), this::transmit);
     }

@@ -59,6 +59,7 @@ public final class SnapshotRead {
   private final Set<ByteString> inlineKeys = new HashSet<>();
 
   private @Nullable Round round;
+  private VersionAges ages;
 
   /** True if repairs carry even large values, because this peer is an owner that folds updates. */
   private boolean isFold;
@@ -79,6 +80,7 @@ public final class SnapshotRead {
     this.locks =
         new LockResolver(context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
     this.callback = callback;
+    this.ages = new VersionAges(context);
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
   }
 
@@ -134,13 +136,19 @@ public final class SnapshotRead {
 
   /** Starts a read that reflects every commit acknowledged so far. */
   public void start() {
+    start(/* minTimestamp= */ 0);
+  }
+
+  /** Starts such a read at {@code minTimestamp} or later. */
+  void start(long minTimestamp) {
+    ages = new VersionAges(context);
     for (ByteString key : keys) {
       freshnessTallies.put(key, new QuorumTally<>(timestamp -> true));
     }
     // A writer needs the versions of attempts that have just started, whose timestamps lie ahead.
     long leadMillis =
         updateKeys.isEmpty() ? 0 : context.requester().getRoundTrip().getMeanMillis() / 3;
-    startAt(context.clock().getTimestamp() + leadMillis * 1_000);
+    startAt(Math.max(minTimestamp, context.clock().getTimestamp() + leadMillis * 1_000));
   }
 
   /** Starts a read at {@code timestamp} or later, which may be stale, and repairs all owners. */
@@ -171,6 +179,11 @@ public final class SnapshotRead {
   boolean hasWritableQuorum(ByteString key) {
     return round != null
         && round.getTarget(key).getTally().hasQuorum(entry -> !entry.getDiskStalled());
+  }
+
+  /** Returns whether {@code record} is known to have been committed before this read began. */
+  boolean precedesStart(Record record) {
+    return ages.precedesStart(record);
   }
 
   /** Ends the read without a callback. */
@@ -235,6 +248,7 @@ public final class SnapshotRead {
     protected void handleReply(Peer sender, Message message) {
       ReadReply reply = message.getReadReply();
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
+      ages.addReply(reply);
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         if (entry.getOmittedValueBytes() > 0) {
           downloads.addSource(sender, entry);

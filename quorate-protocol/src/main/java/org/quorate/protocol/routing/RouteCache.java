@@ -1,5 +1,7 @@
 package org.quorate.protocol.routing;
 
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
 
@@ -30,6 +34,12 @@ public final class RouteCache {
       }
     }
     return null;
+  }
+
+  /** Returns the owners of {@code key}, or none if its route is not known. */
+  public List<Peer> findOwners(ByteString key) {
+    ShardRoute route = findRoute(Keys.computePosition(key));
+    return route == null ? ImmutableList.of() : route.owners();
   }
 
   /**

@@ -17,6 +17,7 @@ public final class CallRecorder {
   private final long startMicros;
   private final List<Execution> executions = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private long executionStartMicros;
   private long readEndMicros;
 
   CallRecorder(HistoryRecorder recorder, long client, TransactionId id) {
@@ -24,6 +25,7 @@ public final class CallRecorder {
     this.client = client;
     this.id = id;
     startMicros = recorder.getMicros();
+    executionStartMicros = startMicros;
     readEndMicros = startMicros;
   }
 
@@ -32,6 +34,7 @@ public final class CallRecorder {
     if (!reads.isEmpty()) {
       endExecution(null);
     }
+    executionStartMicros = recorder.getMicros();
   }
 
   /** Records {@code records}, which a read of the current execution has just returned. */
@@ -66,7 +69,7 @@ public final class CallRecorder {
   }
 
   private void endExecution(@Nullable Request request) {
-    executions.add(new Execution(readEndMicros, reads, request));
+    executions.add(new Execution(executionStartMicros, readEndMicros, reads, request));
     reads.clear();
   }
 }

@@ -66,6 +66,12 @@ public final class HistoryRecorder {
         new Operation.Snapshot(client, startMicros, getMicros(), convertReads(records)));
   }
 
+  /** Records that a watch is delivering {@code records}. */
+  public void recordWatchEvent(long client, long startMicros, Map<String, VersionedValue> records) {
+    recordOperation(
+        new Operation.WatchEvent(client, startMicros, getMicros(), convertReads(records)));
+  }
+
   /** Records a resolution of {@code id} that has just returned {@code outcome}. */
   public void recordResolution(long client, TransactionId id, long startMicros, Outcome outcome) {
     recordOperation(new Operation.Resolution(client, id.uuid(), startMicros, getMicros(), outcome));

@@ -25,6 +25,7 @@ import org.quorate.protocol.Shards;
   @JsonSubTypes.Type(value = Operation.ConservedSum.class, name = "conserved_sum"),
   @JsonSubTypes.Type(value = Operation.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Operation.Snapshot.class, name = "snapshot"),
+  @JsonSubTypes.Type(value = Operation.WatchEvent.class, name = "watch_event"),
   @JsonSubTypes.Type(value = Operation.Resolution.class, name = "resolution"),
   @JsonSubTypes.Type(value = Operation.Settlement.class, name = "settlement"),
   @JsonSubTypes.Type(value = Operation.Outage.class, name = "outage"),
@@ -90,6 +91,19 @@ public sealed interface Operation {
       implements Operation {
     /** Validates the fields. */
     public Snapshot {
+      checkInterval(startMicros, endMicros);
+      reads = copyReads(reads);
+    }
+  }
+
+  /**
+   * A snapshot that a watch delivered at {@code endMicros}. It is no older than anything that its
+   * client had read or committed by then.
+   */
+  record WatchEvent(long client, long startMicros, long endMicros, List<Read> reads)
+      implements Operation {
+    /** Validates the fields. */
+    public WatchEvent {
       checkInterval(startMicros, endMicros);
       reads = copyReads(reads);
     }

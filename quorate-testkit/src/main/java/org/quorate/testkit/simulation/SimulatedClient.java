@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,6 +20,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
 import org.quorate.client.revival.Revival;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.status.NetworkStatus;
@@ -177,19 +177,33 @@ public final class SimulatedClient extends SimulatedPeer {
   /** Starts a watch, whose every snapshot must be as new as the previous one's end. */
   public PendingResult<KeyWatch> startWatch(
       List<String> keys, Consumer<Map<String, VersionedValue>> listener) {
-    AtomicLong startMicros = new AtomicLong(recorder.getMicros());
-    return startOperation(
-        callback ->
-            callback.accept(
-                session.startWatch(
-                    keys,
-                    records -> {
-                      recorder.recordSnapshot(
-                          getHost().getIndex(),
-                          startMicros.getAndSet(recorder.getMicros()),
-                          records);
-                      listener.accept(records);
-                    })));
+    return startWatch(keys, listener, state -> {});
+  }
+
+  /** Starts such a watch, and passes its changes of state to {@code stateListener}. */
+  public PendingResult<KeyWatch> startWatch(
+      List<String> keys,
+      Consumer<Map<String, VersionedValue>> listener,
+      Consumer<WatchState> stateListener) {
+    KeyWatch.Listener recordingListener =
+        new KeyWatch.Listener() {
+          private long startMicros = recorder.getMicros();
+
+          @Override
+          public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {
+            recorder.recordWatchEvent(getHost().getIndex(), startMicros, records);
+            startMicros = recorder.getMicros();
+            listener.accept(records);
+            onConsumed.run();
+          }
+
+          @Override
+          public void handleState(WatchState state) {
+            logEvent("has a watch in state " + state);
+            stateListener.accept(state);
+          }
+        };
+    return startOperation(callback -> callback.accept(session.startWatch(keys, recordingListener)));
   }
 
   /** The records of an export, and its problem if it failed. */

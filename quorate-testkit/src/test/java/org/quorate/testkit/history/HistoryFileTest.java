@@ -56,6 +56,7 @@ class HistoryFileTest {
             .build());
     call.finishWithResult(new TransactionResult.Refused(ID, RefusalReason.GUARD, ""));
     recorder.recordSnapshot(7, 0, createRecord("ledger/1", 1, "\u20ac"));
+    recorder.recordWatchEvent(7, 0, Map.of("absent", new VersionedValue(0, null)));
     recorder.recordResolution(7, ID, 0, Outcome.ABORTED);
     recorder.recordOperation(
         new Operation.Settlement(ID.uuid(), 0, Operation.NEVER, Outcome.UNKNOWN));

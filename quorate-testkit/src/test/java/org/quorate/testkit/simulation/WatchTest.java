@@ -109,8 +109,8 @@ class WatchTest {
         });
 
     cluster.runFor(Duration.ofMinutes(1));
-    // 3 renewals at no more than 7 owners of each key.
-    assertThat(messages).allMatch(Message::hasWatchRequest).hasSizeBetween(3 * 7, 3 * 14);
+    // 3 renewals at 2 owners of each key.
+    assertThat(messages).allMatch(Message::hasWatchRequest).hasSizeBetween(3 * 2, 3 * 4);
 
     watcher.execute(watch::close);
     messages.clear();

@@ -15,6 +15,10 @@ final class Candidate implements Evidence {
   final TransactionHistory transaction;
   final CallSummary call;
   final List<Access> accesses;
+
+  /** When the execution began that submitted the request. */
+  final long startMicros;
+
   final long submitMicros;
   boolean committed;
   @Nullable Exclusion exclusion;
@@ -28,9 +32,15 @@ final class Candidate implements Evidence {
   /** Why a request cannot have committed, and the rule that is broken if it has. */
   record Exclusion(Rule rule, String reason, Object cause) {}
 
-  Candidate(TransactionHistory transaction, CallSummary call, long submitMicros, int recordCount) {
+  Candidate(
+      TransactionHistory transaction,
+      CallSummary call,
+      long startMicros,
+      long submitMicros,
+      int recordCount) {
     this.transaction = transaction;
     this.call = call;
+    this.startMicros = startMicros;
     this.submitMicros = submitMicros;
     accesses = new ArrayList<>(recordCount);
   }

@@ -139,12 +139,15 @@ final class FreshnessCheck {
 
   private void checkRead(Observation read) {
     long startMicros = read.readSet().startMicros;
+    // The client does not see when a watch's read starts, only when it is delivered.
+    long clientMicros =
+        read.readSet().kind == ReadSet.Kind.WATCH_EVENT ? read.readSet().endMicros : startMicros;
     Bound bound = earliestBound;
-    if (bound == null || bound.micros() >= startMicros) {
+    if (bound == null || bound.micros() >= clientMicros) {
       return;
     }
     Bound clientBound = boundsByClient.get(read.readSet().client);
-    if (clientBound != null && clientBound.micros() < startMicros) {
+    if (clientBound != null && clientBound.micros() < clientMicros) {
       findings.addViolation(Rule.VERSION_DECREASED, "%s follows %s", read, clientBound.evidence());
     } else if (timeline.isBefore(bound.micros(), startMicros)) {
       findings.addViolation(

@@ -62,6 +62,16 @@ final class HistoryIndex {
               null,
               snapshot.reads().size()),
           snapshot.reads());
+    } else if (operation instanceof Operation.WatchEvent event) {
+      addReads(
+          new ReadSet(
+              ReadSet.Kind.WATCH_EVENT,
+              event.client(),
+              event.startMicros(),
+              event.endMicros(),
+              null,
+              event.reads().size()),
+          event.reads());
     } else if (operation instanceof Operation.Resolution resolution) {
       updateTransaction(resolution.id(), transaction -> addResolution(transaction, resolution));
     } else if (operation instanceof Operation.Settlement settlement) {
@@ -131,12 +141,12 @@ final class HistoryIndex {
     List<ReadSet> readSets = new ArrayList<>();
     Candidate candidate = null;
     for (Execution execution : call.executions()) {
-      // A rerun may get records that were fetched before it began, so reads date from the call.
+      long startMicros = Math.max(call.startMicros(), execution.startMicros());
       ReadSet readSet =
           new ReadSet(
               ReadSet.Kind.EXECUTION,
               call.client(),
-              call.startMicros(),
+              startMicros,
               execution.readEndMicros(),
               transaction,
               execution.reads().size());
@@ -147,6 +157,7 @@ final class HistoryIndex {
             new Candidate(
                 transaction,
                 summary,
+                startMicros,
                 execution.request().submitMicros(),
                 execution.request().writes().size());
         addAccesses(candidate, readSet, execution.request());

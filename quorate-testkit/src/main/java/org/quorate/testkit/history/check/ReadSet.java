@@ -13,6 +13,7 @@ final class ReadSet implements Evidence {
   /** The operation that made the reads. */
   enum Kind {
     SNAPSHOT,
+    WATCH_EVENT,
     EXECUTION,
     AUDIT
   }

@@ -39,7 +39,9 @@ public enum Rule {
   /** No order of the commits agrees with both the versions and real time. */
   COMMIT_CYCLE(Promise.SERIALIZABILITY),
   /** Several reads order the same commits differently. */
-  SNAPSHOT_CYCLE(Promise.SERIALIZABILITY);
+  SNAPSHOT_CYCLE(Promise.SERIALIZABILITY),
+  /** A snapshot includes a commit, but misses one that had ended before that commit began. */
+  SNAPSHOT_OUT_OF_ORDER(Promise.SERIALIZABILITY);
 
   private final Promise promise;
 

@@ -6,17 +6,17 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the dependency graph for cycles, twice: over commits with real-time edges, and over
- * commits and reads without them, since a snapshot may order unrelated commits against real time.
+ * Searches the dependency graph for cycles: over commits with real-time edges, over commits and
+ * reads without them, and if both are acyclic, over commits and snapshots with them.
  */
 final class SerializabilityCheck {
   private static final int MAX_CITED_STEP_COUNT = 20;
 
-  /** A time of a commit. Sorting these takes far fewer cache misses than sorting the commits. */
+  /** A time of a node. Sorting these takes far fewer cache misses than sorting the nodes. */
   private record Event(long micros, int node) {}
 
   private final HistoryIndex index;
@@ -44,14 +44,47 @@ final class SerializabilityCheck {
     }
     index.records.getValues().forEach(this::addVersionOrder);
     int firstTimeNode = nodes.size();
-    addRealTimeOrder(commits);
+    Event[] acknowledgements =
+        sortEvents(
+            commits.stream().map(commit -> new Event(commit.getAcknowledgedMicros(), commit.node)));
+    addRealTimeOrder(
+        acknowledgements,
+        sortEvents(commits.stream().map(commit -> new Event(commit.submitMicros, commit.node))));
 
-    reportCycle(Rule.COMMIT_CYCLE, graph.findCycle(node -> !readNodes.get(node)));
+    List<Integer> commitCycle = graph.findCycle(node -> !readNodes.get(node));
+    reportCycle(Rule.COMMIT_CYCLE, commitCycle);
     List<Integer> cycle = graph.findCycle(node -> node < firstTimeNode);
     long readCount = cycle.stream().filter(readNodes::get).count();
     if (readCount > 0) {
       reportCycle(readCount == 1 ? Rule.NON_ATOMIC_READ : Rule.SNAPSHOT_CYCLE, cycle);
+    } else if (commitCycle.isEmpty()) {
+      checkSnapshotOrder(commits, acknowledgements, firstTimeNode);
     }
+  }
+
+  /** Here a commit begins with its execution, whose reads may already have taken the locks. */
+  private void checkSnapshotOrder(
+      List<Candidate> commits, Event[] acknowledgements, int firstTimeNode) {
+    List<ReadSet> snapshots =
+        index.atomicReadSets.stream()
+            .filter(reads -> reads.kind != ReadSet.Kind.EXECUTION)
+            .toList();
+    if (snapshots.isEmpty()) {
+      return;
+    }
+    int firstOwnTimeNode = nodes.size();
+    addRealTimeOrder(
+        sortEvents(
+            Stream.concat(
+                Arrays.stream(acknowledgements),
+                snapshots.stream().map(reads -> new Event(reads.endMicros, reads.node)))),
+        sortEvents(
+            Stream.concat(
+                commits.stream().map(commit -> new Event(commit.startMicros, commit.node)),
+                snapshots.stream().map(reads -> new Event(reads.startMicros, reads.node)))));
+    reportCycle(
+        Rule.SNAPSHOT_OUT_OF_ORDER,
+        graph.findCycle(node -> node < firstTimeNode || node >= firstOwnTimeNode));
   }
 
   private int addNode(@Nullable Evidence evidence) {
@@ -111,30 +144,26 @@ final class SerializabilityCheck {
     return writer;
   }
 
-  /** Adds a chain of acknowledgement times, which takes a linear number of edges. */
-  private void addRealTimeOrder(List<Candidate> commits) {
-    Event[] byAcknowledgement = sortEvents(commits, Candidate::getAcknowledgedMicros);
+  /** Adds a chain of end times, which takes a linear number of edges. Both arrays are sorted. */
+  private void addRealTimeOrder(Event[] ends, Event[] starts) {
     int timeNode = addNode(null);
     int endedCount = 0;
-    for (Event submission : sortEvents(commits, commit -> commit.submitMicros)) {
+    for (Event start : starts) {
       int lastTimeNode = timeNode;
-      while (endedCount < commits.size()
-          && index.timeline.isBefore(byAcknowledgement[endedCount].micros(), submission.micros())) {
+      while (endedCount < ends.length
+          && index.timeline.isBefore(ends[endedCount].micros(), start.micros())) {
         if (timeNode == lastTimeNode) {
           timeNode = addNode(null);
           graph.addEdge(lastTimeNode, timeNode);
         }
-        graph.addEdge(byAcknowledgement[endedCount++].node(), timeNode);
+        graph.addEdge(ends[endedCount++].node(), timeNode);
       }
-      graph.addEdge(timeNode, submission.node());
+      graph.addEdge(timeNode, start.node());
     }
   }
 
-  private static Event[] sortEvents(List<Candidate> commits, ToLongFunction<Candidate> getMicros) {
-    Event[] events =
-        commits.stream()
-            .map(commit -> new Event(getMicros.applyAsLong(commit), commit.node))
-            .toArray(Event[]::new);
+  private static Event[] sortEvents(Stream<Event> unsorted) {
+    Event[] events = unsorted.toArray(Event[]::new);
     Arrays.parallelSort(events, Comparator.comparingLong(Event::micros));
     return events;
   }

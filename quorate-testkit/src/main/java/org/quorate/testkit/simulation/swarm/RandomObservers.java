@@ -14,6 +14,9 @@ final class RandomObservers {
   /** One renewal of a watch, and a read. */
   private static final Duration WATCH_BOUND = Duration.ofSeconds(40);
 
+  /** Reads by the watching client, which its watch must not fall behind. */
+  private static final int OWN_READ_COUNT = 20;
+
   private final SimulatedCluster cluster;
   private final Counters counters;
   private final Choices choices;
@@ -34,6 +37,11 @@ final class RandomObservers {
   /** Starts the watch now, and two exports at random times within {@code durationMillis}. */
   void start(long durationMillis) {
     client.startWatch(watchedKeys, records -> watchedRecords = records);
+    for (int index = 0; index < OWN_READ_COUNT; index++) {
+      cluster
+          .getQueue()
+          .scheduleMillis(choices.drawInteger(0, (int) durationMillis), this::startSnapshot);
+    }
     for (int index = 0; index < 2; index++) {
       cluster
           .getQueue()
@@ -56,6 +64,12 @@ final class RandomObservers {
     String problem = reader.startExport(generator.getAllKeys(), () -> 0).awaitResult().problem();
     if (problem != null) {
       throw new SimulationFailure("failed_export", problem);
+    }
+  }
+
+  private void startSnapshot() {
+    if (client.isRunning()) {
+      client.startSnapshot(watchedKeys.subList(0, 1));
     }
   }
 

@@ -45,7 +45,7 @@ final class HistoryBuilder {
 
   static Execution createExecution(int time, List<Read> reads, Mutation... writes) {
     return new Execution(
-        toMicros(time), reads, new Request(toMicros(time), Map.of(), List.of(writes)));
+        0, toMicros(time), reads, new Request(toMicros(time), Map.of(), List.of(writes)));
   }
 
   HistoryBuilder addOperation(Operation operation) {

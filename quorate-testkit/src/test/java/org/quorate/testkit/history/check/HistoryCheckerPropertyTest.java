@@ -259,6 +259,7 @@ class HistoryCheckerPropertyTest {
         Request request = execution.request();
         executions.add(
             new Execution(
+                execution.startMicros() + offset,
                 execution.readEndMicros() + offset,
                 execution.reads(),
                 new Request(

@@ -22,7 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.Outcome;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.ClientRange;
+import org.quorate.testkit.history.Execution;
 import org.quorate.testkit.history.Mutation;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.Read;
@@ -314,13 +316,48 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsSnapshotThatOrdersUnrelatedCommitsAgainstRealTime() {
+  void reportsSnapshotThatOrdersUnrelatedCommitsAgainstRealTime() {
     history
         .addCreation(1, 1, 2, COMMITTED, "x")
         .addCreation(2, 3, 4, COMMITTED, "y")
         .addSnapshot(0, 5, X0, createRead("y", 1, "t2"))
-        .assertValid();
+        .assertViolations(Rule.SNAPSHOT_OUT_OF_ORDER);
     history.addSnapshot(0, 5, X1, Y0).assertViolations(Rule.SNAPSHOT_CYCLE);
+  }
+
+  @Test
+  void acceptsSnapshotWithOneOfTwoConcurrentCommits() {
+    history
+        .addCreation(1, 1, 3, COMMITTED, "x")
+        .addCreation(2, 2, 4, COMMITTED, "y")
+        .addSnapshot(0, 5, X0, createRead("y", 1, "t2"))
+        .assertValid();
+  }
+
+  @Test
+  void reportsWatchEventBelowEarlierReadOfItsClient() {
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addClientSnapshot(77, 2, 3, X1)
+        .addOperation(new Operation.WatchEvent(78, 0, HistoryBuilder.toMicros(4), List.of(X0)))
+        .assertValid();
+    history
+        .addOperation(new Operation.WatchEvent(77, 0, HistoryBuilder.toMicros(4), List.of(X0)))
+        .assertViolations(Rule.VERSION_DECREASED);
+  }
+
+  @Test
+  void reportsRerunThatMissesCommitAcknowledgedBeforeIt() {
+    long rerunMicros = HistoryBuilder.toMicros(3);
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addCall(
+            2,
+            0,
+            4,
+            CallResult.REFUSED_ABORTED,
+            new Execution(rerunMicros, rerunMicros, List.of(X0), null))
+        .assertViolations(Rule.STALE_READ);
   }
 
   @Test

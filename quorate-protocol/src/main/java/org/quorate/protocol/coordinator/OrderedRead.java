@@ -1,0 +1,239 @@
+package org.quorate.protocol.coordinator;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.BarrierRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Reads a snapshot that agrees with the real-time order of commits.
+ *
+ * <p>A {@link SnapshotRead} follows commit timestamps, and those of unrelated commits need not
+ * follow real time. Every commit that it misses got its last vote after the read began, so it can
+ * only be out of order if it includes a <em>recent</em> version: one that may have committed since
+ * then. In that case a validation round confirms that no other key has a later commit, and the read
+ * repeats if one has. See journal/read-order.md.
+ */
+final class OrderedRead {
+
+  /** An attempt starts up to 2 round trips ahead, and the barrier takes half of one to arrive. */
+  private static final double BARRIER_LEAD_ROUND_TRIP_COUNT = 2.5;
+
+  private static final int BARRIER_LEASE_ROUND_TRIP_COUNT = 6;
+
+  private final PeerContext context;
+  private final Set<ByteString> keys;
+  private final Consumer<@Nullable Map<ByteString, Record>> callback;
+  private final SnapshotRead read;
+
+  /** The versions that this client has learned since the current read began. */
+  private final Map<ByteString, Long> requiredVersions = new HashMap<>();
+
+  private Map<ByteString, Record> previousRecords = ImmutableMap.of();
+  private @Nullable ValidationRound validation;
+  private Timer retryTimer = Timer.NONE;
+
+  /** Set once this read has seen two changes. It then asks the owners to defer writers. */
+  private boolean isContended;
+
+  private BarrierRequest barrier = BarrierRequest.getDefaultInstance();
+  private long barrierExpiryMillis = Long.MIN_VALUE;
+
+  /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
+  OrderedRead(
+      PeerContext context,
+      Set<ByteString> keys,
+      Consumer<@Nullable Map<ByteString, Record>> callback) {
+    this.context = context;
+    this.keys = keys;
+    this.callback = callback;
+    this.read = new SnapshotRead(context, keys, this::handleRecords);
+  }
+
+  /** Starts the read. Overloaded owners may reject it unless {@code sheddingRank} is exempt. */
+  void start(int sheddingRank) {
+    isContended = false;
+    startRead(sheddingRank, /* minTimestamp= */ 0);
+  }
+
+  /** Repeats the read in progress unless it returns at least {@code version} of {@code key}. */
+  void requireVersion(ByteString key, long version) {
+    requiredVersions.merge(key, version, Math::max);
+  }
+
+  /** Ends the read without a callback. */
+  void cancel() {
+    read.cancel();
+    retryTimer.cancel();
+    if (validation != null) {
+      validation.close();
+    }
+    if (context.getMonotonicMillis() < barrierExpiryMillis) {
+      barrierExpiryMillis = Long.MIN_VALUE;
+      sendBarrier(/* leaseMillis= */ 0);
+    }
+  }
+
+  private void startRead(int sheddingRank, long minTimestamp) {
+    requiredVersions.clear();
+    read.setSheddingRank(sheddingRank);
+    read.start(minTimestamp);
+  }
+
+  private void handleRecords(@Nullable Map<ByteString, Record> records) {
+    if (records == null) {
+      finish(null);
+      return;
+    }
+    Set<ByteString> recentKeys = new HashSet<>();
+    records.forEach(
+        (key, record) -> {
+          if (!read.precedesStart(record) && !record.equals(previousRecords.get(key))) {
+            recentKeys.add(key);
+          }
+        });
+    previousRecords = records;
+    if (recentKeys.size() > 1 && !isContended) {
+      isContended = true;
+      requestBarrier();
+    }
+    // The commits of one key are ordered by their versions already.
+    Set<ByteString> otherKeys = recentKeys.size() == 1 ? Sets.difference(keys, recentKeys) : keys;
+    if (recentKeys.isEmpty() || otherKeys.isEmpty()) {
+      finishIfCurrent(records);
+    } else {
+      context.countEvent("read_validations");
+      validation = new ValidationRound(otherKeys, records);
+      validation.start();
+    }
+  }
+
+  private void finishIfCurrent(Map<ByteString, Record> records) {
+    if (Iterables.any(
+        records.values(),
+        record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L))) {
+      retryRead(read.getTimestamp());
+    } else {
+      finish(records);
+    }
+  }
+
+  private void retryRead(long minTimestamp) {
+    context.countEvent("read_retries");
+    long delayMillis = 0;
+    if (isContended) {
+      requestBarrier();
+      // The keys keep changing until the timestamps of new attempts reach the barrier.
+      delayMillis =
+          (barrier.getTimestamp() - Math.max(minTimestamp, context.clock().getTimestamp())) / 1_000;
+    }
+    isContended = true;
+    retryTimer =
+        context.schedule(
+            Longs.constrainToRange(delayMillis, 0, context.getSlowRoundTripMillis()),
+            () -> startRead(SheddingRanks.EXEMPT, minTimestamp));
+  }
+
+  /** The barrier lies above the timestamps of the attempts in flight, so that those can finish. */
+  private void requestBarrier() {
+    long nowMillis = context.getMonotonicMillis();
+    if (nowMillis >= barrierExpiryMillis) {
+      context.countEvent("read_barriers");
+      long leadMillis =
+          Math.round(
+              BARRIER_LEAD_ROUND_TRIP_COUNT
+                  * (context.requester().getRoundTrip().getMeanMillis() + 1));
+      barrier =
+          BarrierRequest.newBuilder()
+              .setBarrierId(context.environment().createId())
+              .setTimestamp(context.clock().getTimestamp() + leadMillis * 1_000)
+              .build();
+      barrierExpiryMillis =
+          nowMillis
+              + leadMillis
+              + BARRIER_LEASE_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis();
+    }
+    sendBarrier((int) (barrierExpiryMillis - nowMillis));
+  }
+
+  private void sendBarrier(int leaseMillis) {
+    Map<Peer, BarrierRequest.Builder> requestsByOwner = new LinkedHashMap<>();
+    for (ByteString key : keys) {
+      for (Peer owner : context.routes().findOwners(key)) {
+        requestsByOwner
+            .computeIfAbsent(owner, unused -> barrier.toBuilder().setLeaseMillis(leaseMillis))
+            .addKeys(key);
+      }
+    }
+    requestsByOwner.forEach(
+        (owner, request) -> context.send(owner, Message.newBuilder().setBarrierRequest(request)));
+  }
+
+  private void finish(@Nullable Map<ByteString, Record> records) {
+    cancel();
+    callback.accept(records);
+  }
+
+  /** Asks a quorum of each key for the latest timestamp at which it may have a commit. */
+  private final class ValidationRound extends QuorumCall<Long> {
+    private final Map<ByteString, Record> records;
+    private long latestTimestamp;
+
+    ValidationRound(Set<ByteString> validatedKeys, Map<ByteString, Record> records) {
+      super(OrderedRead.this.context, validatedKeys, timestamp -> true);
+      this.records = records;
+    }
+
+    @Override
+    protected Message.Builder buildRequest(List<Target<Long>> owned) {
+      ReadRequest.Builder request = ReadRequest.newBuilder().setLatestTimestampsOnly(true);
+      for (Target<Long> target : owned) {
+        request.addEntries(
+            ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
+      }
+      return Message.newBuilder().setReadRequest(request);
+    }
+
+    @Override
+    protected void handleReply(Peer sender, Message message) {
+      for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
+        addReply(
+            getTarget(entry.getRecord().getKey()), entry.getVoter(), entry.getLatestTimestamp());
+        latestTimestamp = Math.max(latestTimestamp, entry.getLatestTimestamp());
+      }
+      if (!isComplete()) {
+        return;
+      }
+      close();
+      if (latestTimestamp > read.getTimestamp()) {
+        retryRead(latestTimestamp);
+      } else {
+        finishIfCurrent(records);
+      }
+    }
+
+    @Override
+    protected void handleTimeout() {
+      if (isStalled()) {
+        finish(null);
+      }
+    }
+  }
+}
