@@ -46,6 +46,11 @@ final class ImportCommand extends ClientCommand {
   private boolean overwritesOlder;
 
   @Option(
+      names = "--keep-closed",
+      description = "Leave the shards that recover created empty closed, for a further import.")
+  private boolean keepsClosed;
+
+  @Option(
       names = "--progress",
       negatable = true,
       description = "Draw a progress bar on standard error. Default: only on a terminal.")
@@ -119,6 +124,9 @@ final class ImportCommand extends ClientCommand {
                     repeatedCount));
     if (counts.skippedCount() > 0) {
       printError("the skipped keys have other values or are deleted; --overwrite replaces them");
+    }
+    if (!keepsClosed) {
+      ShardOpening.openShards(client, getErrors()::println);
     }
     return ExitCodes.SUCCESS;
   }

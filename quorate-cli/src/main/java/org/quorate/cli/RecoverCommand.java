@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.QuorateClient;
 import org.quorate.protocol.Shards;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +41,19 @@ final class RecoverCommand implements Callable<Integer> {
       description = "With --data-directory: the new addresses of some nodes, for DIR/invite.")
   private List<String> bootstrapAddresses = List.of();
 
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description =
+          "With --data-directory: the generation that another machine's adoption printed.")
+  private @Nullable Long generation;
+
+  @Option(
+      names = "--keep-generation",
+      description =
+          "With --data-directory: keep existing invites valid. Only if the original is gone.")
+  private boolean keepsGeneration;
+
   @Mixin private InviteOption inviteOption;
 
   @Option(
@@ -48,8 +62,15 @@ final class RecoverCommand implements Callable<Integer> {
       description = "Revive only this shard: binary digits, or root.")
   private @Nullable String prefix;
 
-  @Option(names = "--create-empty", description = "Create a shard empty if no copy of it is left.")
+  @Option(
+      names = "--create-empty",
+      description = "If no copy of a shard is left, create it empty and closed until an import.")
   private boolean createsEmpty;
+
+  @Option(
+      names = "--open",
+      description = "Open the shards that were created empty, with no import.")
+  private boolean opensShards;
 
   @Option(
       names = "--wait",
@@ -58,6 +79,12 @@ final class RecoverCommand implements Callable<Integer> {
       description = "How long shards get to regain a quorum first. Default: ${DEFAULT-VALUE}.")
   private Duration waitDuration;
 
+  @Option(
+      names = "--since",
+      paramLabel = "DURATION",
+      description = "List the commits of this period, such as the age of the backup, as in doubt.")
+  private @Nullable Duration doubtPeriod;
+
   @Mixin private Confirmation confirmation;
   @Spec private CommandSpec spec;
 
@@ -65,18 +92,42 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     if (directory != null) {
-      for (String name : List.of("--invite", "--shard", "--create-empty", "--wait")) {
+      for (String name :
+          List.of("--invite", "--shard", "--create-empty", "--open", "--since", "--wait")) {
         checkArgument(
             !spec.commandLine().getParseResult().hasMatchedOption(name),
             "%s is for reviving shards, and cannot be combined with --data-directory",
             name);
       }
-      StoreAdoption.adoptStores(directory, bootstrapAddresses, confirmation, output);
+      checkArgument(
+          generation == null || !keepsGeneration,
+          "pass only one of --generation and --keep-generation");
+      checkArgument(
+          generation == null || generation >= 0,
+          "--generation must not be negative, got %s",
+          generation);
+      new StoreAdoption(bootstrapAddresses, generation, keepsGeneration)
+          .adoptStores(directory, confirmation, output);
       return ExitCodes.SUCCESS;
     }
     checkArgument(bootstrapAddresses.isEmpty(), "--bootstrap needs --data-directory");
+    checkArgument(
+        generation == null && !keepsGeneration,
+        "--generation and --keep-generation need --data-directory");
+    if (opensShards) {
+      checkArgument(
+          prefix == null && !createsEmpty,
+          "--open cannot be combined with --shard or --create-empty");
+      output.println("Records of these shards that were not imported will read as never written.");
+      confirmation.requireConsent("open the shards that await an import");
+      try (QuorateClient client = QuorateClient.connect(inviteOption.getInvite())) {
+        ShardOpening.openShards(client, output::println);
+      }
+      return ExitCodes.SUCCESS;
+    }
     Long shard = prefix == null ? null : parseShard(prefix);
-    new ShardRevival(shard, createsEmpty, confirmation, output, spec.commandLine().getErr())
+    new ShardRevival(
+            shard, createsEmpty, doubtPeriod, confirmation, output, spec.commandLine().getErr())
         .reviveShards(inviteOption.getInvite(), waitDuration);
     return ExitCodes.SUCCESS;
   }

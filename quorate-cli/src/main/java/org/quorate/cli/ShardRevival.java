@@ -21,10 +21,12 @@ import org.quorate.protocol.wire.ReviveReply;
  * Explains and carries out the revival of shards without a quorum.
  *
  * @param selectedShard the only shard to revive, or null for all
+ * @param doubtPeriod the age of the oldest commit to list as in doubt, or null for the default
  */
 record ShardRevival(
     @Nullable Long selectedShard,
     boolean createsEmpty,
+    @Nullable Duration doubtPeriod,
     Confirmation confirmation,
     PrintWriter output,
     PrintWriter errors) {
@@ -54,6 +56,7 @@ record ShardRevival(
         return;
       }
       plans.forEach(this::printPlan);
+      InDoubtReport.printReport(client, plans, doubtPeriod, output);
       output.println(LOSSES);
       List<String> failures = new ArrayList<>();
       List<RevivalPlan> approved = new ArrayList<>();
@@ -87,6 +90,10 @@ record ShardRevival(
               .orElse("its owners have changed since the plan was printed; run this command again");
       if (failure.isEmpty()) {
         output.println("revived " + formatName(plan));
+        if (plan.configuration().getAwaitsImport()) {
+          output.println(
+              "  it stays closed until 'quorate import' has finished, or 'quorate recover --open'");
+        }
       } else {
         failures.add(formatName(plan) + ": " + failure);
       }

@@ -6,19 +6,26 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
-import org.quorate.node.QuorateNode;
+import org.quorate.node.Adoption;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
+import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.protocol.runtime.CorruptStoreException;
 
-/** Adopts the stores of a network that was moved or restored whole. */
-final class StoreAdoption {
+/**
+ * Adopts the stores of a network that was moved or restored whole.
+ *
+ * @param generation the invite's new generation, or null for the default
+ */
+record StoreAdoption(
+    List<String> bootstrapAddresses, @Nullable Long generation, boolean keepsGeneration) {
   private static final String LOSSES =
       """
       Adopted stores vote again as if they were the originals. What may be lost:
@@ -27,53 +34,53 @@ final class StoreAdoption {
         or half applied.
       - Versions may fall below those that clients have seen, and a lost transaction's ID can
         commit again.
-      Never adopt a store while the original network can still run: both would accept writes.
       One restored node of a running network needs no adoption; just start it.""";
 
-  private StoreAdoption() {}
-
   /** Adopts the store in {@code directory}, or those of the cluster in it. */
-  static void adoptStores(
-      Path directory,
-      List<String> bootstrapAddresses,
-      Confirmation confirmation,
-      PrintWriter output)
+  void adoptStores(Path directory, Confirmation confirmation, PrintWriter output)
       throws IOException {
     List<Path> nodeDirectories = findNodeDirectories(directory);
     // Everything that can be checked is checked before the first store changes.
     for (Path nodeDirectory : nodeDirectories) {
       DataDirectory.lockDirectory(nodeDirectory).close();
-      readInvite(nodeDirectory, bootstrapAddresses);
+      readInvite(nodeDirectory);
       output.println("store to adopt: " + nodeDirectory);
     }
-    if (!bootstrapAddresses.isEmpty()) {
-      readInvite(directory, bootstrapAddresses);
-    }
+    Path inviteDirectory =
+        bootstrapAddresses.isEmpty() && !Files.exists(directory.resolve("invite"))
+            ? nodeDirectories.get(0)
+            : directory;
+    Invite invite = readInvite(inviteDirectory);
+    OptionalLong newGeneration =
+        selectGeneration(invite, /* isCluster= */ !nodeDirectories.contains(directory));
     output.println(LOSSES);
+    if (keepsGeneration) {
+      output.println(
+          "With --keep-generation the original must never run again: the two would corrupt each other.");
+    }
     confirmation.requireConsent("adopt the stores");
+
     List<String> failures = new ArrayList<>();
     for (Path nodeDirectory : nodeDirectories) {
       try {
-        QuorateNode.adopt(nodeDirectory);
+        Adoption.adoptStore(
+            nodeDirectory, new JdbcSqliteEngine(), newGeneration, bootstrapAddresses);
         output.println("adopted " + nodeDirectory);
       } catch (CorruptStoreException exception) {
         failures.add(nodeDirectory + " (" + exception.getMessage() + ")");
       }
     }
+    long adoptedGeneration = readInvite(nodeDirectories.get(0)).getGeneration();
+    try (DataDirectory locked = DataDirectory.lockDirectory(inviteDirectory)) {
+      locked.writeText(TextFile.INVITE, invite.withGeneration(adoptedGeneration).encode());
+    }
+    output.printf(
+        "The generation is %s, and must be the same on every machine. Give clients and new nodes the invite in %s.%n",
+        adoptedGeneration, inviteDirectory.resolve("invite"));
     if (bootstrapAddresses.isEmpty()) {
       output.println(
           "If the nodes' addresses change, the invite needs the new ones: run this again with"
               + " --bootstrap HOST:PORT, or start a cluster with --base-port.");
-    } else {
-      Set<Path> inviteDirectories = new LinkedHashSet<>(nodeDirectories);
-      inviteDirectories.add(directory);
-      for (Path inviteDirectory : inviteDirectories) {
-        try (DataDirectory locked = DataDirectory.lockDirectory(inviteDirectory)) {
-          locked.writeText(
-              TextFile.INVITE, readInvite(inviteDirectory, bootstrapAddresses).encode());
-        }
-      }
-      output.println("Give clients the invite in " + directory.resolve("invite") + ".");
     }
     output.println(
         "Start the nodes. If 'quorate status' then keeps naming a shard without a quorum, the copies"
@@ -85,9 +92,24 @@ final class StoreAdoption {
     }
   }
 
-  private static Invite readInvite(Path directory, List<String> bootstrapAddresses) {
-    return InviteOption.readInvite(directory.resolve("invite"))
-        .withBootstrapAddresses(bootstrapAddresses);
+  /** A cluster is adopted by one command, so it can take a generation that no other copy has. */
+  private OptionalLong selectGeneration(Invite invite, boolean isCluster) {
+    if (keepsGeneration) {
+      return OptionalLong.of(invite.getGeneration());
+    }
+    if (generation != null) {
+      return OptionalLong.of(generation);
+    }
+    return isCluster && bootstrapAddresses.isEmpty()
+        ? OptionalLong.of(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+        : OptionalLong.empty();
+  }
+
+  private Invite readInvite(Path directory) {
+    Invite invite = InviteOption.readInvite(directory.resolve("invite"));
+    return bootstrapAddresses.isEmpty()
+        ? invite
+        : invite.withBootstrapAddresses(bootstrapAddresses);
   }
 
   private static List<Path> findNodeDirectories(Path directory) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -24,15 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.Invite;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.ShardStatus;
 import org.quorate.node.ControlFile;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /** The leave and recover commands against embedded nodes with real stores, on loopback. */
@@ -228,6 +233,102 @@ class RecoveryCommandsTest {
     verifyRecords();
     assertThat(runCommand(ExitCodes.SUCCESS, "recover", inviteOption).output())
         .contains("nothing to revive");
+  }
+
+  @Test
+  void adoptedCopyCannotReachRunningOriginal() throws Exception {
+    startNetwork(3);
+    closeNodes();
+    Path copy = root.resolve("copy");
+    runShell("cp -a network copy && chown -R $(id -u) network");
+    for (int index = 0; index < 3; index++) {
+      nodes.set(index, startNode(root.resolve("network/node-" + index), 0));
+    }
+    Invite originalInvite = invite;
+    int basePort =
+        ClusterLayout.createOnFreePorts(copy, InetAddress.getLoopbackAddress(), 3).basePort();
+    // Each machine adopts its own store, and one does so twice.
+    for (int index : List.of(0, 0, 1, 2)) {
+      runCommand(
+          ExitCodes.SUCCESS,
+          "recover",
+          "--data-directory=" + copy.resolve("node-" + index),
+          "--bootstrap=127.0.0.1:" + basePort,
+          "--yes");
+    }
+    Path copyInvite = copy.resolve("node-0/invite");
+    invite = InviteOption.readInvite(copyInvite);
+    for (int index = 0; index < 3; index++) {
+      nodes.add(startNode(copy.resolve("node-" + index), basePort + index));
+    }
+
+    waitForTargetOwners(3);
+    runCommand(ExitCodes.SUCCESS, "delete", "--invite=" + copyInvite, "initial/0");
+
+    assertThat(countRecords("initial")).isEqualTo(15);
+    invite = originalInvite;
+    verifyRecords();
+  }
+
+  @Test
+  void emptyShardIsClosedUntilImportAndHalfAppliedKeysAreListed() throws Exception {
+    startNetwork(12);
+    String backup = root.resolve("backup.jsonl").toString();
+    String inviteOption = "--invite=" + root.resolve("invite");
+    List<ShardRoute> routes = getStatus().shards().stream().map(ShardStatus::route).toList();
+    ShardRoute lostRoute = routes.get(0);
+    String lostKey = findKeyInShard(lostRoute);
+    String survivingKey = findKeyInShard(Iterables.getLast(routes));
+    runCommand(ExitCodes.SUCCESS, "put", inviteOption, lostKey, "ada");
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, backup);
+    TransactionId id;
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      id = client.createTransactionId(List.of(survivingKey));
+      assertThat(
+              client.commit(
+                  id,
+                  TransactionRequest.newBuilder()
+                      .put(lostKey, "bob")
+                      .put(survivingKey, "paid")
+                      .build()))
+          .isInstanceOf(TransactionResult.Committed.class);
+    }
+    waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().getLockCount() == 0));
+    List<QuorateNode> lostNodes =
+        nodes.stream().filter(node -> lostRoute.owners().contains(node.getPeer())).toList();
+    lostNodes.parallelStream().forEach(QuorateNode::close);
+    nodes.removeAll(lostNodes);
+    invite = nodes.get(0).getInvite();
+    Files.writeString(root.resolve("invite"), invite.encode());
+
+    assertThat(
+            runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--create-empty", "--yes")
+                .output())
+        .contains("committed " + id + " \"" + survivingKey + "\"", "stays closed");
+
+    assertThat(runCommand(ExitCodes.ERROR, "status", inviteOption).output())
+        .contains("awaits an import");
+    runCommand(ExitCodes.REFUSED, "put", inviteOption, "--timeout=5s", lostKey, "eve");
+    assertThat(runCommand(ExitCodes.SUCCESS, "import", inviteOption, backup).errors())
+        .contains("opened shard");
+    records.put(lostKey, "ada");
+    verifyRecords();
+  }
+
+  private static String findKeyInShard(ShardRoute route) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "item/" + index)
+        .filter(
+            key ->
+                Shards.containsPosition(
+                    route.getShard(), Keys.computePosition(ByteString.copyFromUtf8(key))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void runShell(String command) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start().waitFor())
+        .isZero();
   }
 
   private void startNetwork(int nodeCount) throws IOException {

@@ -56,6 +56,7 @@ final class Connection {
   private final long retentionMillis;
   private final @Nullable RouteFile routeFile;
   private final UdpEndpoint endpoint;
+  private final ImportMarker importMarker;
   private final ClientSession session;
 
   /** For each operation in flight, the task that ends it at close. Used on the loop. */
@@ -68,8 +69,7 @@ final class Connection {
   Connection(Invite invite, ClientOptions options) throws IOException {
     this.invite = invite;
     Path stateDirectory = options.stateDirectory();
-    routeFile =
-        stateDirectory == null ? null : new RouteFile(stateDirectory, invite.getNetworkId());
+    routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);
     List<Route> savedRoutes = routeFile == null ? ImmutableList.of() : routeFile.readRoutes();
     retentionMillis = invite.getGenesis().getRetentionMillis();
     if (invite.getBootstrapAddresses().isEmpty() && savedRoutes.isEmpty()) {
@@ -88,7 +88,8 @@ final class Connection {
       closeOwnLoop();
       throw exception;
     }
-    SilenceDetector network = new SilenceDetector(endpoint, scheduler, this::replaceSocket);
+    importMarker = new ImportMarker(endpoint);
+    SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
     session = new ClientSession(environment, bootstrapAddresses, invite.getNetworkId());
     savedRoutes.forEach(session.getRouteCache()::addRoute);
@@ -213,6 +214,15 @@ final class Connection {
       throw createClosedError();
     }
     checkState(!loop.isInLoop(), "a client must not be called on its own event loop");
+  }
+
+  /** Keeps overloaded owners and closed shards from rejecting the calls of this connection. */
+  void startImport() {
+    executeTask(
+        () -> {
+          importMarker.startImport();
+          session.getCoordinator().exemptFromShedding();
+        });
   }
 
   Invite getInvite() {

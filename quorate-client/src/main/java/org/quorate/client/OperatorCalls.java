@@ -36,11 +36,14 @@ public final class OperatorCalls {
   public @Nullable StatusReply requestLeave(Peer node, String secret) {
     Message.Builder request =
         Message.newBuilder().setLeaveRequest(LeaveRequest.newBuilder().setSecret(secret));
-    Message reply =
-        runOperation(
-            (session, callback) ->
-                session.getRequester().call(node, request, timeoutMillis, callback));
+    Message reply = callNode(node, request);
     return reply == null ? null : reply.getStatusReply();
+  }
+
+  /** Returns the reply of {@code node}, or null if it does not answer within the timeout. */
+  public @Nullable Message callNode(Peer node, Message.Builder request) {
+    return runOperation(
+        (session, callback) -> session.getRequester().call(node, request, timeoutMillis, callback));
   }
 
   /**

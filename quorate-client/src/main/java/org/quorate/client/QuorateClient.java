@@ -622,15 +622,8 @@ public final class QuorateClient implements AutoCloseable {
             session.getCoordinator().resolveOutcome(id, getTimeoutMillis(), callback));
   }
 
-  /** Keeps overloaded owners from rejecting the calls of this client, which runs a bulk job. */
-  void exemptFromShedding() {
-    Connection.waitForResult(
-        connection.startOperation(
-            false,
-            (session, callback) -> {
-              session.getCoordinator().exemptFromShedding();
-              callback.accept(true);
-            }));
+  void startImport() {
+    connection.startImport();
   }
 
   private CompletableFuture<Map<String, VersionedValue>> startSnapshot(Collection<String> keys) {

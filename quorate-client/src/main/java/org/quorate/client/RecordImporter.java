@@ -137,7 +137,7 @@ final class RecordImporter {
     if (index == workers.size()) {
       try {
         workers.add(QuorateClient.connect(connection.getInvite(), workerOptions));
-        workers.get(index).exemptFromShedding();
+        workers.get(index).startImport();
       } catch (IOException exception) {
         throw new UncheckedIOException(exception.getMessage(), exception);
       }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.quorate.api.Invite;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
@@ -19,10 +20,14 @@ final class RouteFile {
   private final Path directory;
   private final Path path;
 
-  /** Creates the file of the network {@code networkId}; networks may share {@code directory}. */
-  RouteFile(Path directory, String networkId) {
+  /** Creates the file of the generation of {@code invite}; networks may share {@code directory}. */
+  RouteFile(Path directory, Invite invite) {
     this.directory = directory;
-    this.path = directory.resolve("routes-" + networkId);
+    this.path =
+        directory.resolve(
+            "routes-"
+                + invite.getNetworkId()
+                + (invite.getGeneration() == 0 ? "" : "-" + invite.getGeneration()));
   }
 
   /** Returns the stored routes, or none if the file is missing, damaged or of another version. */

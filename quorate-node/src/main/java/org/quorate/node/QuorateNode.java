@@ -2,14 +2,15 @@ package org.quorate.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,10 @@ import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
-import org.quorate.node.storage.StoreOptions;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.StatusReply;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage peer that runs inside this process. Thread-safe.
@@ -44,7 +45,7 @@ import org.quorate.protocol.wire.StatusReply;
  * from its store, with backoff. {@link #getStatus} reports each case.
  */
 public final class QuorateNode implements AutoCloseable {
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long SHUTDOWN_POLL_MILLIS = 100;
 
@@ -159,30 +160,15 @@ public final class QuorateNode implements AutoCloseable {
    * Vouches for the store of a stopped node, after its whole network was moved or restored. At its
    * next start the node resumes the roles that the store holds.
    *
-   * <p>Every transaction that committed after the store was copied may be lost. Do not adopt a
-   * store while the original network can still run: both would accept writes.
+   * <p>Every transaction that committed after the store was copied may be lost. The adopted network
+   * cannot reach the original, and its clients need the invite from {@link #getInvite}.
    *
    * @throws IllegalArgumentException if {@code dataDirectory} has no store or no invite
    * @throws org.quorate.protocol.runtime.CorruptStoreException if the store is damaged
    * @throws IOException if the directory is in use or inaccessible
    */
   public static void adopt(Path dataDirectory, SqliteEngine engine) throws IOException {
-    String noStoreMessage = "data directory " + dataDirectory + " has no store to adopt";
-    checkArgument(Files.isDirectory(dataDirectory), "%s", noStoreMessage);
-    try (DataDirectory directory = DataDirectory.lockDirectory(dataDirectory);
-        NodeRuntime runtime = new NodeRuntime(directory)) {
-      checkArgument(directory.hasStore(), "%s", noStoreMessage);
-      OpenedStore store =
-          runtime.openStore(
-              selectInvite(directory, null), new StoreOptions(engine, Long.MAX_VALUE));
-      runtime.commitWrites(
-          store,
-          () -> {
-            NodeStateMachine.adoptStore(store.getStorage());
-            store.recordIdentity();
-          },
-          COMMIT_TIMEOUT);
-    }
+    Adoption.adoptStore(dataDirectory, engine, OptionalLong.empty(), ImmutableList.of());
   }
 
   /** Returns this node's public key and advertised address. */
@@ -286,7 +272,7 @@ public final class QuorateNode implements AutoCloseable {
     }
   }
 
-  private static Invite selectInvite(DataDirectory directory, @Nullable Invite configuredInvite)
+  static Invite selectInvite(DataDirectory directory, @Nullable Invite configuredInvite)
       throws IOException {
     String text = directory.readText(TextFile.INVITE);
     if (text == null) {
@@ -321,6 +307,14 @@ public final class QuorateNode implements AutoCloseable {
         directory.getPath(),
         storedInvite.getNetworkId(),
         configuredInvite.getNetworkId());
+    if (configuredInvite.getGeneration() != storedInvite.getGeneration()) {
+      LoggerFactory.getLogger(QuorateNode.class)
+          .warn(
+              "The invite is to generation {} of the network, but {} stays in generation {}. Only `quorate recover` changes that.",
+              configuredInvite.getGeneration(),
+              directory.getPath(),
+              storedInvite.getGeneration());
+    }
     return storedInvite.withBootstrapAddresses(configuredInvite.getBootstrapAddresses());
   }
 

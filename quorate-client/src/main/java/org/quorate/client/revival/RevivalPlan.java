@@ -89,10 +89,16 @@ public record RevivalPlan(
                     .setShard(shard)
                     .setEpoch(Epochs.computeRevivalEpoch(findHighestEpoch(status)))
                     .addOwners(owner.peer().encode()))
+            .setAwaitsImport(generation < 0)
             .addIncarnations(requireNonNull(owner.reply()).getNode().getIncarnation());
+    long latestEpoch = 0;
     for (NodeStatus holder : holders) {
       for (StatusReply.Role role : findRoles(holder, shard)) {
         Configuration held = role.getConfiguration();
+        if (held.getRoute().getEpoch() > latestEpoch) {
+          latestEpoch = held.getRoute().getEpoch();
+          configuration.setAwaitsImport(held.getAwaitsImport());
+        }
         configuration
             .setLockWatermarkMillis(
                 Math.max(configuration.getLockWatermarkMillis(), held.getLockWatermarkMillis()))

@@ -1,18 +1,23 @@
 package org.quorate.node.owner;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
@@ -55,7 +60,7 @@ public final class RequestGate {
   /** Returns the role in which this node answers for {@code position}, or null if there is none. */
   @Nullable Role admitRequest(Peer sender, Message message, long position, long senderEpoch) {
     Role role = roles.findActiveRole(position);
-    if (role != null && role.getConfiguration().getAwaitsOwners()) {
+    if (role != null && isClosed(role, sender, message, position)) {
       return null;
     }
     if (role != null) {
@@ -74,6 +79,30 @@ public final class RequestGate {
       sendRoute(sender, message, known.wire());
     }
     return null;
+  }
+
+  /** A shard that awaits an import still serves decision records, so that other shards settle. */
+  private static boolean isClosed(Role role, Peer sender, Message message, long position) {
+    Configuration configuration = role.getConfiguration();
+    if (!configuration.getAwaitsImport()) {
+      return configuration.getAwaitsOwners();
+    }
+    if (message.getIsImport()
+        || Iterables.any(role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()))) {
+      return false;
+    }
+    Predicate<ByteString> isRecordKey =
+        key -> !Keys.isReceiptKey(key) && Keys.computePosition(key) == position;
+    return switch (message.getBodyCase()) {
+      case READ_REQUEST ->
+          Iterables.any(
+              message.getReadRequest().getEntriesList(), entry -> isRecordKey.test(entry.getKey()));
+      case LOCK_REQUEST ->
+          Iterables.any(
+              message.getLockRequest().getEntriesList(), entry -> isRecordKey.test(entry.getKey()));
+      case ESCROW_REQUEST, WATCH_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
+      default -> false;
+    };
   }
 
   @SuppressWarnings("ReferenceEquality") // One request passes the gate once for each of its keys.

@@ -110,7 +110,7 @@ final class HandoffPlanner {
     if ((isSame || maySplitFirst) && isSplitDue(peersInShard, candidates.size())) {
       return buildPlan(owners, 2 * role.getShard(), 2 * role.getShard() + 1);
     }
-    return isForced || !isSame || Iterables.any(owners, this::isRenamed)
+    return isForced || role.isOpenRequested || !isSame || Iterables.any(owners, this::isRenamed)
         ? buildPlan(selected, role.getShard())
         : null;
   }
@@ -228,6 +228,7 @@ final class HandoffPlanner {
     Route.Builder route =
         role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
+    configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();
     for (OwnerSelection.Candidate owner : owners) {

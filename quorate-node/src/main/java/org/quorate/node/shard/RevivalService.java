@@ -46,7 +46,8 @@ final class RevivalService {
     ReviveRequest request = message.getReviveRequest();
     Route route = request.getConfiguration().getRoute();
     checkArgument(
-        Configurations.decodeOwners(request.getConfiguration()).size() == 1
+        (Configurations.decodeOwners(request.getConfiguration()).size() == 1
+                || request.getStep() == ReviveRequest.Step.OPEN)
             && Epochs.getGeneration(route.getEpoch()) > 0
             && request.getSourcesCount() <= MAX_SOURCE_COUNT,
         "invalid revival of shard %s",
@@ -57,11 +58,32 @@ final class RevivalService {
           case FENCE -> fenceRoles(route);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
+          case OPEN -> requestOpening(request.getConfiguration());
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
         };
     Message.Builder reply =
         Message.newBuilder().setReviveReply(ReviveReply.newBuilder().setResult(result));
     context.store().sync(() -> context.peer().sendReply(sender, message, reply));
+  }
+
+  void handleCommitListRequest(Peer sender, Message message) {
+    context
+        .peer()
+        .sendReply(
+            sender,
+            message,
+            Message.newBuilder()
+                .setCommitListReply(
+                    CommitPages.readPage(context.rows(), message.getCommitListRequest())));
+  }
+
+  private Result requestOpening(Configuration configuration) {
+    Role role = roles.findRole(Configurations.getRoleId(configuration));
+    if (role == null) {
+      return Result.FAILED;
+    }
+    role.isOpenRequested = role.getConfiguration().getAwaitsImport();
+    return Result.PENDING;
   }
 
   private Result checkRevival(Route route) {

@@ -76,6 +76,9 @@ public final class Role {
   /** When a member last reported a route at least two epochs later; negative infinity if never. */
   long reportedOutlivedMillis = Long.MIN_VALUE / 2;
 
+  /** True once an operator has asked to open this configuration, which awaits an import. */
+  boolean isOpenRequested;
+
   /** When this role was last fenced, or last served a revival. */
   long fencedMillis;
 

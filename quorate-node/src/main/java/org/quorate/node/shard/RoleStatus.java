@@ -73,6 +73,11 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "This network serves no request until it has three owners. Start two more nodes, or create"
               + " a network with \"quorate init --single-node\".");
+    } else if (role.getConfiguration().getAwaitsImport() && !role.state.hasSuccessors()) {
+      status.addWarnings(
+          "After a revival with no copy, "
+              + role
+              + " awaits an import. Run \"quorate import\", or \"quorate recover --open\".");
     }
   }
 

@@ -68,6 +68,7 @@ public final class ShardManager {
       case DELTA_REQUEST -> copyServer.handleDeltaRequest(sender, message);
       case REVIVE_REQUEST -> revivals.handleRequest(sender, message);
       case REPLACING_ROUTE -> handleReplacingRoute(message.getReplacingRoute());
+      case COMMIT_LIST_REQUEST -> revivals.handleCommitListRequest(sender, message);
       case EPOCH_PROBE -> prober.handleProbe(sender, message.getEpochProbe());
       case ROUTE_REQUEST -> {
         message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);

@@ -20,11 +20,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.ReviveRequest;
@@ -260,8 +263,15 @@ class RevivalTest {
     assertThat(findPlan().survivors()).isEmpty();
 
     reviveAllShards();
-    assertThat(cluster.readRecords(List.of(KEY))).isEmpty();
     replaceLostNodes();
+    assertThat(cluster.addClient().startSnapshot(List.of(KEY)).awaitResult()).isEmpty();
+    assertThat(
+            cluster
+                .addClient()
+                .commit(TransactionRequest.newBuilder().expect(KEY, 0).put(KEY, "bob").build()))
+        .isInstanceOf(TransactionResult.Refused.class);
+    openShards();
+    assertThat(cluster.readRecords(List.of(KEY))).isEmpty();
     owners.forEach(SimulatedNode::start);
     // The shard must not serve its earlier records at any time.
     for (int index = 0; index < 30; index++) {
@@ -339,6 +349,22 @@ class RevivalTest {
   private void replaceLostNodes() {
     cluster.addNodes(Math.max(0, owners.size() - cluster.countRunningIdentities()));
     cluster.waitUntilSettled();
+  }
+
+  private void openShards() {
+    SimulatedClient operator = cluster.addClient();
+    for (Configuration closed : operator.getNetworkStatus().findClosedConfigurations()) {
+      Message.Builder request =
+          Message.newBuilder()
+              .setReviveRequest(
+                  ReviveRequest.newBuilder()
+                      .setStep(ReviveRequest.Step.OPEN)
+                      .setConfiguration(closed));
+      for (Peer owner : ShardRoute.decode(closed.getRoute()).owners()) {
+        operator.execute(() -> operator.getSession().getContext().send(owner, request));
+      }
+    }
+    cluster.runFor(DETECTION_TIME);
   }
 
   private void verifyService() {

@@ -1,0 +1,71 @@
+package org.quorate.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.NodeStatus;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveRequest;
+
+/** Opens the shards that a revival created empty, once their records are loaded. */
+final class ShardOpening {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private ShardOpening() {}
+
+  /** Returns once no shard awaits an import, and passes one line for each to {@code output}. */
+  static void openShards(QuorateClient client, Consumer<String> output) throws IOException {
+    long startNanos = System.nanoTime();
+    Set<String> openedShards = new TreeSet<>();
+    while (true) {
+      NetworkStatus status = client.getNetworkStatus();
+      List<Configuration> closed =
+          status.findClosedConfigurations().stream()
+              .filter(Configuration::getAwaitsImport)
+              .toList();
+      // The owners of a successor may not have reported its configuration yet.
+      boolean isConfirmed =
+          openedShards.isEmpty()
+              || status.shards().stream()
+                  .allMatch(
+                      shard ->
+                          shard.hasQuorum() || Epochs.getGeneration(shard.route().getEpoch()) == 0);
+      if (closed.isEmpty() && isConfirmed && status.countReachableNodes() > 0) {
+        openedShards.forEach(shard -> output.accept("opened shard " + shard));
+        return;
+      }
+      if (status.countReachableNodes() == 0 || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new IOException(
+            "could not confirm that every shard is open; check 'quorate status', and run 'quorate recover --open'");
+      }
+      for (Configuration configuration : closed) {
+        openedShards.add(TextForms.formatShard(configuration.getRoute().getShard()));
+        requestOpening(client, status, configuration);
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  private static void requestOpening(
+      QuorateClient client, NetworkStatus status, Configuration configuration) {
+    ReviveRequest.Builder request =
+        ReviveRequest.newBuilder().setStep(ReviveRequest.Step.OPEN).setConfiguration(configuration);
+    for (NodeStatus node : status.nodes()) {
+      if (node.getRoles().stream()
+          .anyMatch(role -> role.getConfiguration().equals(configuration))) {
+        client
+            .getOperatorCalls()
+            .callNode(node.peer(), Message.newBuilder().setReviveRequest(request));
+      }
+    }
+  }
+}
