@@ -16,16 +16,19 @@ VARIABLES
   suspended,
   answered,     \* the co-owners that have answered this incarnation
   witnessed,    \* by co-owner: the latest write mark, and the votes that it covered
+  coVotes,      \* by co-owner: the votes with which it completed a quorum
   writeCount, incarnation,
-  rollbacks     \* the kinds of restore so far: "file" changes the marker file, "block" does not
+  rollbacks     \* the kinds of restore so far: "file" changes the directory, "block" does not
 
-vars == <<store, backup, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
+vars == <<coVotes, store, backup, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
 
 Current == Len(store.starts)
 GetSequence == store.starts[Current].sequence
 
 Init ==
-  /\ store = [starts |-> <<[incarnation |-> 1, sequence |-> 0, distrusted |-> FALSE]>>, votes |-> {}, copied |-> FALSE]
+  /\ store = [starts |-> <<[incarnation |-> 1, sequence |-> 0, distrusted |-> FALSE]>>, votes |-> {},
+              merged |-> {}, copied |-> FALSE]
+  /\ coVotes = [w \in Witnesses |-> {}]
   /\ backup = store
   /\ suspended = FALSE
   /\ answered = {}
@@ -37,6 +40,7 @@ Write ==
   /\ writeCount < MaxWrites /\ writeCount' = writeCount + 1
   /\ store' = [store EXCEPT !.starts[Current].sequence = @ + 1,
                             !.votes = IF suspended THEN @ ELSE @ \cup {writeCount'}]
+  /\ \E w \in Witnesses : coVotes' = [coVotes EXCEPT ![w] = IF suspended THEN @ ELSE @ \cup {writeCount'}]
   /\ UNCHANGED <<backup, suspended, answered, witnessed, incarnation, rollbacks>>
 
 (* A co-owner keeps a mark only from a peer that acts in the role. *)
@@ -46,11 +50,11 @@ SendMark(w) ==
        [incarnation |-> incarnation,
         sequence |-> GetSequence + (IF Weakening = "MarkUnsyncedWrite" THEN 1 ELSE 0),
         votes |-> IF suspended THEN @.votes ELSE store.votes]]
-  /\ UNCHANGED <<store, backup, suspended, answered, writeCount, incarnation, rollbacks>>
+  /\ UNCHANGED <<coVotes, store, backup, suspended, answered, writeCount, incarnation, rollbacks>>
 
 TakeBackup ==
   /\ backup' = store
-  /\ UNCHANGED <<store, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
+  /\ UNCHANGED <<coVotes, store, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
 
 (* A start rewrites the marker file. The field copied is history that the node cannot read. *)
 Start(disk, restoreKinds) ==
@@ -60,7 +64,7 @@ Start(disk, restoreKinds) ==
   IN /\ incarnation < MaxIncarnation /\ incarnation' = incarnation + 1
      /\ store' = [disk EXCEPT !.starts = Append(@, start), !.copied = @ \/ isCopy]
      /\ suspended' = TRUE /\ answered' = {} /\ rollbacks' = rollbacks \cup restoreKinds
-     /\ UNCHANGED <<backup, witnessed, writeCount>>
+     /\ UNCHANGED <<coVotes, backup, witnessed, writeCount>>
 
 CoversMark(mark) ==
   \/ \E i \in DOMAIN store.starts :
@@ -71,14 +75,15 @@ CoversMark(mark) ==
 
 ReceiveAnswer(w) ==
   /\ suspended /\ answered' = answered \cup {w}
-  /\ store' = [store EXCEPT !.starts[Current].distrusted = @ \/ ~CoversMark(witnessed[w])]
-  /\ UNCHANGED <<backup, suspended, witnessed, writeCount, incarnation, rollbacks>>
+  /\ store' = [store EXCEPT !.starts[Current].distrusted = @ \/ ~CoversMark(witnessed[w]),
+                            !.merged = IF Weakening = "ResumeWithoutMerge" THEN @ ELSE @ \cup coVotes[w]]
+  /\ UNCHANGED <<coVotes, backup, suspended, witnessed, writeCount, incarnation, rollbacks>>
 
 Resume ==
   /\ suspended /\ suspended' = FALSE
   /\ answered # {}
   /\ \A i \in IF Weakening = "CheckLastStartOnly" THEN {Current} ELSE DOMAIN store.starts : ~store.starts[i].distrusted
-  /\ UNCHANGED <<store, backup, answered, witnessed, writeCount, incarnation, rollbacks>>
+  /\ UNCHANGED <<coVotes, store, backup, answered, witnessed, writeCount, incarnation, rollbacks>>
 
 Next ==
   \/ Write \/ TakeBackup \/ Resume
@@ -87,7 +92,10 @@ Next ==
 
 CopyNeverResumes == store.copied => suspended
 
-(* What is left is a block-level rollback that no co-owner that answered has witnessed. *)
+(* What is left is a lost vote whose other voter has not answered. *)
+QuorumVoteSurvivesRollback ==
+  ~suspended => \A w \in answered : coVotes[w] \subseteq store.votes \cup store.merged
+
 WitnessedRollbackNeverResumes ==
   ~suspended => \A w \in answered : witnessed[w].votes \subseteq store.votes
 

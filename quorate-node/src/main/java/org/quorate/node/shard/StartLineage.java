@@ -60,7 +60,7 @@ public final class StartLineage {
   /** Returns whether {@code store} was adopted and has not started since. */
   public static boolean isAwaitingAdoptedStart(NodeStore store) {
     List<Lineage.Start> starts = store.getMessage(KEY, Lineage.parser()).getStartsList();
-    return !starts.isEmpty() && Iterables.getLast(starts).getAdopted();
+    return !starts.isEmpty() && starts.get(starts.size() - 1).getAdopted();
   }
 
   public long getIncarnation() {

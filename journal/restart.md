@@ -1,0 +1,60 @@
+# Restored nodes
+
+## Problem
+
+Three scenarios gave wrong answers with every node reachable (`MinorityRollbackScenarioTest`):
+
+- Exactly a quorum acknowledged a commit, power failed, and one voter returned with an earlier image.
+  Its last vote had no witness, so it resumed, and the commit resolved as aborted.
+- Two of ten nodes were restored to a three-node configuration whose third owner had left. They
+  resumed it and accepted a second booking of version 1.
+- When those two rejoined, their rows served as the background copy, and the fork's higher versions
+  replaced the acknowledged value on the real owners.
+
+The marker file's change time missed `rsync -rc`, and took a network down after `chown -R`.
+
+## Design, and what each part gains
+
+| Part | Without it (its mutation fails this way) |
+|---|---|
+| Merge from every answering co-owner before resuming | The unwitnessed vote is lost |
+| No request before three owners | One restored founder is a whole serving configuration |
+| Successors probe the owners of small configurations | Restored founders know no running peer, and resume |
+| A small configuration waits 3.5 s, or 10.5 s if it lacks an owner | It resumes between two probes |
+| Routes list their resumptions | A fork with a higher epoch retires the real configuration |
+| A resumed role's rows are discarded unless a successor names the node | A fork that never handed off is merged |
+
+The probes cost one shard of the network at most 14 small datagrams each 1.5 s. Its owners send them
+in rotation by network time. Independent timers with the same total rate would leave 3 s without a
+probe in about 2% of restarts, by calculation.
+
+## Options that were rejected on paper
+
+| Option | Why not |
+|---|---|
+| Wait only if an owner is missing | Three restored founders of ten nodes are a minority too |
+| A resumed role only elects a successor, and serves nothing | Adds a handoff to every power cut, and the election needs the merge anyway |
+| The real chain outranks a fork by a new generation, as a revival does | The fork's higher epochs retire the real roles before that handoff |
+| A random jump of the epoch after a resumption | Breaks the rule that epoch + 2 proves that the successors were active |
+| Every shard probes every departed owner | Traffic to abandoned addresses, for ever, from every node |
+| The file's birth time as evidence | Java 17 reports the modification time on some Linux builds |
+
+## What failed
+
+- The first version listed 4 resumptions. A fork that restarted 11 times had dropped the entry at
+  which it diverged, looked like a descendant, and replaced the real value on every owner. The limit
+  is 16 now, at 10 bytes each. It is still a limit.
+- The planner built successors' routes from nothing, which dropped the list: 881 of 1,000 seeds
+  stopped their own chain as a fork.
+- Three seeds killed a node before a three-node network had three owners, and then waited for
+  service. The run's operator now adds the missing node.
+
+## Revival and adoption
+
+Receipts no longer list their keys, so the list of transactions in doubt selects by time: every lock,
+and every commit from 5 minutes before the survivors' latest one. Records and receipts are joined on
+the commit timestamp.
+
+Machines that adopt their stores one by one must agree on the generation without communicating. It is
+a hash of the old generation and of `--bootstrap`. Adding 1 would have given a restore and a drill
+from the same backup one generation.
