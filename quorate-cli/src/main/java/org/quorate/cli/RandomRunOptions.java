@@ -70,7 +70,10 @@ final class RandomRunOptions {
     checkArgument(seed != null || filter == null, "a trace needs --seed");
     SeedSummary summary = seed == null ? runRange(errors) : replaySeed(seed, filter, output);
     summary.printReport(output);
-    return summary.getFailedSeedCount() == 0 ? ExitCodes.SUCCESS : ExitCodes.ERROR;
+    return summary.getFailedSeedCount() == 0
+            && (seed != null || summary.describeExceededBounds().isEmpty())
+        ? ExitCodes.SUCCESS
+        : ExitCodes.ERROR;
   }
 
   private SeedSummary runRange(PrintWriter errors) throws InterruptedException, ExecutionException {

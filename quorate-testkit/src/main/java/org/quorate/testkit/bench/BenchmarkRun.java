@@ -67,6 +67,7 @@ public final class BenchmarkRun {
     this.testbed = testbed;
     Dataset dataset = new Dataset(settings.profile(), settings.guarded(), settings.runId());
     HistoryRecorder recorder = new HistoryRecorder(testbed::getMicros, history);
+    recorder.declareLedgers(dataset.getLedgerPrefix());
     workload = new Workload(settings.profile(), dataset, recorder);
     // The run ID is mixed in so that runs on one network never draw the same transaction IDs.
     seeds =
@@ -263,7 +264,7 @@ public final class BenchmarkRun {
   private void auditRecords() throws IOException {
     BitSet selected = new BitSet();
     Profile.Load load = settings.profile().load();
-    int recordCount = workload.dataset().getRecordCount();
+    int recordCount = workload.dataset().getKeyCount();
     double pickCount =
         load.bookingsPerSecond() * settings.durationMillis() / 1e3 * load.minRecordCount();
     if (options.clientShareCount() > 1 && pickCount >= recordCount / 4.0) {

@@ -109,6 +109,10 @@ public final class Report {
         "vanished_fraction", divide(measurements.getCount(group + ".vanished"), bookingCount));
     addCounts(target.putObject("results"), group + ".result.", 1);
     addQuantiles(target, "booking", latency);
+    if (result.settings().profile().app().slowLinkFraction() > 0) {
+      addQuantiles(
+          target, "normal_link_booking", measurements.getHistogram(group + ".normal_link"));
+    }
     addQuantiles(target, "commit", measurements.getHistogram(group + ".commit"));
     addQuantiles(target, "cold_booking", measurements.getHistogram(group + ".cold"));
     LatencyHistogram snapshots = measurements.getHistogram(group + ".snapshot");
@@ -200,6 +204,9 @@ public final class Report {
     }
     ArrayNode errors = root.putArray("errors");
     result.errors().forEach(errors::add);
+    if (check != null) {
+      check.describeExceededBounds(CheckReport.BENCHMARK_UNCHECKED_PERCENT).forEach(errors::add);
+    }
     long missedCount = result.measurements().getCount("faults.kills_missed");
     if (result.settings().profile().churn().replaceAll() && missedCount > 0) {
       errors.add("churn.replace_all did not replace " + missedCount + " of the original nodes");

@@ -71,6 +71,9 @@ public final class ReportSummary {
         formatPercent(group.path("committed_fraction")),
         formatCounts(group.path("results")));
     addQuantiles("  booking", group, "booking");
+    if (group.has("normal_link_booking_p50_ms")) {
+      addQuantiles("  normal link", group, "normal_link_booking");
+    }
     addQuantiles("  commit alone", group, "commit");
     if (!group.path("cold_booking_p50_ms").isNull()) {
       addQuantiles("  cold client", group, "cold_booking");

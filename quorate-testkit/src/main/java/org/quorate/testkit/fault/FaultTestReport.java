@@ -13,9 +13,13 @@ import org.quorate.testkit.history.check.CheckReport;
  */
 public record FaultTestReport(
     List<String> violations, SortedMap<String, Long> counts, CheckReport history) {
-  /** Returns whether neither check found a violation. */
+  /** Returns whether neither check found a violation, and the checker decided enough cases. */
   public boolean isValid() {
-    return violations.isEmpty() && history.isValid();
+    return violations.isEmpty() && history.isValid() && describeExceededBounds().isEmpty();
+  }
+
+  private List<String> describeExceededBounds() {
+    return history.describeExceededBounds(CheckReport.FAULT_RUN_UNCHECKED_PERCENT);
   }
 
   @Override
@@ -23,6 +27,7 @@ public record FaultTestReport(
     StringBuilder text = new StringBuilder();
     counts.forEach((name, count) -> text.append("%-48s %d%n".formatted(name, count)));
     violations.forEach(violation -> text.append("violation ").append(violation).append('\n'));
+    describeExceededBounds().forEach(problem -> text.append(problem).append('\n'));
     return text + "history: " + history + "\n" + (isValid() ? "passed" : "FAILED");
   }
 }

@@ -18,6 +18,7 @@ public record Profile(
     Popularity popularity,
     List<BusyRecords> busyRecords,
     Sale sale,
+    AppProfile app,
     NetworkProfile network,
     Churn churn,
     Coordinators coordinators) {
@@ -206,6 +207,7 @@ public record Profile(
             popularity,
             busyRecords,
             sale,
+            app,
             network,
             churn,
             coordinators)
@@ -225,6 +227,7 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
+        app,
         network,
         churn,
         coordinators);
@@ -248,6 +251,7 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
+        app,
         network,
         churn,
         coordinators);

@@ -29,6 +29,9 @@ public final class Profiles {
       List.of(
           "standard",
           "harsh",
+          "app",
+          "lending",
+          "unprepared",
           "skewed",
           "hot-record",
           "sell-out",
@@ -63,6 +66,9 @@ public final class Profiles {
     try {
       ObjectNode tree =
           NAMES.contains(nameOrFile) ? readBuiltIn(nameOrFile) : readFile(Path.of(nameOrFile));
+      if (!tree.has("app")) {
+        tree.set("app", readBuiltIn("standard").get("app"));
+      }
       return MAPPER.treeToValue(tree, Profile.class);
     } catch (JsonProcessingException exception) {
       throw createError(nameOrFile, describeError(exception), exception);

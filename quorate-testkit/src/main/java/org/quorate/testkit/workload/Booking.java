@@ -2,10 +2,13 @@ package org.quorate.testkit.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -15,6 +18,7 @@ import org.quorate.protocol.coordinator.CommitStep;
 import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.protocol.coordinator.TransactionContext;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.profile.Profile;
@@ -24,19 +28,24 @@ final class Booking implements TransactionBody {
   /** How long a vanished client stays away if it does not come back to its transaction. */
   private static final long ABSENCE_MILLIS = 10_000;
 
-  /** What the bookings of one event loop share. */
+  /**
+   * What the bookings of one event loop share.
+   *
+   * @param latestDurationMillis the duration of the booking that was answered last
+   */
   record Context(
       Workload workload,
       Scheduler scheduler,
       Random random,
       ClientPool pool,
       SettlementObserver observer,
-      PendingCount pending) {}
+      PendingCount pending,
+      AtomicLong latestDurationMillis) {}
 
   private final Context context;
   private final Workload workload;
   private final Arrival arrival;
-  private final Map<Integer, Long> amounts;
+  private final BookingPlan plan;
   private final List<String> keys;
   private final boolean cold;
 
@@ -45,24 +54,26 @@ final class Booking implements TransactionBody {
 
   private @Nullable VanishPoint vanishPoint;
   private @Nullable Call call;
+  private boolean hasSlowLink;
   private boolean vanished;
   private boolean firstCallHadGrant;
   private boolean isCancelled;
+  private Timer functionTimer = Timer.NONE;
   private int attemptCount;
   private long attemptStartMicros;
   private boolean spannedEpochs;
 
   private record Call(Client client, TransactionId id, CallRecorder recorder) {}
 
-  Booking(Context context, Arrival arrival, Map<Integer, Long> amounts, @Nullable SaleLog sale) {
+  Booking(Context context, Arrival arrival, BookingPlan plan, @Nullable SaleLog sale) {
     this.sale = sale;
     this.context = context;
     this.workload = context.workload();
     this.arrival = arrival;
-    this.amounts = amounts;
-    keys = amounts.keySet().stream().map(workload.dataset()::getKey).toList();
+    this.plan = plan;
+    keys = plan.amounts().keySet().stream().map(workload.dataset()::getKey).toList();
     cold = context.random().nextDouble() < workload.profile().clients().coldFraction();
-    vanishPoint = VanishPoint.drawPoint(workload.profile().coordinators(), context.random());
+    vanishPoint = VanishPoint.drawPoint(workload.profile(), context.random());
   }
 
   void start() {
@@ -74,10 +85,18 @@ final class Booking implements TransactionBody {
       context.pending().decrement();
       return;
     }
+    hasSlowLink = client.getLink().isSlow();
+    if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
+      // The duration of this booking is not known yet. If it is shorter, the result is lost.
+      long delayMillis =
+          (long) (context.random().nextDouble() * context.latestDurationMillis().get());
+      context.scheduler().schedule(delayMillis, () -> vanishNow(client));
+    }
+    // As in QuorateClient, the ID is created when the function first names some keys.
     client
         .getCoordinator()
         .createTransactionId(
-            keys,
+            plan.readSteps().isEmpty() ? keys : plan.readSteps().get(0),
             Workload.TIMEOUT_MILLIS,
             id -> {
               long timeoutMillis =
@@ -94,23 +113,44 @@ final class Booking implements TransactionBody {
 
   @Override
   public void execute(TransactionContext transaction) {
-    CallRecorder recorder = requireNonNull(call).recorder();
-    recorder.startExecution();
-    if (workload.dataset().isGuarded()) {
-      submitRequest(transaction, recorder, createGuardedRequest());
-    } else {
+    requireNonNull(call).recorder().startExecution();
+    runFunction(transaction, plan.readSteps().iterator(), new HashMap<>());
+  }
+
+  private void runFunction(
+      TransactionContext transaction,
+      Iterator<List<String>> readSteps,
+      Map<String, VersionedValue> records) {
+    Call current = requireNonNull(call);
+    functionTimer.cancel();
+    if (readSteps.hasNext()) {
       transaction.read(
-          keys,
-          records -> {
-            recorder.recordReads(records);
-            if (sale != null && sale.readStock(records) == 0) {
-              isCancelled = true;
-              transaction.cancel();
-            } else {
-              submitRequest(transaction, recorder, createRequest(records));
-            }
+          readSteps.next(),
+          stepRecords -> {
+            current.recorder().recordReads(stepRecords);
+            records.putAll(stepRecords);
+            runFunction(transaction, readSteps, records);
           },
           () -> {});
+    } else if (plan.functionMillis() > 0) {
+      functionTimer =
+          current
+              .client()
+              .getProcess()
+              .schedule(plan.functionMillis(), () -> finishFunction(transaction, records));
+    } else {
+      finishFunction(transaction, records);
+    }
+  }
+
+  private void finishFunction(TransactionContext transaction, Map<String, VersionedValue> records) {
+    if (plan.declines() || (sale != null && !records.isEmpty() && sale.readStock(records) == 0)) {
+      isCancelled = true;
+      transaction.cancel();
+    } else {
+      TransactionRequest request = createRequest(records);
+      requireNonNull(call).recorder().recordRequest(request);
+      transaction.commit(request);
     }
   }
 
@@ -151,42 +191,60 @@ final class Booking implements TransactionBody {
         .runTransaction(id, timeoutMillis, this, result -> finishCall(started, result));
   }
 
-  private static void submitRequest(
-      TransactionContext transaction, CallRecorder recorder, TransactionRequest request) {
-    recorder.recordRequest(request);
-    transaction.commit(request);
-  }
-
-  private TransactionRequest createGuardedRequest() {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    amounts.forEach(
-        (index, amount) ->
-            request.add(workload.dataset().getKey(index), amount, 0, Long.MAX_VALUE));
-    return request.build();
-  }
-
+  /** Puts the {@code records} that were read, and sends guarded updates to the others. */
   private TransactionRequest createRequest(Map<String, VersionedValue> records) {
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     String writer = requireNonNull(call).id().toString();
-    amounts.forEach(
-        (index, amount) -> {
-          String key = workload.dataset().getKey(index);
-          long balance = Dataset.decodeBalance(requireNonNull(records.get(key)));
-          request.put(key, workload.dataset().encodeValue(index, balance + amount, writer));
-        });
+    Dataset dataset = workload.dataset();
+    plan.amounts()
+        .forEach(
+            (index, amount) -> {
+              String key = dataset.getKey(index);
+              VersionedValue record = records.get(key);
+              if (record != null) {
+                request.put(
+                    key,
+                    dataset.encodeValue(index, Dataset.decodeBalance(record) + amount, writer));
+              } else if (dataset.isLedger(index)) {
+                request.append(key, "booked " + writer + "\n");
+              } else {
+                request.add(key, amount, 0, Long.MAX_VALUE);
+              }
+            });
     return request.build();
   }
 
-  private void silenceCoordinator(Call current, VanishPoint point) {
+  private void vanishNow(Client client) {
+    if (vanishPoint == null) {
+      return;
+    }
+    if (call != null) {
+      silenceCoordinator(call, vanishPoint);
+    } else {
+      suspendClient(client, vanishPoint);
+      scheduleRestart(client);
+    }
+  }
+
+  private void suspendClient(Client client, VanishPoint point) {
     vanishPoint = null;
     vanished = true;
-    Random random = context.random();
-    Client client = current.client();
     client.getProcess().suspend();
-    client.getProcess().sendSomeLockRequests(random);
     arrival.incrementCount("vanished");
     countFault("coordinators_vanished_" + point.name().toLowerCase(Locale.ROOT));
     arrival.onFinished().run();
+  }
+
+  private void scheduleRestart(Client client) {
+    context.scheduler().schedule(ABSENCE_MILLIS, () -> context.pool().restartClient(client));
+    context.pending().decrement();
+  }
+
+  private void silenceCoordinator(Call current, VanishPoint point) {
+    Random random = context.random();
+    Client client = current.client();
+    suspendClient(client, point);
+    client.getProcess().sendSomeLockRequests(random);
     context.observer().sampleLockRelease(keys, arrival.measurements());
 
     Profile.Coordinators settings = workload.profile().coordinators();
@@ -207,8 +265,7 @@ final class Booking implements TransactionBody {
           .observer()
           .observeSettlement(
               current.id(), client.getProcess()::hasGrant, "vanished", arrival.measurements());
-      context.scheduler().schedule(ABSENCE_MILLIS, () -> context.pool().restartClient(client));
-      context.pending().decrement();
+      scheduleRestart(client);
     }
   }
 
@@ -231,6 +288,10 @@ final class Booking implements TransactionBody {
 
   private void finishCall(Call finished, TransactionResult result) {
     AppProcess process = finished.client().getProcess();
+    functionTimer.cancel();
+    if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
+      vanishNow(finished.client());
+    }
     if (process.isSuspended()) {
       // The call ended in the task that silenced it. The app sees the result only if it resumes.
       process.schedule(0, () -> finishCall(finished, result));
@@ -270,6 +331,12 @@ final class Booking implements TransactionBody {
         answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
     arrival.incrementCount("result." + resultName);
     arrival.addLatency("latency", millis);
+    if (answered) {
+      context.latestDurationMillis().set(millis);
+    }
+    if (!hasSlowLink) {
+      arrival.addLatency("normal_link", millis);
+    }
     if (cold) {
       arrival.addLatency("cold", millis);
     }

@@ -34,6 +34,7 @@ final class Client {
   private final Counters counters;
   private final long clockErrorMillis;
   private final ClientHost.Socket socket;
+  private final ClientLink link;
   private AppProcess process;
   private ClientSession session;
 
@@ -43,7 +44,10 @@ final class Client {
     this.random = random;
     this.counters = counters;
     this.clockErrorMillis = clockErrorMillis;
-    socket = host.openSocket(this::handleMessage);
+    link = new ClientLink(host.getScheduler(), random);
+    socket =
+        host.openSocket(
+            (sender, message) -> link.passMessage(() -> handleMessage(sender, message)));
     startSession();
   }
 
@@ -58,6 +62,10 @@ final class Client {
 
   Coordinator getCoordinator() {
     return session.getCoordinator();
+  }
+
+  ClientLink getLink() {
+    return link;
   }
 
   AppProcess getProcess() {
@@ -130,7 +138,8 @@ final class Client {
   }
 
   private void startSession() {
-    process = new AppProcess(host.getScheduler(), socket.network(), clockErrorMillis);
+    process =
+        new AppProcess(host.getScheduler(), link.wrapNetwork(socket.network()), clockErrorMillis);
     session =
         new ClientSession(
             new Environment(process, process, random, counters), host.getBootstrapPeers());

@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.Counters;
 
@@ -41,9 +44,16 @@ final class ClientPool {
     nextId = firstId;
   }
 
-  /** Creates clients, each of which downloads the routes and learns the network time. */
+  /** Creates the initial clients. A prepared one downloads the routes and learns the time. */
   CompletableFuture<Void> createWarmClients(int clientCount) {
     maxClientCount += clientCount;
+    if (!isPrepared()) {
+      // With cold bookings, those alone add clients, so that no other booking is a client's first.
+      if (workload.profile().clients().coldFraction() == 0) {
+        Stream.generate(this::createClient).limit(clientCount).forEach(idleClients::add);
+      }
+      return CompletableFuture.completedFuture(null);
+    }
     return Futures.runConcurrently(
         Collections.nCopies(clientCount, 0),
         Math.min(Math.max(1, clientCount), host.getWarmUpConcurrency()),
@@ -72,13 +82,23 @@ final class ClientPool {
     return createClient();
   }
 
-  /** Creates a client for one operation. Returns null at the limit of open sockets. */
+  /**
+   * Creates a client that has only the invite. It stays after its operation unless the others are
+   * prepared. Returns null at the limit of open sockets.
+   */
   @Nullable Client acquireColdClient() {
     if (openClients.size() >= maxClientCount) {
       return null;
     }
     Client client = createClient();
-    coldClients.add(client);
+    if (isPrepared()) {
+      coldClients.add(client);
+    } else if (openClients.size() > maxClientCount - MAX_EXTRA_CLIENT_COUNT
+        && !idleClients.isEmpty()) {
+      Client replaced = requireNonNull(acquireClient());
+      coldClients.add(replaced);
+      releaseClient(replaced);
+    }
     return client;
   }
 
@@ -91,12 +111,18 @@ final class ClientPool {
     }
   }
 
-  /** Takes back a vanished client. Its app starts again and asks for the network time. */
+  /**
+   * Takes back a vanished client. Its app starts again and, if prepared, asks for the network time.
+   */
   void restartClient(Client client) {
     if (coldClients.contains(client)) {
       closeClient(client);
     } else {
       client.restartSession();
+      if (!isPrepared()) {
+        idleClients.add(client);
+        return;
+      }
       client
           .getSession()
           .synchronizeClock(Workload.TIMEOUT_MILLIS, unused -> idleClients.add(client));
@@ -111,6 +137,10 @@ final class ClientPool {
     return sums.getCounts();
   }
 
+  private boolean isPrepared() {
+    return workload.profile().app().prepared();
+  }
+
   private Client createClient() {
     long clockErrorMillis = 0;
     if (random.nextDouble() < workload.profile().clients().wrongClockFraction()) {
@@ -123,6 +153,7 @@ final class ClientPool {
       // A closed loop measures the capacity, and slows down by itself.
       client.getCoordinator().exemptFromShedding();
     }
+    client.getLink().applyProfile(workload.profile().app());
     openClients.add(client);
     return client;
   }

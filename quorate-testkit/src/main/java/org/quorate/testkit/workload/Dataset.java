@@ -10,11 +10,13 @@ import java.util.stream.IntStream;
 import org.quorate.api.VersionedValue;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.Value;
+import org.quorate.testkit.profile.AppProfile;
 import org.quorate.testkit.profile.Profile;
 
 /**
  * The records of one run: accounts whose values start with a decimal balance. The ordinary records
- * have the lowest indexes, the busy ones follow, and the stock of a sale is last. Immutable.
+ * have the lowest indexes, the busy ones follow, then the stock of a sale, the deposits and the
+ * ledgers, which start absent. Immutable.
  *
  * <p>Records with the same initial balance form a tier and share a key prefix, so a history
  * describes the initial state of millions of records in a few entries.
@@ -35,6 +37,9 @@ public final class Dataset {
   private final String runPrefix;
   private final int ordinaryTierCount;
   private final int stockIndex;
+  private final boolean hasPairedCounters;
+  private final int firstDepositIndex;
+  private final int depositCount;
   private final List<Long> tierBalances = new ArrayList<>();
   private final List<Integer> busyRecordTiers = new ArrayList<>();
 
@@ -59,7 +64,11 @@ public final class Dataset {
       busyRecordTiers.add(tierBalances.size());
       tierBalances.add((long) profile.sale().selectStock(guarded));
     }
-    stockIndex = profile.sale().bookingsPerSecond() > 0 ? getRecordCount() - 1 : -1;
+    firstDepositIndex = records.count() + busyRecordTiers.size();
+    stockIndex = profile.sale().bookingsPerSecond() > 0 ? firstDepositIndex - 1 : -1;
+    hasPairedCounters = profile.app().updates() == AppProfile.Updates.PAIRED;
+    depositCount =
+        profile.app().updates() == AppProfile.Updates.SEPARATE ? (records.count() + 1) / 2 : 0;
   }
 
   /** Returns whether bookings use guarded updates. Values then consist of the balance alone. */
@@ -67,9 +76,35 @@ public final class Dataset {
     return guarded;
   }
 
-  /** Returns the number of records, the busy ones included. */
+  /** Returns the number of records that are loaded: all but the ledgers. */
   public int getRecordCount() {
-    return records.count() + busyRecordTiers.size();
+    return firstDepositIndex + depositCount;
+  }
+
+  /** Returns the number of keys, the ledgers included. */
+  public int getKeyCount() {
+    return getRecordCount() + depositCount;
+  }
+
+  /** Returns the prefix of the keys that bookings append to. */
+  public String getLedgerPrefix() {
+    return runPrefix + "ledger/";
+  }
+
+  /** Returns the deposit or ledger that is as popular as the ordinary record {@code index}. */
+  int getSeparateIndex(int index) {
+    return firstDepositIndex + index % 2 * depositCount + index / 2;
+  }
+
+  boolean isLedger(int index) {
+    return index >= getRecordCount();
+  }
+
+  /** Returns whether record {@code index} can take a guarded update. */
+  boolean isUpdatable(int index) {
+    return guarded
+        || index >= firstDepositIndex
+        || (hasPairedCounters && index < records.count() && index % 2 == 1);
   }
 
   /** Returns the prefix of every key that the run writes. */
@@ -79,7 +114,7 @@ public final class Dataset {
 
   /** Returns the key of record {@code index}. */
   public String getKey(int index) {
-    return getTierPrefix(getTier(index)) + index;
+    return (isLedger(index) ? getLedgerPrefix() : getTierPrefix(getTier(index))) + index;
   }
 
   /** Returns the history entries that describe the loaded records and their balance total. */
@@ -109,7 +144,7 @@ public final class Dataset {
 
   /** Returns a value of the record's size. {@code filler} makes each writer's value distinct. */
   byte[] encodeValue(int index, long balance, String filler) {
-    if (guarded) {
+    if (isUpdatable(index)) {
       return Long.toString(balance).getBytes(StandardCharsets.US_ASCII);
     }
     byte[] text = (balance + " " + filler).getBytes(StandardCharsets.US_ASCII);
@@ -133,7 +168,7 @@ public final class Dataset {
   }
 
   private int getTier(int index) {
-    return index < records.count()
+    return index < records.count() || index >= firstDepositIndex
         ? (int) ((index + 1L) * TIER_STRIDE % ordinaryTierCount)
         : busyRecordTiers.get(index - records.count());
   }

@@ -7,7 +7,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class LoadGenerator {
   private final Share share;
   private final Random random;
   private final RecordPicker picker;
+  private final BookingPlanner planner;
   private final Measurements measurements = new Measurements();
   private final Measurements discardedMeasurements = new Measurements();
   private final PendingCount pending = new PendingCount();
@@ -51,13 +54,21 @@ public final class LoadGenerator {
     this.share = share;
     this.random = random;
     // Arrivals have their own random source, so that a seed gives every protocol the same picks.
-    picker = new RecordPicker(profile, new Random(random.nextLong()));
+    long pickSeed = random.nextLong();
+    picker = new RecordPicker(profile, new Random(pickSeed));
+    planner =
+        new BookingPlanner(
+            profile.app(),
+            workload.dataset(),
+            picker,
+            new Random(new SplittableRandom(pickSeed).nextLong()));
     long firstId = share.computeClientRange().first();
     serviceClient = new Client(firstId, host, random, new Counters(), 0);
     serviceClient.getCoordinator().exemptFromShedding();
     pool = new ClientPool(workload, host, random, measurements, firstId + 1);
     var observer = new SettlementObserver(workload, scheduler, random, serviceClient, pending);
-    bookingContext = new Booking.Context(workload, scheduler, random, pool, observer, pending);
+    bookingContext =
+        new Booking.Context(workload, scheduler, random, pool, observer, pending, new AtomicLong());
   }
 
   /** Creates this share's records with up to {@code concurrency} transactions at a time. */
@@ -197,7 +208,7 @@ public final class LoadGenerator {
         rate,
         NO_BURST,
         "hot",
-        arrival -> startBooking(arrival, picker.pickPurchase(stockIndex), sale));
+        arrival -> startBooking(arrival, planner.drawPurchase(), sale));
     startArrivals(
         interval,
         rate * BUSY_SNAPSHOTS_PER_BOOKING,
@@ -263,12 +274,12 @@ public final class LoadGenerator {
   }
 
   private void startBooking(Arrival arrival, List<Integer> requiredIndexes) {
-    startBooking(arrival, picker.pickAmounts(requiredIndexes), null);
+    startBooking(arrival, planner.drawBooking(requiredIndexes), null);
   }
 
-  private void startBooking(Arrival arrival, Map<Integer, Long> amounts, @Nullable SaleLog sale) {
-    amounts.keySet().forEach(touchedRecords::set);
-    new Booking(bookingContext, arrival, amounts, sale).start();
+  private void startBooking(Arrival arrival, BookingPlan plan, @Nullable SaleLog sale) {
+    plan.amounts().keySet().forEach(touchedRecords::set);
+    new Booking(bookingContext, arrival, plan, sale).start();
   }
 
   private void startSnapshot(

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+import org.quorate.testkit.profile.AppProfile;
 import org.quorate.testkit.profile.Profile;
 
 /** Draws the records and amounts of bookings according to a profile. */
@@ -32,10 +34,15 @@ public final class RecordPicker {
 
   /** Returns amounts that sum to zero, by record index. They include {@code requiredIndexes}. */
   public Map<Integer, Long> pickAmounts(List<Integer> requiredIndexes) {
-    int recordCount = drawRecordCount();
+    return drawAmounts(pickIndexes(requiredIndexes, drawRecordCount()));
+  }
+
+  /** Returns amounts for {@code indexes} that sum to zero. */
+  Map<Integer, Long> drawAmounts(Collection<Integer> indexes) {
+    int recordCount = indexes.size();
     Map<Integer, Long> amounts = new LinkedHashMap<>();
     long sum = 0;
-    for (int index : pickIndexes(requiredIndexes, recordCount)) {
+    for (int index : indexes) {
       long amount =
           amounts.size() == recordCount - 1
               ? -sum
@@ -62,12 +69,19 @@ public final class RecordPicker {
   Set<Integer> pickIndexes(List<Integer> requiredIndexes, int recordCount) {
     Set<Integer> indexes = new LinkedHashSet<>(requiredIndexes);
     while (indexes.size() < recordCount) {
-      indexes.add(indexSampler.getAsInt());
+      int index = indexSampler.getAsInt();
+      if (profile.app().updates() != AppProfile.Updates.PAIRED) {
+        indexes.add(index);
+      } else if (indexes.add(index & ~1)
+          && indexes.size() < recordCount
+          && (index | 1) < profile.records().count()) {
+        indexes.add(index | 1);
+      }
     }
     return indexes;
   }
 
-  private int drawRecordCount() {
+  int drawRecordCount() {
     return random.nextInt(profile.load().minRecordCount(), profile.load().maxRecordCount() + 1);
   }
 

@@ -1,13 +1,19 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.coordinator.SnapshotRead;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.wire.Record;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.NetworkProfile;
 
@@ -65,7 +71,8 @@ final class SettlementObserver {
     int delayMillis = network.maxDelayMs() + network.jitterMs() - network.minDelayMs();
     Futures.consumeResult(
         scheduler,
-        Futures.waitMillis(scheduler, delayMillis).thenCompose(unused -> client.readSnapshot(keys)),
+        Futures.waitMillis(scheduler, delayMillis)
+            .thenCompose(unused -> readWithoutValidation(keys)),
         records -> {
           measurements
               .getHistogram("vanished.lock_release")
@@ -75,6 +82,14 @@ final class SettlementObserver {
                       : LatencyHistogram.INFINITE);
           pending.decrement();
         });
+  }
+
+  private CompletableFuture<Optional<Map<ByteString, Record>>> readWithoutValidation(
+      List<String> keys) {
+    List<ByteString> encodedKeys = keys.stream().map(ByteString::copyFromUtf8).toList();
+    return Futures.captureResult(
+        callback ->
+            new SnapshotRead(client.getSession().getContext(), encodedKeys, callback).start());
   }
 
   private final class Observation {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,47 @@ class BenchmarkRunTest {
     assertThat(report.path("snapshot_count").asInt()).isPositive();
     assertThat(report.path("cold_booking_p50_ms").isNumber()).isTrue();
     assertThat(report.path("hot").path("booking_count").asInt()).isPositive();
+  }
+
+  @Test
+  void runsEveryKindOfBookingOfTheAppProfile() throws IOException {
+    JsonNode report = runProfile("app", 0.005, false, 20);
+
+    assertPassed(report);
+    assertThat(report.path("results").fieldNames())
+        .toIterable()
+        .containsExactly("committed", "refused_aborted");
+    assertThat(report.path("faults").fieldNames())
+        .toIterable()
+        .containsExactly("coordinators_vanished_at_random_time");
+    assertThat(report.path("vanished_fraction").asDouble()).isCloseTo(0.33, within(0.1));
+    assertThat(report.path("cold_booking_p50_ms").isNumber()).isTrue();
+    assertThat(report.path("normal_link_booking_p99_ms").isNumber()).isTrue();
+  }
+
+  @Test
+  void conservesBalancesOfTheLendingProfile() throws IOException {
+    JsonNode report = runProfile("lending", 0.003, false, 20);
+
+    assertPassed(report);
+    assertThat(report.path("results").fieldNames()).toIterable().containsExactly("committed");
+  }
+
+  @Test
+  void failsRunWhoseHistoryLacksTheAudit() throws IOException {
+    JsonNode report =
+        runProfile(
+            "standard",
+            0.003,
+            false,
+            5,
+            operation ->
+                operation instanceof Operation.Audit
+                    ? new Operation.Audit(0, 0, List.of())
+                    : operation);
+
+    assertThat(report.required("errors").toString())
+        .contains("are not in the audit; the bound is 0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.testkit.history.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -19,9 +20,53 @@ public record CheckReport(
     long violationCount,
     List<Violation> violations,
     Map<Unchecked, Long> uncheckedCounts) {
+  /** The bound on unchecked cases in a benchmark, whose writes are all distinguishable. */
+  public static final int BENCHMARK_UNCHECKED_PERCENT = 1;
+
+  /** The bound where faults are frequent, and one record gets every kind of write. */
+  public static final int FAULT_RUN_UNCHECKED_PERCENT = 15;
+
   /** Returns whether no violation was found. */
   public boolean isValid() {
     return violationCount == 0;
+  }
+
+  /**
+   * Describes each kind of unchecked case that is too frequent for the check to mean much.
+   *
+   * @param percent the permitted share of transactions or reads, beyond an allowance for short runs
+   */
+  public List<String> describeExceededBounds(int percent) {
+    List<String> problems = new ArrayList<>();
+    uncheckedCounts.forEach(
+        (kind, count) -> {
+          long bound = computeBound(kind, percent);
+          if (count > bound) {
+            problems.add(
+                "the checker left "
+                    + count
+                    + " "
+                    + kind.getDescription()
+                    + "; the bound is "
+                    + bound);
+          }
+        });
+    return problems;
+  }
+
+  private long computeBound(Unchecked kind, int percent) {
+    return switch (kind) {
+      case UNAUDITED_RECORD, CONSERVED_SUM, LOCK_COUNT -> 0;
+      case UNDETERMINED_OUTCOME,
+          UNDETERMINED_EXECUTION,
+          UNOBSERVED_SETTLEMENT,
+          GUARD_REFUSAL,
+          VERSION_JUMP ->
+          100 + transactionCount * percent / 100;
+      case UNVERIFIED_NUMBER -> 1_000 + readCount * percent / 100;
+      // These are checked, by a weaker rule.
+      case POSTPONED_DEADLINE, UNORDERED_WRITE, APPROXIMATE_NUMBER -> Long.MAX_VALUE;
+    };
   }
 
   /** Returns one line for each listed violation and each unchecked kind, then a summary line. */

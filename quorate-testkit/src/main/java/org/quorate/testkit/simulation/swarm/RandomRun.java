@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
+import org.quorate.testkit.history.check.Unchecked;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 
@@ -104,11 +105,11 @@ public final class RandomRun {
     CheckReport report = cluster.checkHistory();
     counters.add("history_commits", report.commitCount());
     counters.add("history_reads", report.readCount());
-    report
-        .uncheckedCounts()
-        .forEach(
-            (kind, count) ->
-                counters.add("history_unchecked_" + kind.name().toLowerCase(Locale.ROOT), count));
+    report.uncheckedCounts().forEach((kind, count) -> counters.add(getCounterName(kind), count));
+  }
+
+  static String getCounterName(Unchecked kind) {
+    return "history_unchecked_" + kind.name().toLowerCase(Locale.ROOT);
   }
 
   private void waitFor(String failureKind, BooleanSupplier condition) {

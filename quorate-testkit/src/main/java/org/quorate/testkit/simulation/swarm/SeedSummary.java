@@ -1,7 +1,9 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.Maps;
 import java.io.PrintWriter;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -14,6 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.testkit.history.check.CheckReport;
+import org.quorate.testkit.history.check.Unchecked;
 
 /** The sum of many runs. Thread-safe, and independent of the order in which they end. */
 public final class SeedSummary {
@@ -82,6 +86,24 @@ public final class SeedSummary {
     return failedSeedCount;
   }
 
+  /** Describes the kinds of case that the checker has left undecided too often, over all runs. */
+  public synchronized List<String> describeExceededBounds() {
+    Map<String, Long> counts = totals.getCounts();
+    long commitCount = counts.getOrDefault("history_commits", 0L);
+    Map<Unchecked, Long> uncheckedCounts =
+        Maps.toMap(
+            List.of(Unchecked.values()),
+            kind -> counts.getOrDefault(RandomRun.getCounterName(kind), 0L));
+    return new CheckReport(
+            commitCount,
+            commitCount,
+            counts.getOrDefault("history_reads", 0L),
+            0,
+            List.of(),
+            uncheckedCounts)
+        .describeExceededBounds(CheckReport.FAULT_RUN_UNCHECKED_PERCENT);
+  }
+
   /** Returns each counter summed over all runs. */
   public synchronized SortedMap<String, Long> getCounters() {
     return totals.getCounts();
@@ -96,6 +118,7 @@ public final class SeedSummary {
         .forEach(
             (name, total) ->
                 output.printf("%-48s %16d %10d%n", name, total, reachedCounts.get(name)));
+    describeExceededBounds().forEach(output::println);
     output.printf("%nseeds: %d, failed: %d, events: %d%n", seedCount, failedSeedCount, eventCount);
     failureCounts
         .getCounts()

@@ -17,17 +17,19 @@ class RandomRunTest {
   void quickSeedsKeepEveryPromise() throws Exception {
     Map<Long, String> failures = new ConcurrentSkipListMap<>();
 
-    SeedSummary.runSeeds(
-        1,
-        LAST_SEED,
-        /* threadCount= */ 2,
-        result -> {
-          if (result.failure() != null) {
-            failures.put(result.seed(), result.failure().toString());
-          }
-        });
+    SeedSummary summary =
+        SeedSummary.runSeeds(
+            1,
+            LAST_SEED,
+            /* threadCount= */ 2,
+            result -> {
+              if (result.failure() != null) {
+                failures.put(result.seed(), result.failure().toString());
+              }
+            });
 
     assertThat(failures).as("replay one with: quorate simulate --seed N --trace").isEmpty();
+    assertThat(summary.describeExceededBounds()).isEmpty();
   }
 
   /** In these seeds the only node changes its address before most clients have contacted it. */

@@ -1,0 +1,70 @@
+package org.quorate.testkit.profile;
+
+import static org.quorate.testkit.profile.Ranges.checkFraction;
+import static org.quorate.testkit.profile.Ranges.checkRange;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * How an application and its devices behave.
+ *
+ * @param prepared whether clients get the shard map and the network time before their bookings
+ * @param updates which records a booking with guarded updates reads, and which it updates
+ * @param updateFraction the fraction of bookings with guarded updates
+ * @param twoStepFraction the fraction of bookings that read half of their keys after the others
+ * @param declineFraction the fraction of bookings that decline after their reads
+ * @param maxFunctionMs the longest time of an ordinary transaction function, which is uniform
+ * @param slowFunctionFraction the fraction of functions that take {@code slowMs}
+ * @param slowLinkFraction the fraction of clients whose round trip is {@code slowMs} longer
+ * @param stallFraction the fraction of time in which a client's link holds all messages back
+ * @param meanStallMs the mean length of a stall; each takes 0.5 to 1.5 times as long
+ * @param uniformVanishing whether coordinators vanish at a random time instead of a protocol step
+ */
+public record AppProfile(
+    boolean prepared,
+    Updates updates,
+    double updateFraction,
+    double twoStepFraction,
+    double declineFraction,
+    int maxFunctionMs,
+    double slowFunctionFraction,
+    double slowLinkFraction,
+    int slowMs,
+    double stallFraction,
+    int meanStallMs,
+    boolean uniformVanishing) {
+  private static final int MAX_MILLIS = 60_000;
+
+  /** The layout of the records that take guarded updates. */
+  public enum Updates {
+    /** Every booking reads and puts all of its records. */
+    @JsonProperty("none")
+    NONE,
+
+    /**
+     * Picks are pairs of an item and its counter. Some bookings put the counter, and others add.
+     */
+    @JsonProperty("paired")
+    PAIRED,
+
+    /**
+     * After 1 or 2 records, picks go to a second set, of deposits to add to and ledgers to append
+     * to.
+     */
+    @JsonProperty("separate")
+    SEPARATE
+  }
+
+  /** Validates the fields. */
+  public AppProfile {
+    checkRange("app.update_fraction", updateFraction, 0, updates == Updates.NONE ? 0 : 1);
+    checkFraction("app.two_step_fraction", twoStepFraction);
+    checkFraction("app.decline_fraction", declineFraction);
+    checkRange("app.max_function_ms", maxFunctionMs, 0, MAX_MILLIS);
+    checkFraction("app.slow_function_fraction", slowFunctionFraction);
+    checkFraction("app.slow_link_fraction", slowLinkFraction);
+    checkRange("app.slow_ms", slowMs, 0, MAX_MILLIS);
+    checkRange("app.stall_fraction", stallFraction, 0, 0.9);
+    checkRange("app.mean_stall_ms", meanStallMs, 2, MAX_MILLIS);
+  }
+}

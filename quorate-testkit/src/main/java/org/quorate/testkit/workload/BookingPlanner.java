@@ -1,0 +1,48 @@
+package org.quorate.testkit.workload;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.quorate.testkit.profile.AppProfile;
+
+/** Draws {@link BookingPlan}s according to the {@code app} table of a profile. */
+record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Random random) {
+  /** Draws a booking that includes {@code requiredIndexes}. */
+  BookingPlan drawBooking(List<Integer> requiredIndexes) {
+    boolean hasUpdates = random.nextDouble() < app.updateFraction();
+    List<Integer> indexes =
+        new ArrayList<>(picker.pickIndexes(requiredIndexes, picker.drawRecordCount()));
+    if (hasUpdates && app.updates() == AppProfile.Updates.SEPARATE) {
+      int readCount = Math.min(indexes.size() - 1, 1 + random.nextInt(2));
+      indexes.subList(readCount, indexes.size()).replaceAll(dataset::getSeparateIndex);
+    }
+    Map<Integer, Long> amounts =
+        picker.drawAmounts(indexes.stream().filter(index -> !dataset.isLedger(index)).toList());
+    indexes.forEach(index -> amounts.putIfAbsent(index, 0L));
+    return drawPlan(amounts, hasUpdates);
+  }
+
+  /** Draws a booking that takes one unit from the stock of the sale. */
+  BookingPlan drawPurchase() {
+    return drawPlan(picker.pickPurchase(dataset.getStockIndex()), /* hasUpdates= */ false);
+  }
+
+  private BookingPlan drawPlan(Map<Integer, Long> amounts, boolean hasUpdates) {
+    List<String> readKeys =
+        amounts.keySet().stream()
+            .filter(index -> !dataset.isGuarded() && !(hasUpdates && dataset.isUpdatable(index)))
+            .map(dataset::getKey)
+            .toList();
+    int stepKeyCount =
+        random.nextDouble() < app.twoStepFraction() ? (readKeys.size() + 1) / 2 : readKeys.size();
+    return new BookingPlan(
+        amounts,
+        Lists.partition(readKeys, Math.max(stepKeyCount, 1)),
+        random.nextDouble() < app.slowFunctionFraction()
+            ? app.slowMs()
+            : random.nextInt(app.maxFunctionMs() + 1),
+        random.nextDouble() < app.declineFraction());
+  }
+}
