@@ -1,6 +1,6 @@
 import {
   type ClientOptions,
-  encodeTimeout,
+  addTimeout,
   Http,
   isPermanent,
   retryUntil,
@@ -9,8 +9,8 @@ import {
 import { runInScope, runUnnested } from "./nesting.js";
 import { Execution, type Transaction } from "./transaction.js";
 import type { Outcome, Snapshot, TransactionRequest, TransactionResult } from "./types.js";
-import { Watches } from "./watch.js";
-import { decodeSnapshot, encodeKeys, encodeRequest, type SnapshotJson } from "./wire.js";
+import { Watches, type WatchOptions } from "./watch.js";
+import { decodeSnapshot, encodeKeyRequest, type HttpRequest, encodeRequest, type SnapshotJson } from "./wire.js";
 
 export interface RunOptions {
   /**
@@ -114,10 +114,10 @@ export class QuorateClient {
 
   /**
    * Yields a snapshot of `keys`, and then a newer one after each change, until the loop ends or
-   * `signal` aborts. Versions never decrease but may be skipped. It reconnects indefinitely.
+   * its signal aborts. Versions never decrease but may be skipped. It reconnects indefinitely.
    */
-  watch(keys: readonly string[], signal?: AbortSignal): AsyncGenerator<Snapshot, void> {
-    return this.#watches.streamSnapshots([...keys], signal);
+  watch(keys: readonly string[], options: WatchOptions | AbortSignal = {}): AsyncGenerator<Snapshot, void> {
+    return this.#watches.streamSnapshots([...keys], "aborted" in options ? { signal: options } : { ...options });
   }
 
   async #commit(
@@ -125,14 +125,13 @@ export class QuorateClient {
     request: TransactionRequest,
     deadline: number,
   ): Promise<TransactionResult> {
-    const body = encodeRequest(request);
-    const path = `transactions/${encodeURIComponent(id)}`;
+    const target = `transactions/${encodeURIComponent(id)}`;
+    const put = { method: "PUT", target, body: encodeRequest(request) };
     let requestCount = 0;
     try {
       return await retryUntil(deadline, async () => {
         requestCount++;
-        const target = `${path}?${encodeTimeout(deadline)}`;
-        const result = await this.#http.fetchJson<TransactionResult>("PUT", target, deadline, body);
+        const result = await this.#http.fetchJson<TransactionResult>(addTimeout(put, deadline), deadline);
         if (result.outcome === "unknown") {
           throw new Error(`the outcome of ${id} is unknown`);
         }
@@ -148,29 +147,28 @@ export class QuorateClient {
   }
 
   async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
-    const target = `snapshot?${encodeKeys(keys)}&`;
+    const request = encodeKeyRequest("snapshot", keys);
     const snapshot = decodeSnapshot(
-      await this.#fetchWithRetries<SnapshotJson>("GET", target, deadline),
+      await this.#fetchWithRetries<SnapshotJson>(request, deadline),
     );
     this.#watches.recordRead(snapshot);
     return snapshot;
   }
 
   async #createId(deadline: number): Promise<string> {
-    const attempt = () => this.#http.fetchJson<{ id: string }>("POST", "ids", deadline);
+    const attempt = () => this.#http.fetchJson<{ id: string }>({ method: "POST", target: "ids" }, deadline);
     return (await retryUntil(deadline, attempt)).id;
   }
 
   async #fetchOutcome(method: string, path: string): Promise<Outcome> {
     const deadline = this.#computeDeadline();
-    return (await this.#fetchWithRetries<{ outcome: Outcome }>(method, `${path}?`, deadline))
+    return (await this.#fetchWithRetries<{ outcome: Outcome }>({ method, target: path }, deadline))
       .outcome;
   }
 
-  /** Appends the remaining timeout to `targetPrefix` in each request. */
-  #fetchWithRetries<T>(method: string, targetPrefix: string, deadline: number): Promise<T> {
+  #fetchWithRetries<T>(request: HttpRequest, deadline: number): Promise<T> {
     return retryUntil(deadline, () =>
-      this.#http.fetchJson<T>(method, targetPrefix + encodeTimeout(deadline), deadline),
+      this.#http.fetchJson<T>(addTimeout(request, deadline), deadline),
     );
   }
 

@@ -1,6 +1,6 @@
 // Requests to the gateway, and their retries.
 
-import { parseJson } from "./wire.js";
+import { type HttpRequest, parseJson } from "./wire.js";
 
 export interface ClientOptions {
   /** The gateway's root URL, such as `http://127.0.0.1:8080`. */
@@ -55,10 +55,16 @@ export async function retryUntil<T>(deadline: number, attempt: () => Promise<T>)
   }
 }
 
-/** Returns the query parameter that makes the gateway answer by `deadline`. */
-export function encodeTimeout(deadline: number): string {
+/** Adds the query parameter that makes the gateway answer by `deadline`. */
+export function addTimeout(request: HttpRequest, deadline: number): HttpRequest {
   const remainingMs = Math.ceil(deadline - performance.now());
-  return `timeout_ms=${Math.min(Math.max(remainingMs, 1), MAX_GATEWAY_TIMEOUT_MS)}`;
+  const timeoutMs = Math.min(Math.max(remainingMs, 1), MAX_GATEWAY_TIMEOUT_MS);
+  return addParameter(request, `timeout_ms=${timeoutMs}`);
+}
+
+export function addParameter(request: HttpRequest, parameter: string): HttpRequest {
+  const separator = request.target.includes("?") ? "&" : "?";
+  return { ...request, target: request.target + separator + parameter };
 }
 
 export class Http {
@@ -79,21 +85,21 @@ export class Http {
   }
 
   /** Sends one request. A transaction's outcome is a result, whatever its status code. */
-  async fetchJson<T>(method: string, target: string, deadline: number, body?: string): Promise<T> {
+  async fetchJson<T>(request: HttpRequest, deadline: number): Promise<T> {
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
-    const response = await this.#send(target, { method, body, signal });
+    const response = await this.#send(request, signal);
     return response.ok ? parseJson(await response.text()) : readFailure(response);
   }
 
-  async openStream(target: string, signal: AbortSignal): Promise<Response> {
-    const response = await this.#send(target, { signal });
+  async openStream(request: HttpRequest, signal: AbortSignal): Promise<Response> {
+    const response = await this.#send(request, signal);
     return response.ok ? response : readFailure(response);
   }
 
-  #send(target: string, init: RequestInit): Promise<Response> {
+  #send({ target, ...init }: HttpRequest, signal: AbortSignal): Promise<Response> {
     const send = this.#fetch;
-    return send(new URL(target, this.#baseUrl), { ...init, headers: this.#headers });
+    return send(new URL(target, this.#baseUrl), { ...init, signal, headers: this.#headers });
   }
 }
 

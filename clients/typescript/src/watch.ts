@@ -1,9 +1,33 @@
-import { type Http, isPermanent, waitForBackoff } from "./http.js";
+import { addParameter, type Http, isPermanent, waitForBackoff } from "./http.js";
 import type { Snapshot, Version } from "./types.js";
-import { decodeSnapshot, encodeKeys, parseJson, readEvents } from "./wire.js";
+import { decodeSnapshot, encodeKeyRequest, parseJson, readEvents, type SnapshotJson } from "./wire.js";
 
 /** The gateway writes to a watch at least every 2 s, so a longer gap means a dead connection. */
 const IDLE_TIMEOUT_MS = 15_000;
+
+/** While "polling", changes arrive late. While "disconnected", the last snapshot may be stale. */
+export type WatchState = "connected" | "polling" | "disconnected";
+
+export interface WatchOptions {
+  /** Ends the watch. */
+  readonly signal?: AbortSignal;
+  /** Called after each change of the state. An exception is logged, and the watch continues. */
+  readonly onStateChange?: (state: WatchState) => unknown;
+}
+
+function createStateReporter({ signal, onStateChange }: WatchOptions) {
+  let previous: WatchState | undefined;
+  return async (state: WatchState) => {
+    if (state !== previous && !signal?.aborted) {
+      previous = state;
+      try {
+        await onStateChange?.(state);
+      } catch (error) {
+        console.error("onStateChange failed; the watch continues", error);
+      }
+    }
+  };
+}
 
 function raiseVersions(minVersions: Map<string, Version>, snapshot: Snapshot): void {
   for (const [key, { version }] of snapshot) {
@@ -30,12 +54,12 @@ export class Watches {
     }
   }
 
-  async *streamSnapshots(keys: string[], signal?: AbortSignal): AsyncGenerator<Snapshot, void> {
+  async *streamSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
     const minVersions = new Map<string, Version>(keys.map((key) => [key, 0]));
     this.#minVersions.add(minVersions);
     let previous: Snapshot = new Map();
     try {
-      for await (const snapshot of this.#receiveSnapshots(keys, signal)) {
+      for await (const snapshot of this.#receiveSnapshots(keys, options)) {
         const records = [...snapshot];
         // A new connection starts with the current state, which may be the previous one.
         if (
@@ -52,8 +76,10 @@ export class Watches {
     }
   }
 
-  async *#receiveSnapshots(keys: string[], signal?: AbortSignal): AsyncGenerator<Snapshot, void> {
-    const target = `watch?${encodeKeys(keys)}`;
+  async *#receiveSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
+    const { signal } = options;
+const reportState = createStateReporter(options);
+const request = addParameter(encodeKeyRequest("watch", keys), "states=true");
     for (let retryCount = 0; !signal?.aborted; retryCount++) {
       const connection = new AbortController();
       const disconnect = () => connection.abort();
@@ -64,10 +90,15 @@ export class Watches {
         timer = setTimeout(disconnect, IDLE_TIMEOUT_MS);
       };
       try {
-        const response = await this.#http.openStream(target, connection.signal);
+        const response = await this.#http.openStream(request, connection.signal);
         for await (const data of readEvents(response, restartTimer)) {
           retryCount = 0;
-          yield decodeSnapshot(parseJson(data));
+          const event = parseJson<SnapshotJson | { state: WatchState }>(data);
+          if ("state" in event) {
+            void reportState(event.state);
+          } else {
+            yield decodeSnapshot(event);
+          }
         }
       } catch (error) {
         if (isPermanent(error)) {
@@ -78,6 +109,7 @@ export class Watches {
         signal?.removeEventListener("abort", disconnect);
         disconnect();
       }
+      void reportState("disconnected");
       await waitForBackoff(retryCount);
     }
   }

@@ -18,9 +18,22 @@ export function parseJson<T>(text: string): T {
   return JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
 }
 
-/** Unlike URLSearchParams, this throws on an unpaired surrogate instead of changing the key. */
-export function encodeKeys(keys: readonly string[]): string {
-  return keys.map((key) => `key=${encodeURIComponent(key)}`).join("&");
+/** Well below the limit on a URL of any common proxy. */
+const MAX_QUERY_LENGTH = 2_000;
+
+export interface HttpRequest {
+  readonly method: string;
+  /** The path and the query. */
+  readonly target: string;
+  readonly body?: string;
+}
+
+export function encodeKeyRequest(path: string, keys: readonly string[]): HttpRequest {
+  // Unlike URLSearchParams, this throws on an unpaired surrogate instead of changing the key.
+  const query = keys.map((key) => `key=${encodeURIComponent(key)}`).join("&");
+  return query.length <= MAX_QUERY_LENGTH
+    ? { method: "GET", target: `${path}?${query}` }
+    : { method: "POST", target: path, body: JSON.stringify({ keys }) };
 }
 
 export function decodeSnapshot(json: SnapshotJson): Snapshot {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
+import { EventEmitter, once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import type { Snapshot, Transaction } from "../src/index.js";
 import { stopService, TestNetwork } from "./network.js";
@@ -238,6 +239,31 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     controller.abort();
 
     assert.equal((await next).done, true);
+  });
+
+  test("reports the outages of a watch to a listener that throws", async (context) => {
+    const logError = context.mock.method(console, "error", () => {});
+    const states = new EventEmitter();
+    const onStateChange = (state: string) => {
+      states.emit(state);
+      throw new Error("listener failure");
+    };
+    const watch = network.createClient().watch(["outage"], { onStateChange });
+    await watch.next();
+    const next = watch.next();
+    await once(states, "connected");
+    for (const [signal, state] of [["SIGSTOP", "disconnected"], ["SIGCONT", "connected"]] as const) {
+      network.killNode(0, signal);
+      network.killNode(1, signal);
+      await once(states, state);
+    }
+    await Promise.all([stopService(network.gateway), once(states, "disconnected")]);
+    await Promise.all([network.startGateway(), once(states, "connected")]);
+    await network.createClient().runTransaction(createIncrement("outage"));
+
+    assert.equal((await next).value?.get("outage")?.value, "1");
+    assert.ok(logError.mock.callCount() >= 5);
+    await watch.return();
   });
 
   test("commits once and keeps watching while the gateway and a node are killed", async () => {

@@ -31,6 +31,7 @@ final class WatchCommand extends ClientCommand {
 
   private final CompletableFuture<String> stopReason = new CompletableFuture<>();
   private long snapshotCount;
+  private boolean hasReportedProblem;
 
   @Override
   public Integer call() throws IOException {
@@ -41,10 +42,22 @@ final class WatchCommand extends ClientCommand {
           client.getSnapshot(keys);
           var unused = StopSignal.installHandlers().thenAccept(stopReason::complete);
           Watch watch = client.watch(keys, this::printSnapshot);
+          watch.setStateListener(this::reportState);
           stopReason.join();
           watch.close();
           return ExitCodes.SUCCESS;
         });
+  }
+
+  private void reportState(WatchState state) {
+    if (state == WatchState.DISCONNECTED) {
+      printError("disconnected: the last snapshot may be stale");
+    } else if (state == WatchState.POLLING) {
+      printError("polling: the owners have too many watchers, so changes arrive late");
+    } else if (hasReportedProblem) {
+      printError("connected");
+    }
+    hasReportedProblem = state == WatchState.DISCONNECTED || state == WatchState.POLLING;
   }
 
   private void printSnapshot(Map<String, VersionedValue> records) {

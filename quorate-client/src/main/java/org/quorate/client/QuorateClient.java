@@ -139,6 +139,11 @@ public final class QuorateClient implements AutoCloseable {
     }
   }
 
+  /** Returns how long one call may take. */
+  public Duration getTimeout() {
+    return options.timeout();
+  }
+
   /** Returns a view of this client with another timeout. Closing either one closes both. */
   public QuorateClient withTimeout(Duration timeout) {
     return new QuorateClient(connection, asyncCalls, outbox, options.withTimeout(timeout));
@@ -345,12 +350,22 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Map<String, VersionedValue> getSnapshot(Collection<String> keys) {
     connection.checkCallable();
-    return Connection.waitForResult(startSnapshot(keys));
+    return Connection.waitForResult(startSnapshot(keys, Integer.MAX_VALUE));
   }
 
   /** See {@link #getSnapshot(Collection)}. */
   public Map<String, VersionedValue> getSnapshot(String... keys) {
     return getSnapshot(Arrays.asList(keys));
+  }
+
+  /**
+   * Like {@link #getSnapshot(Collection)}, but returns null in place of downloading a value of more
+   * than {@code maxValueBytes}. Values of up to 1 KiB need no download.
+   */
+  public @Nullable Map<String, VersionedValue> findSmallSnapshot(Collection<String> keys, int maxValueBytes) {
+    connection.checkCallable();
+    Map<String, VersionedValue> records = Connection.waitForResult(startSnapshot(keys, maxValueBytes));
+    return records.isEmpty() && !keys.isEmpty() ? null : records;
   }
 
   /** Reads one record. See {@link #getSnapshot(Collection)}. */
@@ -361,7 +376,7 @@ public final class QuorateClient implements AutoCloseable {
   /** Starts {@link #getSnapshot(Collection)}. */
   public CompletableFuture<Map<String, VersionedValue>> getSnapshotAsync(Collection<String> keys) {
     connection.checkCallable();
-    return asyncCalls.startCall(() -> startSnapshot(keys));
+    return asyncCalls.startCall(() -> startSnapshot(keys, Integer.MAX_VALUE));
   }
 
   /**
@@ -626,13 +641,13 @@ public final class QuorateClient implements AutoCloseable {
     connection.startImport();
   }
 
-  private CompletableFuture<Map<String, VersionedValue>> startSnapshot(Collection<String> keys) {
+  private CompletableFuture<Map<String, VersionedValue>> startSnapshot(Collection<String> keys, int maxValueBytes) {
     ImmutableList<String> distinctKeys = checkKeys(keys);
     CompletableFuture<Optional<Map<String, VersionedValue>>> pendingRecords =
         connection.startOptionalOperation(
             getTimeoutMillis(),
             (session, callback) ->
-                session.getCoordinator().readSnapshot(distinctKeys, getTimeoutMillis(), callback));
+                session.getCoordinator().readSnapshot(distinctKeys, maxValueBytes, getTimeoutMillis(), callback));
     return pendingRecords.thenApply(
         result -> {
           Map<String, VersionedValue> records =
@@ -640,7 +655,7 @@ public final class QuorateClient implements AutoCloseable {
                   () ->
                       createUnavailableError(
                           "the owners are overloaded, or no quorum answered the read"));
-          return Maps.toMap(distinctKeys, key -> Objects.requireNonNull(records.get(key)));
+          return records.isEmpty() ? records : Maps.toMap(distinctKeys, key -> Objects.requireNonNull(records.get(key)));
         });
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.gateway;
 
+import com.google.common.collect.ObjectArrays;
+import org.quorate.gateway.json.KeyListParser;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -25,34 +27,42 @@ import org.quorate.gateway.json.TransactionParser;
 
 /** The endpoints that map one request to one call of the client. See openapi.json. */
 final class ApiEndpoints {
-  static final String KEY = "key";
+  private static final String KEY = "key";
   private static final String TIMEOUT = "timeout_ms";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final QuorateClient client;
+  private final SnapshotReader snapshots;
   private final Consumer<TransactionResult> onResult;
 
-  ApiEndpoints(QuorateClient client, Consumer<TransactionResult> onResult) {
+  ApiEndpoints(QuorateClient client, SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
+ this.snapshots = snapshots;
     this.client = client;
     this.onResult = onResult;
   }
 
-  /** Returns the request's keys, of which there must be at least one. */
-  static List<String> getKeys(Exchange exchange) {
+  /** Parses the query, and returns the request's keys, of which there must be at least one. */
+  static List<String> readKeys(Exchange exchange, String... otherParameters) throws IOException {
+    if (exchange.getMethod().equals("POST")) {
+      exchange.parseQuery(otherParameters);
+      return KeyListParser.parseKeys(readJsonBody(exchange, KeyListParser.MAX_INPUT_BYTES));
+    }
+    exchange.parseQuery(ObjectArrays.concat(KEY, otherParameters));
     List<String> keys = exchange.getParameters(KEY);
     checkArgument(!keys.isEmpty(), "missing query parameter \"%s\"", KEY);
     return keys;
   }
 
   void readSnapshot(Exchange exchange) throws IOException {
-    exchange.parseQuery(KEY, TIMEOUT);
-    Map<String, VersionedValue> records = getClient(exchange).getSnapshot(getKeys(exchange));
-    exchange.sendResponse(200, Exchange.JSON_TYPE, JsonForms.encodeRecords("", records, "\n"));
+    List<String> keys = readKeys(exchange, TIMEOUT);
+    snapshots.readSnapshot(
+        getClient(exchange),
+        keys,
+        records -> exchange.sendResponse(200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
   }
 
   void locateKey(Exchange exchange) throws IOException {
-    exchange.parseQuery(KEY, TIMEOUT);
-    List<String> keys = getKeys(exchange);
+    List<String> keys = readKeys(exchange, TIMEOUT);
     checkArgument(keys.size() == 1, "expected one key, got %s", keys.size());
     String key = keys.get(0);
     exchange.sendJson(200, JsonForms.formatLocation(key, getClient(exchange).locate(key)));
@@ -121,15 +131,19 @@ final class ApiEndpoints {
   }
 
   /** No HTML form can send JSON's media type, so this check also stops cross-site forms. */
-  private static TransactionRequest readTransaction(Exchange exchange) throws IOException {
-    exchange.parseQuery(TIMEOUT);
+  private static byte[] readJsonBody(Exchange exchange, int maxBytes) throws IOException {
     String type = exchange.getHeader("Content-Type");
     if (type == null || !type.matches("(?i)application/json\\s*(;.*)?")) {
       throw new HttpError(
           Code.UNSUPPORTED_MEDIA_TYPE,
           "Content-Type must be application/json, got " + (type == null ? "none" : type));
     }
-    byte[] body = exchange.readBody(TransactionParser.MAX_INPUT_BYTES);
+    return exchange.readBody(maxBytes);
+  }
+
+  private static TransactionRequest readTransaction(Exchange exchange) throws IOException {
+    exchange.parseQuery(TIMEOUT);
+    byte[] body = readJsonBody(exchange, TransactionParser.MAX_INPUT_BYTES);
     return TransactionParser.parseTransaction(new ByteArrayInputStream(body));
   }
 

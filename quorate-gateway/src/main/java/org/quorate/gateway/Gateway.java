@@ -1,5 +1,6 @@
 package org.quorate.gateway;
 
+import java.util.List;
 import com.google.common.base.Suppliers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -47,8 +48,14 @@ public final class Gateway implements AutoCloseable {
     GatewayMetrics metrics = new GatewayMetrics(registry, router, requestLimit, watchLimit);
     registry.register(StatusMetrics.createNetworkCollector(statusMonitor::getStatus));
 
-    ApiEndpoints api = new ApiEndpoints(client, metrics::countResult);
-    addApiRoute("GET", "/v1/snapshot", api::readSnapshot);
+    SnapshotReader snapshots = new SnapshotReader();
+    ApiEndpoints api = new ApiEndpoints(client, snapshots, metrics::countResult);
+    Endpoint watches = watchLimit.limitEndpoint(new WatchEndpoint(client, snapshots));
+    // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
+    for (String method : List.of("GET", "POST")) {
+      addApiRoute(method, "/v1/snapshot", api::readSnapshot);
+      router.addRoute(method, "/v1/watch", guard.requireToken(watches));
+    }
     addApiRoute("POST", "/v1/ids", api::createId);
     addApiRoute("POST", "/v1/transactions", api::commitWithNewId);
     addApiRoute("PUT", "/v1/transactions/{id}", api::commitWithGivenId);
@@ -57,10 +64,6 @@ public final class Gateway implements AutoCloseable {
     addApiRoute("GET", "/v1/locate", api::locateKey);
     addApiRoute(
         "GET", "/v1/status", exchange -> exchange.sendJson(200, statusMonitor.formatStatus()));
-    router.addRoute(
-        "GET",
-        "/v1/watch",
-        guard.requireToken(watchLimit.limitEndpoint(new WatchEndpoint(client))));
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
     Supplier<Optional<String>> networkProblem =

@@ -25,7 +25,8 @@ public final class VersionedValue {
     return value != null;
   }
 
-  int getSize() {
+  /** Returns the length of the value in bytes, or 0 if there is none. */
+  public int getSize() {
     return value == null ? 0 : value.size();
   }
 

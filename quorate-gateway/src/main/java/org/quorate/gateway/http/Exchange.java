@@ -1,5 +1,7 @@
 package org.quorate.gateway.http;
 
+import java.io.OutputStream;
+import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,10 +24,19 @@ import org.quorate.gateway.json.JsonForms;
 
 /** One request and its response. Not thread-safe. */
 public final class Exchange {
+  /** Produces a response's body, or a part of it. */
+  public interface ContentWriter {
+    void writeContent(OutputStream output) throws IOException;
+  }
+
   /** The media type of every body apart from pages, metrics and events. */
   public static final String JSON_TYPE = "application/json";
 
-  static final int MAX_BUFFERED_BODY_BYTES = 64 << 20;
+  /** A body takes about 6 times its size while it is parsed. */
+  static final int MAX_BUFFERED_BODY_BYTES =
+      (int) Longs.constrainToRange(Runtime.getRuntime().maxMemory() / 24, 9 << 20, 64 << 20);
+
+  private static final int MAX_CHUNK_BYTES = 64 * 1024;
 
   private final Request request;
   private final Response response;
@@ -89,6 +100,13 @@ public final class Exchange {
     return values.isEmpty() ? null : values.get(0);
   }
 
+  /** Returns a parameter that is true or false, and false if it is absent. */
+  public boolean getFlag(String name) {
+    String text = findParameter(name);
+    checkArgument(text == null || text.matches("true|false"), "%s must be true or false, got \"%s\"", name, text);
+    return "true".equals(text);
+  }
+
   /** Reads the whole body, within the client timeout and the budget that all requests share. */
   public byte[] readBody(int maxBytes) throws IOException {
     checkBodyLength(request.getLength(), maxBytes);
@@ -127,14 +145,19 @@ public final class Exchange {
 
   /** Sends a complete response. Headers and a small body leave in one TCP segment. */
   public void sendResponse(int status, String contentType, byte[] body) throws IOException {
+    sendResponse(status, contentType, output -> output.write(body));
+  }
+
+  /** Sends a complete response, of which it buffers only one chunk. */
+  public void sendResponse(int status, String contentType, ContentWriter body) throws IOException {
     response.setStatus(status);
     setHeader("Content-Type", contentType);
-    writeBytes(/* isLast= */ true, body);
+    writeContent(/* isLast= */ true, body);
   }
 
   /** Sends and flushes the next part of a streamed response. */
-  public void sendPart(byte[] part) throws IOException {
-    writeBytes(/* isLast= */ false, part);
+  public void sendPart(ContentWriter part) throws IOException {
+    writeContent(/* isLast= */ false, part);
   }
 
   void sendError(HttpError error) throws IOException {
@@ -152,9 +175,11 @@ public final class Exchange {
     bodyBudget.release(bufferedBodyBytes);
   }
 
-  private void writeBytes(boolean isLast, byte[] bytes) throws IOException {
+  private void writeContent(boolean isLast, ContentWriter content) throws IOException {
     deadlines.startDeadline(request.getConnectionMetaData().getConnection());
-    Content.Sink.write(response, isLast, ByteBuffer.wrap(bytes));
+    ChunkedOutput output = new ChunkedOutput();
+    content.writeContent(output);
+    output.sendChunk(isLast);
     if (!isLast) {
       deadlines.cancelDeadline(request.getConnectionMetaData().getConnection());
     }
@@ -172,6 +197,28 @@ public final class Exchange {
       throw new HttpError(
           Code.BODY_TOO_LARGE,
           "the request body has at least %s bytes; the limit is %s".formatted(length, maxBytes));
+    }
+  }
+
+  private final class ChunkedOutput extends OutputStream {
+    private final ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+
+    @Override
+    public void write(int value) {
+      chunk.write(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (chunk.size() >= MAX_CHUNK_BYTES) {
+        sendChunk(/* isLast= */ false);
+      }
+      chunk.write(bytes, offset, length);
+    }
+
+    void sendChunk(boolean isLast) throws IOException {
+      Content.Sink.write(response, isLast, ByteBuffer.wrap(chunk.toByteArray()));
+      chunk.reset();
     }
   }
 }

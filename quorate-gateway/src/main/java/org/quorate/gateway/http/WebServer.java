@@ -1,5 +1,6 @@
 package org.quorate.gateway.http;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -48,6 +49,7 @@ public final class WebServer implements AutoCloseable {
   private final ServerConnector connector;
   private final InetSocketAddress address;
   private final ConnectionDeadlines deadlines;
+  private final RateLimiter overloadLogLimit = RateLimiter.create(/* permitsPerSecond= */ 0.1);
   private final Semaphore bodyBudget = new Semaphore(Exchange.MAX_BUFFERED_BODY_BYTES);
 
   /**
@@ -167,10 +169,13 @@ public final class WebServer implements AutoCloseable {
       try {
         endpoint.handleRequest(exchange);
       } catch (HttpError error) {
+        if (error.code == Code.OVERLOADED && overloadLogLimit.tryAcquire()) {
+          LOGGER.warn("Refusing requests: {}", error.getMessage());
+        }
         exchange.sendError(error);
       } catch (IllegalArgumentException exception) {
         exchange.sendError(new HttpError(Code.BAD_REQUEST, String.valueOf(exception.getMessage())));
-      } catch (RuntimeException exception) {
+      } catch (RuntimeException | Error exception) {
         LOGGER.error("Failed on {} {}", exchange.getMethod(), exchange.getPath(), exception);
         exchange.sendError(new HttpError(Code.INTERNAL, "internal error; see the server's log"));
       }

@@ -1,5 +1,7 @@
 package org.quorate.gateway.json;
 
+import java.io.OutputStream;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -33,7 +35,7 @@ import org.quorate.protocol.wire.StatusReply;
 /** Formats results as single-line JSON objects. */
 public final class JsonForms {
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
+      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).disable(StreamWriteFeature.AUTO_CLOSE_TARGET).build();
 
   private JsonForms() {}
 
@@ -71,27 +73,18 @@ public final class JsonForms {
    * null, and a value that is not UTF-8 has {@code "value_base64"} in place of {@code "value"}.
    */
   public static String formatRecords(Map<String, VersionedValue> records) {
-    return new String(encodeRecords("", records, ""), UTF_8);
+    return formatObject(json -> writeRecordArray(json, records));
   }
 
-  /** Returns {@link #formatRecords} between two texts, in UTF-8, without decoding any value. */
-  public static byte[] encodeRecords(
-      String prefix, Map<String, VersionedValue> records, String suffix) {
-    ByteArrayBuilder bytes = new ByteArrayBuilder();
-    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
-      json.writeRaw(prefix);
-      json.writeStartObject();
-      writeArray(
-          json,
-          "records",
-          records.entrySet(),
-          entry -> writeRecord(json, entry.getKey(), entry.getValue()));
-      json.writeEndObject();
-      json.writeRaw(suffix);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    return bytes.toByteArray();
+  /** Writes {@link #formatRecords} to {@code output} in UTF-8, without decoding any value. */
+  public static void writeRecords(OutputStream output, Map<String, VersionedValue> records)
+      throws IOException {
+    writeObject(output, json -> writeRecordArray(json, records));
+  }
+
+  private static void writeRecordArray(JsonGenerator json, Map<String, VersionedValue> records)
+      throws IOException {
+    writeArray(json, "records", records.entrySet(), entry -> writeRecord(json, entry.getKey(), entry.getValue()));
   }
 
   /** Returns {@code {"key", "shard", "epoch", "owners": [{"id", "address"}]}}. */
@@ -279,14 +272,20 @@ public final class JsonForms {
   static String formatObject(FieldWriter<JsonGenerator> writer) {
     // Only a generator of bytes can write a record.
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
-      json.writeStartObject();
-      writer.writeFields(json);
-      json.writeEndObject();
+    try {
+ writeObject(bytes, writer);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     return bytes.toString(UTF_8);
+  }
+
+  private static void writeObject(OutputStream output, FieldWriter<JsonGenerator> writer) throws IOException {
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
+      json.writeStartObject();
+      writer.writeFields(json);
+      json.writeEndObject();
+    }
   }
 
   interface FieldWriter<T> {

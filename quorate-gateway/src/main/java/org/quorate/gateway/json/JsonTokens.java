@@ -1,5 +1,6 @@
 package org.quorate.gateway.json;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -56,6 +57,14 @@ final class JsonTokens {
     // Rejects an unpaired surrogate, which encoding would silently replace.
     int unused = Utf8.encodedLength(text);
     return text;
+  }
+
+  /** Reads an array of strings, each of which errors call {@code elementName}. */
+  void readStrings(String elementName, Consumer<String> consumer) throws IOException {
+    checkToken(JsonToken.START_ARRAY, "an array of " + elementName + "s");
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      consumer.accept(readString("a " + elementName + " as a string"));
+    }
   }
 
   boolean isNull() {

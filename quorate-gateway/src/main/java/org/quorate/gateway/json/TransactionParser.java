@@ -115,12 +115,7 @@ public final class TransactionParser {
       case "put" -> tokens.readObject(key -> builder.put(key, readValue()));
       case "append" -> tokens.readObject(key -> builder.append(key, readValue()));
       case "add" -> tokens.readObject(this::readAddition);
-      case "delete" -> {
-        tokens.checkToken(JsonToken.START_ARRAY, "an array of keys");
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          builder.delete(tokens.readString("a key as a string"));
-        }
-      }
+      case "delete" -> tokens.readStrings("key", builder::delete);
       default -> throw JsonTokens.createUnknownFieldError("expect, put, delete, add or append");
     }
   }

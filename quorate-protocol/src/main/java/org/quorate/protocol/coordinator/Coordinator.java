@@ -93,6 +93,15 @@ public final class Coordinator {
       List<String> keys,
       long timeoutMillis,
       Consumer<@Nullable Map<String, VersionedValue>> callback) {
+    readSnapshot(keys, Integer.MAX_VALUE, timeoutMillis, callback);
+  }
+
+  /** Like the other overload, but passes no records if a download exceeds {@code maxValueBytes}. */
+  public void readSnapshot(
+      List<String> keys,
+      int maxValueBytes,
+      long timeoutMillis,
+      Consumer<@Nullable Map<String, VersionedValue>> callback) {
     if (keys.isEmpty()) {
       callback.accept(ImmutableMap.of());
       return;
@@ -105,12 +114,13 @@ public final class Coordinator {
             records -> {
               deadline.timer.cancel();
               Map<String, VersionedValue> values =
-                  records == null ? null : decodeRecords(keys, records);
+                  records == null ? null : decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
               if (values != null) {
                 watches.observeRecords(values);
               }
               callback.accept(values);
             });
+    read.limitValueBytes(maxValueBytes);
     int rank = computeSheddingRank(keys.hashCode());
     deadline.startWhenConnected(keys, () -> read.start(rank), read::cancel);
   }

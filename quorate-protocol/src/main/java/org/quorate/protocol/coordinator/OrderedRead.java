@@ -73,6 +73,11 @@ final class OrderedRead {
     startRead(sheddingRank, /* minTimestamp= */ 0);
   }
 
+  /** See {@link SnapshotRead#limitValueBytes}. */
+  void limitValueBytes(int byteCount) {
+    read.limitValueBytes(byteCount);
+  }
+
   /** Repeats the read in progress unless it returns at least {@code version} of {@code key}. */
   void requireVersion(ByteString key, long version) {
     requiredVersions.merge(key, version, Math::max);
@@ -98,8 +103,8 @@ final class OrderedRead {
   }
 
   private void handleRecords(@Nullable Map<ByteString, Record> records) {
-    if (records == null) {
-      finish(null);
+    if (records == null || records.isEmpty()) {
+      finish(records);
       return;
     }
     Set<ByteString> recentKeys = new HashSet<>();

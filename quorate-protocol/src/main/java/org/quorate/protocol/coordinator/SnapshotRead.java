@@ -1,5 +1,6 @@
 package org.quorate.protocol.coordinator;
 
+import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -69,6 +70,7 @@ public final class SnapshotRead {
   private @Nullable ByteString contendedKey;
   private int sheddingRank = SheddingRanks.EXEMPT;
   private boolean isShed;
+  private int maxValueBytes = Integer.MAX_VALUE;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
   public SnapshotRead(
@@ -98,6 +100,11 @@ public final class SnapshotRead {
   void requestAdmission(Set<ByteString> keysToUpdate, ReadRequest.Admission terms) {
     updateKeys = keysToUpdate;
     admission = terms;
+  }
+
+  /** Makes the read end with no records in place of downloading a value over {@code byteCount}. */
+  void limitValueBytes(int byteCount) {
+    maxValueBytes = byteCount;
   }
 
   /** Lets overloaded owners reject this read, unless {@code rank} is exempt. */
@@ -250,6 +257,10 @@ public final class SnapshotRead {
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
       ages.addReply(reply);
       for (ReadReply.Entry entry : reply.getEntriesList()) {
+        if (entry.getOmittedValueBytes() > maxValueBytes) {
+          finish(ImmutableMap.of());
+          return;
+        }
         if (entry.getOmittedValueBytes() > 0) {
           downloads.addSource(sender, entry);
         }
