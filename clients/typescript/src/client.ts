@@ -1,6 +1,6 @@
 import {
-  type ClientOptions,
   addTimeout,
+  type ClientOptions,
   Http,
   isPermanent,
   retryUntil,
@@ -10,7 +10,13 @@ import { runInScope, runUnnested } from "./nesting.js";
 import { Execution, type Transaction } from "./transaction.js";
 import type { Outcome, Snapshot, TransactionRequest, TransactionResult } from "./types.js";
 import { Watches, type WatchOptions } from "./watch.js";
-import { decodeSnapshot, encodeKeyRequest, type HttpRequest, encodeRequest, type SnapshotJson } from "./wire.js";
+import {
+  decodeSnapshot,
+  encodeKeyRequest,
+  encodeRequest,
+  type HttpRequest,
+  type SnapshotJson,
+} from "./wire.js";
 
 export interface RunOptions {
   /**
@@ -41,6 +47,11 @@ export class QuorateClient {
   /** Reads `keys` in one snapshot. */
   getSnapshot(keys: readonly string[]): Promise<Snapshot> {
     return this.#readSnapshot(keys, this.#computeDeadline());
+  }
+
+  /** Returns the median of the nodes' clocks, whatever this device's clock says. */
+  getNetworkTime(): Promise<Date> {
+    return this.#readTime(this.#computeDeadline());
   }
 
   /** Returns a new ID in network time, which any gateway of the network accepts. */
@@ -74,21 +85,17 @@ export class QuorateClient {
   ): Promise<TransactionResult> {
     const deadline = this.#computeDeadline();
     for (let retryCount = 0; ; retryCount++) {
-      const execution = new Execution((keys) => this.#readSnapshot(keys, deadline));
+      const execution = new Execution(
+        (keys) => this.#readSnapshot(keys, deadline),
+        () => this.#readTime(deadline),
+      );
       // The ID arrives while the function reads, so it costs no round trip.
       const [id, canRerun] = await Promise.all([
         this.#createId(deadline),
         runInScope(() => execution.runFunction(body)),
       ]);
-      let result: TransactionResult;
-      if (execution.isStale) {
-        result = {
-          id,
-          outcome: "refused",
-          reason: "conflict",
-          detail: "a record changed between reads",
-        };
-      } else {
+      let result: TransactionResult | undefined = execution.findRefusal(id);
+      if (!result) {
         await options.onTransactionId?.(id);
         result = await this.#commit(id, execution.buildRequest(), deadline);
       }
@@ -116,8 +123,14 @@ export class QuorateClient {
    * Yields a snapshot of `keys`, and then a newer one after each change, until the loop ends or
    * its signal aborts. Versions never decrease but may be skipped. It reconnects indefinitely.
    */
-  watch(keys: readonly string[], options: WatchOptions | AbortSignal = {}): AsyncGenerator<Snapshot, void> {
-    return this.#watches.streamSnapshots([...keys], "aborted" in options ? { signal: options } : { ...options });
+  watch(
+    keys: readonly string[],
+    options: WatchOptions | AbortSignal = {},
+  ): AsyncGenerator<Snapshot, void> {
+    return this.#watches.streamSnapshots(
+      [...keys],
+      "aborted" in options ? { signal: options } : { ...options },
+    );
   }
 
   async #commit(
@@ -131,7 +144,10 @@ export class QuorateClient {
     try {
       return await retryUntil(deadline, async () => {
         requestCount++;
-        const result = await this.#http.fetchJson<TransactionResult>(addTimeout(put, deadline), deadline);
+        const result = await this.#http.fetchJson<TransactionResult>(
+          addTimeout(put, deadline),
+          deadline,
+        );
         if (result.outcome === "unknown") {
           throw new Error(`the outcome of ${id} is unknown`);
         }
@@ -148,15 +164,19 @@ export class QuorateClient {
 
   async #readSnapshot(keys: readonly string[], deadline: number): Promise<Snapshot> {
     const request = encodeKeyRequest("snapshot", keys);
-    const snapshot = decodeSnapshot(
-      await this.#fetchWithRetries<SnapshotJson>(request, deadline),
-    );
+    const snapshot = decodeSnapshot(await this.#fetchWithRetries<SnapshotJson>(request, deadline));
     this.#watches.recordRead(snapshot);
     return snapshot;
   }
 
+  async #readTime(deadline: number): Promise<Date> {
+    const request = { method: "GET", target: "time" };
+    return new Date((await this.#fetchWithRetries<{ time_ms: number }>(request, deadline)).time_ms);
+  }
+
   async #createId(deadline: number): Promise<string> {
-    const attempt = () => this.#http.fetchJson<{ id: string }>({ method: "POST", target: "ids" }, deadline);
+    const attempt = () =>
+      this.#http.fetchJson<{ id: string }>({ method: "POST", target: "ids" }, deadline);
     return (await retryUntil(deadline, attempt)).id;
   }
 

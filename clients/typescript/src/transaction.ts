@@ -1,4 +1,11 @@
-import type { Addition, Snapshot, TransactionRequest, Value, VersionedValue } from "./types.js";
+import type {
+  Addition,
+  Refusal,
+  Snapshot,
+  TransactionRequest,
+  Value,
+  VersionedValue,
+} from "./types.js";
 
 /**
  * The reads and writes of one execution of a transaction function. All reads come from one
@@ -17,6 +24,10 @@ export interface Transaction {
   /** A guarded update: unless `key` is also read, concurrent additions do not conflict. */
   add(key: string, addition: Addition): void;
   append(key: string, suffix: Value): void;
+  /** The median of the nodes' clocks, the same throughout one execution. Use it for expiry times. */
+  getNetworkTime(): Promise<Date>;
+  /** Discards all writes, later ones too. The result is "refused", with the reason "declined". */
+  decline(detail: string): void;
 }
 
 const UNAWAITED_MESSAGE =
@@ -29,9 +40,12 @@ function copyValue(value: Value): Value {
 
 export class Execution implements Transaction {
   /** Whether a record changed between two reads, which voids this execution. */
-  isStale = false;
+  #isStale = false;
 
   readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
+  readonly #readTime: () => Promise<Date>;
+  #time?: Promise<Date>;
+  #declineDetail?: string;
   #phase: "running" | "returned" | "sent" = "running";
   #pendingReadCount = 0;
   #hasUnawaitedCall = false;
@@ -43,7 +57,8 @@ export class Execution implements Transaction {
   readonly #additions = new Map<string, Addition>();
   readonly #suffixes = new Map<string, Value>();
 
-  constructor(readSnapshot: (keys: string[]) => Promise<Snapshot>) {
+  constructor(readSnapshot: (keys: string[]) => Promise<Snapshot>, readTime: () => Promise<Date>) {
+    this.#readTime = readTime;
     this.#readSnapshot = readSnapshot;
   }
 
@@ -54,12 +69,12 @@ export class Execution implements Transaction {
       this.#phase = "returned";
       this.#hasUnawaitedCall = this.#pendingReadCount > 0;
       await this.#latestRead;
-      if (this.#snapshot.size > 0) {
+      if (this.#snapshot.size > 0 || this.#time) {
         // Lets the callbacks of finished reads run, in case the function has not awaited them.
         await new Promise((resolve) => (globalThis.setImmediate ?? setTimeout)(resolve));
       }
     } catch (error) {
-      if (!this.isStale) {
+      if (!this.#isStale) {
         throw error;
       }
     }
@@ -76,12 +91,7 @@ export class Execution implements Transaction {
     }
     // Concurrent reads run in turn, so that each revalidates all earlier ones.
     this.#latestRead = this.#latestRead.then(() => this.#extendSnapshot(keys));
-    this.#pendingReadCount++;
-    try {
-      await this.#latestRead;
-    } finally {
-      this.#pendingReadCount--;
-    }
+    await this.#trackRead(this.#latestRead);
     return keys.map((key) => this.#snapshot.get(key)) as { [Index in keyof Keys]: VersionedValue };
   }
 
@@ -101,6 +111,33 @@ export class Execution implements Transaction {
     this.#suffixes.set(this.#markWritten(key), copyValue(suffix));
   }
 
+  async getNetworkTime(): Promise<Date> {
+    this.#time ??= this.#readTime();
+    return new Date(await this.#trackRead(this.#time));
+  }
+
+  decline(detail: string): void {
+    this.#hasUnawaitedCall ||= this.#phase === "returned";
+    this.#declineDetail ??= String(detail);
+  }
+
+  /** Returns the result if this execution must not be sent. */
+  findRefusal(id: string): Refusal | undefined {
+    const refusal = { id, outcome: "refused", kind: null, key: null } as const;
+    if (this.#isStale) {
+      return {
+        ...refusal,
+        reason: "conflict",
+        detail: "a record changed between reads",
+        retryable: true,
+      };
+    }
+    const detail = this.#declineDetail;
+    return detail === undefined
+      ? undefined
+      : { ...refusal, reason: "declined", detail, retryable: false };
+  }
+
   buildRequest(): TransactionRequest {
     this.#checkAwaited();
     this.#phase = "sent";
@@ -113,6 +150,15 @@ export class Execution implements Transaction {
     };
   }
 
+  async #trackRead<T>(read: Promise<T>): Promise<T> {
+    this.#pendingReadCount++;
+    try {
+      return await read;
+    } finally {
+      this.#pendingReadCount--;
+    }
+  }
+
   async #extendSnapshot(keys: readonly string[]): Promise<void> {
     if (keys.every((key) => this.#snapshot.has(key))) {
       return;
@@ -120,7 +166,7 @@ export class Execution implements Transaction {
     const next = await this.#readSnapshot([...this.#snapshot.keys(), ...keys]);
     for (const [key, record] of this.#snapshot) {
       if (next.get(key)?.version !== record.version) {
-        this.isStale = true;
+        this.#isStale = true;
         throw new Error(`"${key}" has changed since the transaction read it`);
       }
     }

@@ -36,18 +36,34 @@ export interface TransactionRequest {
   readonly append?: Readonly<Record<string, Value>>;
 }
 
-/**
- * After "refused", no request made with `id` so far can commit. After "unknown", commit again with
- * the same `id`, or resolve it.
- */
+/** The condition on one record that caused a refusal. */
+export type RefusalKind =
+  | "below_minimum"
+  | "above_maximum"
+  | "not_a_number"
+  | "value_too_large"
+  | "version_exhausted"
+  | "version_mismatch"
+  | "contended";
+
+/** No request made with `id` has committed or can commit. */
+export interface Refusal {
+  readonly id: string;
+  readonly outcome: "refused";
+  readonly reason: "conflict" | "unavailable" | "guard" | "aborted" | "declined";
+  readonly detail: string;
+  /** Null, like `key`, if no single record is the cause. */
+  readonly kind: RefusalKind | null;
+  readonly key: string | null;
+  /** Whether the same transaction may commit under a new ID. */
+  readonly retryable: boolean;
+}
+
+/** After "unknown", commit again with the same `id`, or resolve it. */
 export type TransactionResult =
-  | { readonly id: string; readonly outcome: "committed" | "unknown" | "expired" }
-  | {
-      readonly id: string;
-      readonly outcome: "refused";
-      readonly reason: "conflict" | "unavailable" | "guard" | "aborted";
-      readonly detail: string;
-    };
+  | { readonly id: string; readonly outcome: "committed"; readonly by_earlier_call: boolean }
+  | { readonly id: string; readonly outcome: "unknown" | "expired" }
+  | Refusal;
 
 /** What became of a transaction ID. Only "unknown" can change. */
 export type Outcome = "committed" | "aborted" | "unknown" | "expired";

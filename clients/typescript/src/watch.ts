@@ -1,6 +1,12 @@
 import { addParameter, type Http, isPermanent, waitForBackoff } from "./http.js";
 import type { Snapshot, Version } from "./types.js";
-import { decodeSnapshot, encodeKeyRequest, parseJson, readEvents, type SnapshotJson } from "./wire.js";
+import {
+  decodeSnapshot,
+  encodeKeyRequest,
+  parseJson,
+  readEvents,
+  type SnapshotJson,
+} from "./wire.js";
 
 /** The gateway writes to a watch at least every 2 s, so a longer gap means a dead connection. */
 const IDLE_TIMEOUT_MS = 15_000;
@@ -78,8 +84,8 @@ export class Watches {
 
   async *#receiveSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
     const { signal } = options;
-const reportState = createStateReporter(options);
-const request = addParameter(encodeKeyRequest("watch", keys), "states=true");
+    const reportState = createStateReporter(options);
+    const request = addParameter(encodeKeyRequest("watch", keys), "states=true");
     for (let retryCount = 0; !signal?.aborted; retryCount++) {
       const connection = new AbortController();
       const disconnect = () => connection.abort();

@@ -210,7 +210,13 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     const result = await client.runTransaction((transaction) =>
       transaction.add("unwritten", { delta: -1, min: 0 }),
     );
-    assert.equal(result.outcome === "refused" && result.reason, "guard");
+    assert.deepEqual(result, {
+      ...result,
+      reason: "guard",
+      kind: "below_minimum",
+      key: "unwritten",
+      retryable: false,
+    });
 
     const writeThenThrow = (transaction: Transaction) => {
       transaction.put("unwritten", "x");
@@ -229,6 +235,38 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
       code: "unauthorized",
     });
     assert.deepEqual(await readValues("unwritten"), [null]);
+  });
+
+  test("declines to take over a hold, whatever the device's clock says", async (context) => {
+    const holdDrill = () =>
+      network.createClient().runTransaction(async (transaction) => {
+        const [hold, now] = await Promise.all([
+          transaction.get("hold"),
+          transaction.getNetworkTime(),
+        ]);
+        transaction.put("hold", String(now.getTime() + 600_000));
+        if (Number(hold.value) > now.getTime()) {
+          transaction.decline("held");
+        }
+      });
+    assert.equal((await holdDrill()).outcome, "committed");
+    const expiry = await readValues("hold");
+    context.mock.timers.enable({ apis: ["Date"], now: Date.now() + 660_000 });
+    const result = await holdDrill();
+
+    assert.deepEqual(result, { ...result, outcome: "refused", reason: "declined", detail: "held" });
+    assert.deepEqual(await readValues("hold"), expiry);
+  });
+
+  test("tells a repeated request from another one under the same ID", async () => {
+    const client = network.createClient();
+    const id = await client.createTransactionId();
+    for (const isRepeated of [false, true]) {
+      const result = await client.commit(id, { put: { first: "a" } });
+      assert.equal(result.outcome === "committed" ? result.by_earlier_call : result, isRepeated);
+    }
+
+    await assert.rejects(client.commit(id, { put: { second: "b" } }), { code: "id_reused" });
   });
 
   test("ends a watch when its signal aborts", async () => {
@@ -252,7 +290,10 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     await watch.next();
     const next = watch.next();
     await once(states, "connected");
-    for (const [signal, state] of [["SIGSTOP", "disconnected"], ["SIGCONT", "connected"]] as const) {
+    for (const [signal, state] of [
+      ["SIGSTOP", "disconnected"],
+      ["SIGCONT", "connected"],
+    ] as const) {
       network.killNode(0, signal);
       network.killNode(1, signal);
       await once(states, state);

@@ -81,24 +81,35 @@ describe("a gateway with 512 MiB behind nginx", { timeout: 600_000 }, () => {
       const { value: snapshot } = await watch.next();
       await watch.return();
 
-      assert.deepEqual(keys.map((key) => snapshot?.get(key)?.value), Array(64).fill(path));
+      assert.deepEqual(
+        keys.map((key) => snapshot?.get(key)?.value),
+        Array(64).fill(path),
+      );
     });
   }
 
   test("answers 200 concurrent reads of 1 MB", async () => {
     const target = `${url}v1/snapshot?timeout_ms=60000&key=${LARGE_KEYS.join("&key=")}`;
     const readSnapshot = async () => {
-      const response = await fetch(target, { headers: { Authorization: `Bearer ${network.token}` } });
+      const response = await fetch(target, {
+        headers: { Authorization: `Bearer ${network.token}` },
+      });
       return response.ok ? (await response.json()).records.length : response.text();
     };
 
-    assert.deepEqual(new Set(await Promise.all(Array.from({ length: 200 }, readSnapshot))), new Set([4]));
+    assert.deepEqual(
+      new Set(await Promise.all(Array.from({ length: 200 }, readSnapshot))),
+      new Set([4]),
+    );
   });
 
   test("refuses and logs the watches of 1 MB that exceed its memory", async () => {
     const controller = new AbortController();
     const target = `${url}v1/watch?key=${LARGE_KEYS.join("&key=")}`;
-    const init = { headers: { Authorization: `Bearer ${network.token}` }, signal: controller.signal };
+    const init = {
+      headers: { Authorization: `Bearer ${network.token}` },
+      signal: controller.signal,
+    };
     const responses = await Promise.all(Array.from({ length: 200 }, () => fetch(target, init)));
     const result = await client.commit(await client.createTransactionId(), LARGE_REQUEST);
     const snapshot = await client.getSnapshot(LARGE_KEYS);

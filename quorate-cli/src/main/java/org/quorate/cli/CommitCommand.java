@@ -3,6 +3,7 @@ package org.quorate.cli;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
@@ -33,6 +34,11 @@ abstract class CommitCommand extends ClientCommand {
     try (ShutdownHook unused = new ShutdownHook(() -> reportUnknownOutcome(id))) {
       result = client.withTimeout(getRemainingTimeout()).commit(id, request);
       printResult(() -> JsonForms.formatResult(result), () -> TextForms.formatResult(result));
+    } catch (TransactionIdReusedException exception) {
+      printResult(
+          () -> JsonForms.formatError("id_reused", String.valueOf(exception.getMessage())),
+          () -> "id_reused " + id);
+      throw exception;
     }
     if (isOutputClosed()) {
       printError(TextForms.formatResult(result));

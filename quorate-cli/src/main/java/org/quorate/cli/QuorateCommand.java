@@ -60,6 +60,7 @@ public final class QuorateCommand {
           TxnCommand.class,
           NewIdCommand.class,
           OutcomeCommand.class,
+          TimeCommand.class,
           StatusCommand.class,
           LocateCommand.class,
           ImportCommand.class,

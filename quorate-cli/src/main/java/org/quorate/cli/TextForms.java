@@ -22,8 +22,15 @@ final class TextForms {
 
   static String formatResult(TransactionResult result) {
     String line = JsonForms.getOutcomeName(result) + " " + result.id();
-    return result instanceof TransactionResult.Refused refused
-        ? line + " (" + JsonForms.getName(refused.reason()) + "): " + escapeText(refused.detail())
+    if (result instanceof TransactionResult.Refused refused) {
+      return line
+          + " ("
+          + JsonForms.getName(refused.reason())
+          + "): "
+          + escapeText(refused.detail());
+    }
+    return result instanceof TransactionResult.Committed committed && committed.byEarlierCall()
+        ? line + " (by an earlier call)"
         : line;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
 import org.quorate.client.Watch;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Command;

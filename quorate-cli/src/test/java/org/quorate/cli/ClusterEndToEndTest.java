@@ -76,6 +76,9 @@ class ClusterEndToEndTest {
     runClientCommand(ExitCodes.SUCCESS, "txn", "--id", id, booking);
     assertThat(runClientCommand(ExitCodes.REFUSED, "txn", "--json", booking))
         .contains("\"reason\":\"conflict\"");
+    assertThat(runClientCommand(ExitCodes.USAGE, "put", "--json", "--id", id, "other", "x"))
+        .contains("\"error\":\"id_reused\"");
+    assertThat(runClientCommand(ExitCodes.SUCCESS, "time", "--json")).contains("\"time_ms\":");
     assertThat(runClientCommand(ExitCodes.SUCCESS, "outcome", id)).startsWith("committed");
     assertThat(runClientCommand(ExitCodes.SUCCESS, "get", "drill", "ada"))
         .isEqualTo("drill\t2\tbooked\nada\t1\t-20\n");

@@ -362,9 +362,11 @@ public final class QuorateClient implements AutoCloseable {
    * Like {@link #getSnapshot(Collection)}, but returns null in place of downloading a value of more
    * than {@code maxValueBytes}. Values of up to 1 KiB need no download.
    */
-  public @Nullable Map<String, VersionedValue> findSmallSnapshot(Collection<String> keys, int maxValueBytes) {
+  public @Nullable Map<String, VersionedValue> findSmallSnapshot(
+      Collection<String> keys, int maxValueBytes) {
     connection.checkCallable();
-    Map<String, VersionedValue> records = Connection.waitForResult(startSnapshot(keys, maxValueBytes));
+    Map<String, VersionedValue> records =
+        Connection.waitForResult(startSnapshot(keys, maxValueBytes));
     return records.isEmpty() && !keys.isEmpty() ? null : records;
   }
 
@@ -641,13 +643,16 @@ public final class QuorateClient implements AutoCloseable {
     connection.startImport();
   }
 
-  private CompletableFuture<Map<String, VersionedValue>> startSnapshot(Collection<String> keys, int maxValueBytes) {
+  private CompletableFuture<Map<String, VersionedValue>> startSnapshot(
+      Collection<String> keys, int maxValueBytes) {
     ImmutableList<String> distinctKeys = checkKeys(keys);
     CompletableFuture<Optional<Map<String, VersionedValue>>> pendingRecords =
         connection.startOptionalOperation(
             getTimeoutMillis(),
             (session, callback) ->
-                session.getCoordinator().readSnapshot(distinctKeys, maxValueBytes, getTimeoutMillis(), callback));
+                session
+                    .getCoordinator()
+                    .readSnapshot(distinctKeys, maxValueBytes, getTimeoutMillis(), callback));
     return pendingRecords.thenApply(
         result -> {
           Map<String, VersionedValue> records =
@@ -655,7 +660,9 @@ public final class QuorateClient implements AutoCloseable {
                   () ->
                       createUnavailableError(
                           "the owners are overloaded, or no quorum answered the read"));
-          return records.isEmpty() ? records : Maps.toMap(distinctKeys, key -> Objects.requireNonNull(records.get(key)));
+          return records.isEmpty()
+              ? records
+              : Maps.toMap(distinctKeys, key -> Objects.requireNonNull(records.get(key)));
         });
   }
 

@@ -1,28 +1,26 @@
 package org.quorate.gateway;
 
-import com.google.common.collect.ObjectArrays;
-import org.quorate.gateway.json.KeyListParser;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.json.JsonForms;
+import org.quorate.gateway.json.KeyListParser;
 import org.quorate.gateway.json.TransactionParser;
 
 /** The endpoints that map one request to one call of the client. See openapi.json. */
@@ -35,8 +33,9 @@ final class ApiEndpoints {
   private final SnapshotReader snapshots;
   private final Consumer<TransactionResult> onResult;
 
-  ApiEndpoints(QuorateClient client, SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
- this.snapshots = snapshots;
+  ApiEndpoints(
+      QuorateClient client, SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
+    this.snapshots = snapshots;
     this.client = client;
     this.onResult = onResult;
   }
@@ -58,7 +57,9 @@ final class ApiEndpoints {
     snapshots.readSnapshot(
         getClient(exchange),
         keys,
-        records -> exchange.sendResponse(200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
+        records ->
+            exchange.sendResponse(
+                200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
   }
 
   void locateKey(Exchange exchange) throws IOException {
@@ -72,6 +73,11 @@ final class ApiEndpoints {
   void createId(Exchange exchange) throws IOException {
     exchange.parseQuery();
     exchange.sendJson(200, JsonForms.formatId(client.createPortableTransactionId()));
+  }
+
+  void readTime(Exchange exchange) throws IOException {
+    exchange.parseQuery(TIMEOUT);
+    exchange.sendJson(200, JsonForms.formatTime(getClient(exchange).getNetworkTime()));
   }
 
   void commitWithNewId(Exchange exchange) throws IOException {

@@ -1,11 +1,11 @@
 package org.quorate.gateway;
 
-import java.util.List;
 import com.google.common.base.Suppliers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.quorate.client.QuorateClient;
@@ -56,6 +56,7 @@ public final class Gateway implements AutoCloseable {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
       router.addRoute(method, "/v1/watch", guard.requireToken(watches));
     }
+    addApiRoute("GET", "/v1/time", api::readTime);
     addApiRoute("POST", "/v1/ids", api::createId);
     addApiRoute("POST", "/v1/transactions", api::commitWithNewId);
     addApiRoute("PUT", "/v1/transactions/{id}", api::commitWithGivenId);

@@ -28,7 +28,8 @@ final class SnapshotReader {
   void readSnapshot(QuorateClient client, List<String> keys, SnapshotConsumer consumer)
       throws IOException {
     long startNanos = System.nanoTime();
-    Map<String, VersionedValue> records = client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES / keys.size());
+    Map<String, VersionedValue> records =
+        client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES / keys.size());
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       if (records == null) {
         reservation.setSize(

@@ -1,22 +1,20 @@
 package org.quorate.gateway;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-import org.quorate.api.WatchState;
-import org.quorate.client.UnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.UnavailableException;
 import org.quorate.client.Watch;
 import org.quorate.gateway.http.Endpoint;
 import org.quorate.gateway.http.Exchange;
@@ -43,16 +41,19 @@ final class WatchEndpoint implements Endpoint {
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
- boolean sendsStates = exchange.getFlag(STATES);
+    boolean sendsStates = exchange.getFlag(STATES);
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       EventStream stream = new EventStream(exchange, reservation);
       try {
-        snapshots.readSnapshot(client.withTimeout(Duration.ofMillis(KEEP_ALIVE_MILLIS)), keys, stream::reserveMemory);
+        snapshots.readSnapshot(
+            client.withTimeout(Duration.ofMillis(KEEP_ALIVE_MILLIS)), keys, stream::reserveMemory);
       } catch (UnavailableException exception) {
         // A watch outlasts an outage, and reserves its memory with its first snapshot.
       }
       try (Watch watch = client.watch(keys, stream::setSnapshot)) {
-        if (sendsStates) {watch.setStateListener(stream::setState);}
+        if (sendsStates) {
+          watch.setStateListener(stream::setState);
+        }
         stream.sendEvents();
       }
     } catch (InterruptedException exception) {
@@ -64,7 +65,8 @@ final class WatchEndpoint implements Endpoint {
   private static final class EventStream {
     private final Exchange exchange;
     private final MemoryBudget.Reservation reservation;
-    private final AtomicReference<@Nullable Map<String, VersionedValue>> unsentSnapshot = new AtomicReference<>();
+    private final AtomicReference<@Nullable Map<String, VersionedValue>> unsentSnapshot =
+        new AtomicReference<>();
     private final Semaphore changes = new Semaphore(0);
     private volatile WatchState state = WatchState.CONNECTING;
 
@@ -85,7 +87,8 @@ final class WatchEndpoint implements Endpoint {
 
     void reserveMemory(Map<String, VersionedValue> snapshot) {
       long byteCount = SnapshotReader.sumValueBytes(snapshot);
-      reservation.setSize(byteCount > SnapshotReader.MAX_UNRESERVED_BYTES ? byteCount : 0, Duration.ZERO);
+      reservation.setSize(
+          byteCount > SnapshotReader.MAX_UNRESERVED_BYTES ? byteCount : 0, Duration.ZERO);
     }
 
     void sendEvents() throws IOException, InterruptedException {

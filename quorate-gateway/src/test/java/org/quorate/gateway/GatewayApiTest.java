@@ -7,6 +7,7 @@ import static org.quorate.gateway.TestGateway.waitUntil;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +69,8 @@ class GatewayApiTest {
     assertThat(conflict.status()).isEqualTo(409);
     assertThat(conflict.getField("/reason")).isEqualTo("conflict");
     assertThat(guard.status()).isEqualTo(422);
+    assertThat(guard.body())
+        .contains("\"kind\":\"below_minimum\",\"key\":\"refused\",\"retryable\":false");
     assertThat(gateway.sendGet("/v1/snapshot?key=refused").getField("/records/0/version"))
         .isEqualTo("0");
   }
@@ -82,11 +85,24 @@ class GatewayApiTest {
 
     // The gateway that created the ID sees a stale version, and must not call that a refusal.
     assertThat(gateway.sendTransaction("PUT", path, json).status()).isEqualTo(200);
+    assertThat(gateway.sendTransaction("PUT", path, json).getField("/by_earlier_call"))
+        .isEqualTo("true");
+    assertThat(gateway.sendTransaction("PUT", path, "{'delete': ['once']}").getField("/error"))
+        .isEqualTo("id_reused");
     assertThat(gateway.sendGet("/v1/snapshot?key=once").getField("/records/0/value"))
         .isEqualTo("1");
     assertThat(gateway.sendGet(path).getField("/outcome")).isEqualTo("committed");
     assertThat(gateway.sendRequest("POST", path + "/resolve", "").getField("/outcome"))
         .isEqualTo("committed");
+  }
+
+  @Test
+  void tellsNetworkTime() throws Exception {
+    Reply reply = gateway.sendGet("/v1/time");
+
+    assertThat(Instant.parse(reply.getField("/time")))
+        .isEqualTo(Instant.ofEpochMilli(Long.parseLong(reply.getField("/time_ms"))))
+        .isBetween(Instant.now().minusSeconds(60), Instant.now().plusSeconds(60));
   }
 
   @Test
@@ -218,7 +234,7 @@ class GatewayApiTest {
           GET    | /v1/watch?key=                  | 400 | key is empty
           GET    | /v1/transactions/7              | 400 | version 7 UUID, got "7"
           POST   | /v1/transactions                | 400 | expected an object, got no input
-          DELETE | /v1/snapshot                    | 405 | takes GET, got DELETE
+          DELETE | /v1/snapshot                    | 405 | takes GET, POST, got DELETE
           GET    | /v2/snapshot                    | 404 | no endpoint
           """)
   void explainsBadRequest(String method, String target, int status, String message)

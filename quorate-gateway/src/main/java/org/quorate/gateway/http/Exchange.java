@@ -1,14 +1,14 @@
 package org.quorate.gateway.http;
 
-import java.io.OutputStream;
-import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -103,7 +103,11 @@ public final class Exchange {
   /** Returns a parameter that is true or false, and false if it is absent. */
   public boolean getFlag(String name) {
     String text = findParameter(name);
-    checkArgument(text == null || text.matches("true|false"), "%s must be true or false, got \"%s\"", name, text);
+    checkArgument(
+        text == null || text.matches("true|false"),
+        "%s must be true or false, got \"%s\"",
+        name,
+        text);
     return "true".equals(text);
   }
 

@@ -1,9 +1,9 @@
 package org.quorate.gateway.http;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

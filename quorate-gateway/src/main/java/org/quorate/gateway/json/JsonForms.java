@@ -1,19 +1,19 @@
 package org.quorate.gateway.json;
 
-import java.io.OutputStream;
-import com.fasterxml.jackson.core.StreamWriteFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,10 @@ import org.quorate.protocol.wire.StatusReply;
 /** Formats results as single-line JSON objects. */
 public final class JsonForms {
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).disable(StreamWriteFeature.AUTO_CLOSE_TARGET).build();
+      JsonFactory.builder()
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .build();
 
   private JsonForms() {}
 
@@ -44,7 +47,7 @@ public final class JsonForms {
     return formatObject(json -> json.writeStringField("id", id.toString()));
   }
 
-  /** Returns {@code {"id", "outcome", "reason"}}, and {@code "detail"} for a refusal. */
+  /** Returns {@code {"id", "outcome", "reason"}}, and the fields of a commit or a refusal. */
   public static String formatResult(TransactionResult result) {
     return formatObject(
         json -> {
@@ -53,10 +56,21 @@ public final class JsonForms {
           if (result instanceof TransactionResult.Refused refused) {
             json.writeStringField("reason", getName(refused.reason()));
             json.writeStringField("detail", refused.detail());
+            json.writeStringField("kind", refused.kind() == null ? null : getName(refused.kind()));
+            json.writeStringField("key", refused.key());
+            json.writeBooleanField("retryable", refused.isRetryable());
           } else {
             json.writeNullField("reason");
           }
+          if (result instanceof TransactionResult.Committed committed) {
+            json.writeBooleanField("by_earlier_call", committed.byEarlierCall());
+          }
         });
+  }
+
+  /** Returns {@code {"time", "time_ms"}}. */
+  public static String formatTime(Instant time) {
+    return formatFields(ImmutableMap.of("time", time.toString(), "time_ms", time.toEpochMilli()));
   }
 
   /** Returns {@code {"id", "outcome"}}. */
@@ -84,7 +98,11 @@ public final class JsonForms {
 
   private static void writeRecordArray(JsonGenerator json, Map<String, VersionedValue> records)
       throws IOException {
-    writeArray(json, "records", records.entrySet(), entry -> writeRecord(json, entry.getKey(), entry.getValue()));
+    writeArray(
+        json,
+        "records",
+        records.entrySet(),
+        entry -> writeRecord(json, entry.getKey(), entry.getValue()));
   }
 
   /** Returns {@code {"key", "shard", "epoch", "owners": [{"id", "address"}]}}. */
@@ -273,14 +291,15 @@ public final class JsonForms {
     // Only a generator of bytes can write a record.
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try {
- writeObject(bytes, writer);
+      writeObject(bytes, writer);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     return bytes.toString(UTF_8);
   }
 
-  private static void writeObject(OutputStream output, FieldWriter<JsonGenerator> writer) throws IOException {
+  private static void writeObject(OutputStream output, FieldWriter<JsonGenerator> writer)
+      throws IOException {
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
       writer.writeFields(json);

@@ -1,6 +1,5 @@
 package org.quorate.gateway.json;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +11,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

@@ -36,7 +36,9 @@ public final class KeyListParser {
       checkArgument(parser.nextToken() == null, "unexpected content after the object");
       checkArgument(!keys.isEmpty(), "expected at least one key in the field \"keys\"");
       return keys;
-    } catch (JsonProcessingException | CharConversionException | IllegalArgumentException exception) {
+    } catch (JsonProcessingException
+        | CharConversionException
+        | IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "invalid key list: " + JsonTokens.describeCause(exception), exception);
     }

@@ -29,9 +29,11 @@ class JsonFormsTest {
   @Test
   void formatsEachResult() {
     assertThat(JsonForms.formatResult(new TransactionResult.Committed(ID)))
-        .isEqualTo(PREFIX + "\"committed\",\"reason\":null}");
+        .isEqualTo(PREFIX + "\"committed\",\"reason\":null,\"by_earlier_call\":false}");
     assertThat(JsonForms.formatResult(new TransactionResult.Refused(ID, RefusalReason.GUARD, "x")))
-        .isEqualTo(PREFIX + "\"refused\",\"reason\":\"guard\",\"detail\":\"x\"}");
+        .isEqualTo(
+            PREFIX
+                + "\"refused\",\"reason\":\"guard\",\"detail\":\"x\",\"kind\":null,\"key\":null,\"retryable\":false}");
     assertThat(JsonForms.formatResult(new TransactionResult.Unknown(ID)))
         .isEqualTo(PREFIX + "\"unknown\",\"reason\":null}");
     assertThat(JsonForms.formatResult(new TransactionResult.Expired(ID)))

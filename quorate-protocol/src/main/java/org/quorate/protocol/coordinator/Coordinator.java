@@ -114,7 +114,9 @@ public final class Coordinator {
             records -> {
               deadline.timer.cancel();
               Map<String, VersionedValue> values =
-                  records == null ? null : decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
+                  records == null
+                      ? null
+                      : decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
               if (values != null) {
                 watches.observeRecords(values);
               }

@@ -5,12 +5,15 @@ import java.time.LocalDate;
 /** One member's use of one item for one day. */
 record Booking(String member, String item, LocalDate day) {
   Booking {
-    // Names appear in keys, and in records that are split at spaces and line breaks.
-    for (String name : new String[] {member, item}) {
-      if (!name.matches("[a-z0-9-]{1,64}")) {
-        throw new IllegalArgumentException(
-            "a name has 1 to 64 lowercase letters, digits and dashes, got \"" + name + "\"");
-      }
+    checkName(member);
+    checkName(item);
+  }
+
+  /** Names appear in keys, and in records that are split at spaces and line breaks. */
+  static void checkName(String name) {
+    if (!name.matches("[a-z0-9-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "a name has 1 to 64 lowercase letters, digits and dashes, got \"" + name + "\"");
     }
   }
 

@@ -1,36 +1,52 @@
 package org.quorate.example.lisbet;
 
+import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quorate.client.Codec;
 
 /**
- * An item's record. It is stored as text: the deposit, then a line "DAY MEMBER" for each booking.
+ * An item's record: the deposit, then a line "DAY MEMBER" for each booking and "DAY MEMBER EXPIRY"
+ * for each hold.
  *
- * @param deposit what a booking holds of the member's balance
- * @param membersByDay who has booked each day
+ * @param deposit what a booking takes from the member's balance until the item returns
  */
-record Calendar(long deposit, SortedMap<LocalDate, String> membersByDay) {
+record Calendar(long deposit, SortedMap<LocalDate, Reservation> reservationsByDay) {
   static final Codec<Calendar> CODEC =
-      Codec.create(
-          calendar -> Codec.STRING.encodeValue(calendar.formatText()),
-          bytes -> parseText(Codec.STRING.decodeValue(bytes)));
+      TextCodec.createCodec(Calendar::formatLines, Calendar::parseLines);
 
-  private String formatText() {
-    StringBuilder text = new StringBuilder().append(deposit).append('\n');
-    membersByDay.forEach((day, member) -> text.append(day + " " + member + "\n"));
-    return text.toString();
+  /** A hold, or a booking, which never expires. */
+  record Reservation(String member, Instant expiry) {
+    Reservation(String member) {
+      this(member, Instant.MAX);
+    }
   }
 
-  private static Calendar parseText(String text) {
-    List<String> lines = text.lines().toList();
-    SortedMap<LocalDate, String> membersByDay = new TreeMap<>();
-    for (String line : lines.subList(1, lines.size())) {
-      String[] fields = line.split(" ", 2);
-      membersByDay.put(LocalDate.parse(fields[0]), fields[1]);
+  boolean hasBooking(Booking booking) {
+    return new Reservation(booking.member()).equals(reservationsByDay.get(booking.day()));
+  }
+
+  private List<List<String>> formatLines() {
+    List<List<String>> lines = new ArrayList<>(List.of(List.of(Long.toString(deposit))));
+    reservationsByDay.forEach(
+        (day, reservation) ->
+            lines.add(
+                reservation.expiry().equals(Instant.MAX)
+                    ? List.of(day.toString(), reservation.member())
+                    : List.of(
+                        day.toString(), reservation.member(), reservation.expiry().toString())));
+    return lines;
+  }
+
+  private static Calendar parseLines(List<List<String>> lines) {
+    SortedMap<LocalDate, Reservation> reservations = new TreeMap<>();
+    for (List<String> fields : lines.subList(1, lines.size())) {
+      Instant expiry = fields.size() > 2 ? Instant.parse(fields.get(2)) : Instant.MAX;
+      reservations.put(LocalDate.parse(fields.get(0)), new Reservation(fields.get(1), expiry));
     }
-    return new Calendar(Long.parseLong(lines.get(0)), membersByDay);
+    return new Calendar(Long.parseLong(lines.get(0).get(0)), reservations);
   }
 }

@@ -1,116 +1,139 @@
 package org.quorate.example.lisbet;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.TreeMap;
-import org.quorate.api.VersionedValue;
+import java.util.function.BiConsumer;
 import org.quorate.client.Codec;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Transaction;
+import org.quorate.example.lisbet.Calendar.Reservation;
 
 /**
- * The rules of the app. Each method that takes a {@link Transaction} is the body of one.
- *
- * <p>A calendar is read and then written, so its version is checked and one of two rivals reruns.
- * Deposits and ledgers are changed without a read, so a member's bookings of different items do not
- * conflict.
+ * The rules of lending. Each method that takes a {@link Transaction} is the body of one. A calendar
+ * is read and then written, so its version is checked and one of two rivals reruns.
  */
 final class Commons {
-  /** A member's available balance, and one line for each change of it. */
-  record Account(long balance, List<String> ledger) {}
+  private static final String FEE_KEY = "config/fee";
 
   private Commons() {}
 
   static void addItem(Transaction transaction, String item, long deposit) {
+    Booking.checkName(item);
     if (transaction.get(getCalendarKey(item)).isPresent()) {
-      throw new RejectedException("item " + item + " already exists");
+      transaction.decline("item " + item + " already exists");
+      return;
     }
     transaction.put(getCalendarKey(item), new Calendar(deposit, new TreeMap<>()), Calendar.CODEC);
   }
 
-  static void payDeposit(Transaction transaction, String member, long amount) {
-    changeBalance(transaction, member, amount, "paid in");
+  static void setFee(Transaction transaction, long fee) {
+    transaction.put(FEE_KEY, fee, Codec.LONG);
   }
 
-  /** Books a free day. The store refuses with {@code GUARD} if the balance is below the deposit. */
-  static void bookItem(Transaction transaction, Booking booking) {
-    Calendar calendar = readCalendar(transaction, booking.item());
-    String holder = calendar.membersByDay().putIfAbsent(booking.day(), booking.member());
-    if (holder != null) {
-      throw new RejectedException(holder + " has " + booking.item() + " on " + booking.day());
-    }
-    transaction.put(getCalendarKey(booking.item()), calendar, Calendar.CODEC);
-    changeBalance(transaction, booking.member(), -calendar.deposit(), "booked " + booking);
+  /**
+   * Returns the booking fee from a snapshot. A commit raises the version of every record that it
+   * has read, so bookings that read the fee in their transactions would all conflict.
+   */
+  static long readFee(QuorateClient client) {
+    Long fee = Codec.LONG.decodeRecord(client.getRecord(FEE_KEY));
+    return fee == null ? 0 : fee;
+  }
+
+  /** Keeps other members from a day for {@code duration} of the network's time. */
+  static void holdItem(Transaction transaction, Booking booking, Duration duration) {
+    Reservation hold =
+        new Reservation(booking.member(), transaction.getNetworkTime().plus(duration));
+    updateCalendar(
+        transaction,
+        booking,
+        (calendar, member) -> reserveDay(transaction, calendar, booking, hold));
+  }
+
+  /**
+   * Books a day that is free or that the member holds, for its deposit and {@code fee}.
+   *
+   * @param fee the result of {@link #readFee} that the member has agreed to
+   */
+  static void bookItem(Transaction transaction, Booking booking, long fee) {
+    updateCalendar(
+        transaction,
+        booking,
+        (calendar, member) -> {
+          reserveDay(transaction, calendar, booking, new Reservation(booking.member()));
+          member.bookings().add(booking);
+          Accounts.changeBalance(
+              transaction, member, -calendar.deposit() - fee, "booked " + booking);
+        });
   }
 
   /** Frees the day and refunds the deposit. */
   static void cancelBooking(Transaction transaction, Booking booking) {
-    long deposit = removeBooking(transaction, booking);
-    changeBalance(transaction, booking.member(), deposit, "cancelled " + booking);
+    endBooking(transaction, booking, /* damageFee= */ 0, "cancelled ");
   }
 
   /** Ends a loan, and refunds the deposit less {@code damageFee}. */
   static void returnItem(Transaction transaction, Booking booking, long damageFee) {
-    long deposit = removeBooking(transaction, booking);
-    if (damageFee < 0 || damageFee > deposit) {
-      throw new RejectedException(
-          "damageFee must be between 0 and " + deposit + ", got " + damageFee);
-    }
-    changeBalance(transaction, booking.member(), deposit - damageFee, "returned " + booking);
-  }
-
-  /** Reads the balance and the ledger in one snapshot, so they agree. */
-  static Account readAccount(QuorateClient client, String member) {
-    Map<String, VersionedValue> records =
-        client.getSnapshot(getDepositKey(member), getLedgerKey(member));
-    Long balance =
-        Codec.LONG.decodeRecord(Objects.requireNonNull(records.get(getDepositKey(member))));
-    String ledger = Objects.requireNonNull(records.get(getLedgerKey(member))).getString();
-    return new Account(
-        balance == null ? 0 : balance, ledger == null ? List.of() : ledger.lines().toList());
+    endBooking(transaction, booking, damageFee, "returned ");
   }
 
   /** Returns whether the item's calendar has {@code booking}. */
   static boolean isBooked(QuorateClient client, Booking booking) {
     Calendar calendar =
         Calendar.CODEC.decodeRecord(client.getRecord(getCalendarKey(booking.item())));
-    return calendar != null && booking.member().equals(calendar.membersByDay().get(booking.day()));
+    return calendar != null && calendar.hasBooking(booking);
   }
 
-  /** Returns the deposit that the booking held. */
-  private static long removeBooking(Transaction transaction, Booking booking) {
-    Calendar calendar = readCalendar(transaction, booking.item());
-    if (!calendar.membersByDay().remove(booking.day(), booking.member())) {
-      throw new RejectedException("there is no booking of " + booking);
+  /** Declines if the day is taken, which also discards the caller's later writes. */
+  private static void reserveDay(
+      Transaction transaction, Calendar calendar, Booking booking, Reservation reservation) {
+    // A device whose own clock is ahead would take over the holds of others.
+    Instant now = transaction.getNetworkTime();
+    calendar.reservationsByDay().values().removeIf(other -> !other.expiry().isAfter(now));
+    Reservation current = calendar.reservationsByDay().get(booking.day());
+    if (current != null
+        && (!current.member().equals(booking.member()) || calendar.hasBooking(booking))) {
+      transaction.decline(current.member() + " has " + booking.item() + " on " + booking.day());
     }
-    transaction.put(getCalendarKey(booking.item()), calendar, Calendar.CODEC);
-    return calendar.deposit();
+    calendar.reservationsByDay().put(booking.day(), reservation);
   }
 
-  private static Calendar readCalendar(Transaction transaction, String item) {
-    Calendar calendar = transaction.get(getCalendarKey(item), Calendar.CODEC);
+  private static void endBooking(
+      Transaction transaction, Booking booking, long damageFee, String verb) {
+    updateCalendar(
+        transaction,
+        booking,
+        (calendar, member) -> {
+          if (!calendar.hasBooking(booking)) {
+            transaction.decline("there is no booking of " + booking);
+          } else if (damageFee < 0 || damageFee > calendar.deposit()) {
+            transaction.decline(
+                "damageFee must be between 0 and " + calendar.deposit() + ", got " + damageFee);
+          } else {
+            calendar.reservationsByDay().remove(booking.day());
+            member.bookings().remove(booking);
+            Accounts.changeBalance(
+                transaction, member, calendar.deposit() - damageFee, verb + booking);
+          }
+        });
+  }
+
+  /** Reads a booking's calendar and member in one round trip, and stores the changed calendar. */
+  private static void updateCalendar(
+      Transaction transaction, Booking booking, BiConsumer<Calendar, Member> update) {
+    String key = getCalendarKey(booking.item());
+    transaction.getAll(key, Accounts.getMemberKey(booking.member()));
+    Calendar calendar = transaction.get(key, Calendar.CODEC);
     if (calendar == null) {
-      throw new RejectedException("item " + item + " does not exist");
+      transaction.decline("item " + booking.item() + " does not exist");
+      return;
     }
-    return calendar;
-  }
-
-  private static void changeBalance(
-      Transaction transaction, String member, long delta, String reason) {
-    transaction.add(getDepositKey(member), delta, /* min= */ 0, /* max= */ Long.MAX_VALUE);
-    transaction.append(getLedgerKey(member), (delta < 0 ? "" : "+") + delta + " " + reason + "\n");
+    Accounts.readMember(transaction, booking.member())
+        .ifPresent(member -> update.accept(calendar, member));
+    transaction.put(key, calendar, Calendar.CODEC);
   }
 
   private static String getCalendarKey(String item) {
     return "calendar/" + item;
-  }
-
-  private static String getDepositKey(String member) {
-    return "deposit/" + member;
-  }
-
-  private static String getLedgerKey(String member) {
-    return "ledger/" + member;
   }
 }

@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
@@ -19,6 +20,8 @@ import org.quorate.testcluster.TestCluster;
 /** Runs the app on three local nodes, and throws if any result differs from the expected one. */
 public final class Demo {
   private static final LocalDate DAY = LocalDate.of(2030, 6, 1);
+
+  private static final List<String> MEMBER_NAMES = List.of("ada", "ben");
 
   private final TestCluster cluster;
   private final QuorateClient client;
@@ -47,16 +50,27 @@ public final class Demo {
         transaction -> {
           Commons.addItem(transaction, "drill", 20);
           Commons.addItem(transaction, "ladder", 10);
-          Commons.payDeposit(transaction, "ada", 50);
-          Commons.payDeposit(transaction, "ben", 50);
+          Commons.setFee(transaction, 1);
         });
+    for (String name : MEMBER_NAMES) {
+      commitTransaction(
+          transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
+      commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 50));
+    }
 
     System.out.println("\nAda and Ben both see the drill free, and book it.");
     Booking winner =
         raceBookings(new Booking("ada", "drill", DAY), new Booking("ben", "drill", DAY));
 
-    System.out.println("\nAda's phone is killed as it sends a booking.");
-    killAndRestartPhone(new Booking("ada", "ladder", DAY), "sending");
+    System.out.println("\nAda holds the ladder for 10 minutes, and Ben tries to book it.");
+    Booking held = new Booking("ada", "ladder", DAY);
+    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    checkState(
+        !startBooking(new Booking("ben", "ladder", DAY), () -> {}).join(),
+        "expected the hold to prevent the booking");
+
+    System.out.println("\nAda's phone is killed as it sends her booking of the ladder.");
+    killAndRestartPhone(held, "sending");
 
     System.out.println(
         "\nHer phone is killed after a commit, before she has confirmed the result.");
@@ -68,46 +82,64 @@ public final class Demo {
     commitTransaction(transaction -> Commons.cancelBooking(transaction, ladder));
     commitTransaction(transaction -> Commons.returnItem(transaction, winner, /* damageFee= */ 5));
 
-    for (String member : List.of("ada", "ben")) {
-      Commons.Account account = Commons.readAccount(client, member);
-      System.out.println("\n" + member + " has a balance of " + account.balance() + ":");
-      account.ledger().forEach(line -> System.out.println("  " + line));
-      long ledgerSum =
-          account.ledger().stream().mapToLong(line -> Long.parseLong(line.split(" ", 2)[0])).sum();
-      checkState(ledgerSum == account.balance(), "the ledger adds up to " + ledgerSum);
+    MEMBER_NAMES.forEach(this::printAccount);
+  }
+
+  private void printAccount(String name) {
+    Accounts.Account account = Accounts.readAccount(client, name).orElseThrow();
+    System.out.println(
+        "\n"
+            + name
+            + " has a balance of "
+            + account.balance()
+            + " and the bookings "
+            + account.member().bookings()
+            + ":");
+    long ledgerSum = 0;
+    for (int pageIndex = 0; pageIndex < account.getLedgerPageCount(); pageIndex++) {
+      for (String line : Accounts.readLedgerPage(client, name, pageIndex)) {
+        System.out.println("  " + line);
+        ledgerSum += Long.parseLong(line.split(" ", 2)[0]);
+      }
     }
+    checkState(ledgerSum == account.balance(), "the ledger adds up to " + ledgerSum);
   }
 
   /** Returns the one booking that commits. */
   private Booking raceBookings(Booking first, Booking second) throws IOException {
-    CompletableFuture<Void> firstRead = new CompletableFuture<>();
-    CompletableFuture<Void> secondRead = new CompletableFuture<>();
-    CompletableFuture<Boolean> firstWins = startBooking(first, firstRead, secondRead);
-    CompletableFuture<Boolean> secondWins = startBooking(second, secondRead, firstRead);
+    // Each commits only after both have read the same calendar.
+    AtomicInteger readCount = new AtomicInteger();
+    CompletableFuture<Void> bothRead = new CompletableFuture<>();
+    Runnable waitForRival =
+        () -> {
+          if (readCount.incrementAndGet() == 2) {
+            bothRead.complete(null);
+          }
+          bothRead.orTimeout(1, TimeUnit.MINUTES).join();
+        };
+    CompletableFuture<Boolean> firstWins = startBooking(first, waitForRival);
+    CompletableFuture<Boolean> secondWins = startBooking(second, waitForRival);
     checkState(firstWins.join() ^ secondWins.join(), "expected exactly one booking to commit");
     return firstWins.join() ? first : second;
   }
 
-  /** Books on a new client, but commits only after the rival has read the same calendar. */
-  private CompletableFuture<Boolean> startBooking(
-      Booking booking, CompletableFuture<Void> ownRead, CompletableFuture<Void> rivalRead)
+  /** Books on a new client, and runs {@code beforeCommit} after each execution's reads. */
+  private CompletableFuture<Boolean> startBooking(Booking booking, Runnable beforeCommit)
       throws IOException {
     QuorateClient memberClient = cluster.connectClient();
+    long fee = Commons.readFee(memberClient);
     return memberClient
         .runTransactionAsync(
             memberClient.createTransactionId(),
             transaction -> {
-              Commons.bookItem(transaction, booking);
-              ownRead.complete(null);
-              rivalRead.orTimeout(1, TimeUnit.MINUTES).join();
+              Commons.bookItem(transaction, booking, fee);
+              beforeCommit.run();
             })
-        .handle(
-            (result, error) -> {
-              if (error instanceof RejectedException) {
-                System.out.println("  " + booking.member() + ": not booked: " + error.getMessage());
+        .thenApply(
+            result -> {
+              if (result instanceof TransactionResult.Refused refused) {
+                System.out.println("  " + booking.member() + ": not booked: " + refused.detail());
                 return false;
-              } else if (error != null) {
-                throw new CompletionException(error);
               }
               checkState(result.isCommitted(), "expected a commit, got " + result);
               System.out.println("  " + booking.member() + ": booked");
@@ -157,7 +189,7 @@ public final class Demo {
   }
 
   private void commitTransaction(TransactionFunction function) {
-    TransactionResult result = client.runTransaction(client.createTransactionId(), function);
+    TransactionResult result = client.runTransaction(function);
     checkState(result.isCommitted(), "expected a commit, got " + result);
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
@@ -43,26 +44,27 @@ public final class Phone {
   }
 
   private static void bookItem(QuorateClient client, Booking booking) throws IOException {
+    long fee = Commons.readFee(client);
     // The ID and its label stay in the outbox until the member has seen a final result.
     TransactionId id = client.createTransactionId(booking.toString());
-    try {
-      TransactionResult result =
-          client.runTransaction(
-              id,
-              transaction -> {
-                Commons.bookItem(transaction, booking);
-                System.out.println("sending " + booking);
-              });
-      if (result instanceof TransactionResult.Refused refused) {
-        System.out.println("not booked: " + refused.detail());
-      } else if (result.isCommitted()) {
-        System.out.println("booked " + booking);
-      } else {
-        System.out.println("no answer yet; the next start shows the outcome");
-        return;
-      }
-    } catch (RejectedException exception) {
-      System.out.println("not booked: " + exception.getMessage());
+    TransactionResult result =
+        client.runTransaction(
+            id,
+            transaction -> {
+              Commons.bookItem(transaction, booking, fee);
+              System.out.println("sending " + booking);
+            });
+    if (result instanceof TransactionResult.Refused refused) {
+      System.out.println(
+          "not booked: "
+              + (refused.kind() == RefusalKind.BELOW_MINIMUM
+                  ? "your balance is too low"
+                  : refused.detail()));
+    } else if (result.isCommitted()) {
+      System.out.println("booked " + booking);
+    } else {
+      System.out.println("no answer yet; the next start shows the outcome");
+      return;
     }
     System.out.println("press Enter to confirm");
     System.in.read();

@@ -1,13 +1,19 @@
 package org.quorate.example.lisbet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
@@ -24,9 +30,9 @@ class CommonsTest {
   void bookDrill() throws IOException {
     cluster = TestCluster.start(1);
     client = cluster.connectClient();
-    runTransaction(transaction -> Commons.addItem(transaction, "drill", 20));
-    runTransaction(transaction -> Commons.payDeposit(transaction, "ada", 30));
-    runTransaction(transaction -> Commons.bookItem(transaction, BOOKING));
+    commitTransaction(transaction -> Commons.addItem(transaction, "drill", 20));
+    addMember("ada");
+    commitTransaction(transaction -> Commons.bookItem(transaction, BOOKING, /* fee= */ 0));
   }
 
   @AfterEach
@@ -38,36 +44,114 @@ class CommonsTest {
   void refusesWholeBookingWhenBalanceIsBelowDeposit() {
     Booking nextDay = new Booking("ada", "drill", BOOKING.day().plusDays(1));
 
-    assertThat(runTransaction(transaction -> Commons.bookItem(transaction, nextDay)))
-        .isInstanceOfSatisfying(
-            TransactionResult.Refused.class,
-            refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.GUARD));
+    assertThat(expectRefusal(transaction -> Commons.bookItem(transaction, nextDay, 0)).kind())
+        .isEqualTo(RefusalKind.BELOW_MINIMUM);
     assertThat(Commons.isBooked(client, nextDay)).isFalse();
-    assertThat(Commons.readAccount(client, "ada").ledger()).hasSize(2);
+    assertThat(readAccount("ada").member().bookings()).containsExactly(BOOKING);
+    assertThat(Accounts.readLedgerPage(client, "ada", 0)).hasSize(2);
   }
 
   @Test
   void refundsCancelledBookingOnce() {
-    runTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
 
-    assertThatExceptionOfType(RejectedException.class)
-        .isThrownBy(
-            () -> runTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING)));
+    assertThat(expectRefusal(transaction -> Commons.cancelBooking(transaction, BOOKING)).reason())
+        .isEqualTo(RefusalReason.DECLINED);
     assertThat(Commons.isBooked(client, BOOKING)).isFalse();
-    assertThat(Commons.readAccount(client, "ada").balance()).isEqualTo(30);
+    assertThat(readAccount("ada").balance()).isEqualTo(30);
+    assertThat(readAccount("ada").member().bookings()).isEmpty();
   }
 
   @Test
   void keepsDamageFeeOnReturn() {
-    runTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
+    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
 
-    Commons.Account account = Commons.readAccount(client, "ada");
-    assertThat(account.balance()).isEqualTo(25);
-    assertThat(account.ledger())
+    assertThat(readAccount("ada").balance()).isEqualTo(25);
+    assertThat(Accounts.readLedgerPage(client, "ada", 0))
         .containsExactly("+30 paid in", "-20 booked " + BOOKING, "+15 returned " + BOOKING);
   }
 
-  private TransactionResult runTransaction(TransactionFunction function) {
-    return client.runTransaction(client.createTransactionId(), function);
+  @Test
+  void keepsNamesAndEmailAddressesUnique() {
+    assertThat(
+            expectRefusal(
+                    transaction -> Accounts.registerMember(transaction, "ada", "new@example.org"))
+                .detail())
+        .contains("is taken");
+    assertThat(
+            expectRefusal(
+                    transaction -> Accounts.registerMember(transaction, "eve", "Ada@example.org"))
+                .detail())
+        .contains("already signed up");
+    assertThat(Accounts.readAccount(client, "eve")).isEmpty();
+  }
+
+  @Test
+  void cancelsBookingWhenLedgerPageIsFull() {
+    for (int index = 2; index < Accounts.LEDGER_PAGE_SIZE; index++) {
+      commitTransaction(transaction -> Accounts.payDeposit(transaction, "ada", 1));
+    }
+
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+
+    assertThat(readAccount("ada").getLedgerPageCount()).isEqualTo(2);
+    assertThat(Accounts.readLedgerPage(client, "ada", 1))
+        .containsExactly("+20 cancelled " + BOOKING);
+  }
+
+  @Test
+  void keepsHeldDayForItsMemberUntilHoldExpires() {
+    addMember("ben");
+    Booking held = new Booking("ada", "drill", BOOKING.day().plusDays(1));
+    TransactionFunction bookForRival =
+        transaction -> Commons.bookItem(transaction, new Booking("ben", "drill", held.day()), 0);
+
+    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    assertThat(expectRefusal(bookForRival).detail()).startsWith("ada has drill");
+
+    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(-1)));
+    commitTransaction(bookForRival);
+  }
+
+  @Test
+  void commitsConcurrentBookingsThatShareFee() {
+    commitTransaction(transaction -> Commons.setFee(transaction, 3));
+    List<String> names = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+    for (String name : names) {
+      addMember(name);
+      commitTransaction(transaction -> Commons.addItem(transaction, name, 20));
+    }
+
+    List<CompletableFuture<TransactionResult>> results = new ArrayList<>();
+    for (String name : names) {
+      long fee = Commons.readFee(client);
+      Booking booking = new Booking(name, name, BOOKING.day());
+      results.add(
+          client.runTransactionAsync(
+              client.createTransactionId(),
+              transaction -> Commons.bookItem(transaction, booking, fee)));
+    }
+
+    assertThat(results).allMatch(result -> result.join().isCommitted());
+    assertThat(names).allMatch(name -> readAccount(name).balance() == 7);
+    assertThat(client.getRecord("config/fee").getVersion()).isEqualTo(1);
+  }
+
+  private void addMember(String name) {
+    commitTransaction(
+        transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
+    commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 30));
+  }
+
+  private Accounts.Account readAccount(String name) {
+    return Accounts.readAccount(client, name).orElseThrow();
+  }
+
+  private void commitTransaction(TransactionFunction function) {
+    assertThat(client.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  private TransactionResult.Refused expectRefusal(TransactionFunction function) {
+    return assertInstanceOf(TransactionResult.Refused.class, client.runTransaction(function));
   }
 }
