@@ -39,6 +39,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final Requester requester;
   private final NodeStore store;
   private final RoleTable roles;
+  private final RowStore rows;
   private final RouteCache routes;
   private final Dht dht;
   private final ShardManager shards;
@@ -81,7 +82,7 @@ public final class NodeStateMachine implements MessageHandler {
             this::ownsPosition);
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
     roles = new RoleTable(peer, store, lineage, settings.self());
-    RowStore rows = new RowStore(environment, store);
+    rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);
     timestamps =
         new TimestampFilter(
@@ -186,6 +187,11 @@ public final class NodeStateMachine implements MessageHandler {
   /** Returns whether this node is an active owner, and waits for no role of an earlier start. */
   public boolean isRepaired() {
     return !roles.getRoles().isEmpty() && roles.getRoles().stream().allMatch(Role::holdsState);
+  }
+
+  /** Takes account of rows that were loaded straight into the storage, as by a benchmark. */
+  public void reloadDigests() {
+    rows.getTable().loadDigests();
   }
 
   /** Returns the recent round trip to other nodes; 0 if none has answered yet. */

@@ -38,12 +38,14 @@ public final class Keys {
       return key;
     }
     byte[] hash = Hashing.sha256().hashBytes(key.toByteArray()).asBytes();
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(HASHED_KEY_BYTES)
-            .put(HASHED_KEY_MARKER)
-            .putLong(computePosition(key))
-            .put(hash, 0, KEY_HASH_BYTES)
-            .array());
+    return createHashedKey(computePosition(key), ByteString.copyFrom(hash, 0, KEY_HASH_BYTES));
+  }
+
+  /** Returns the hashed key with {@code position} and {@code hash}, which is padded with zeros. */
+  public static ByteString createHashedKey(long position, ByteString hash) {
+    ByteBuffer key = ByteBuffer.allocate(HASHED_KEY_BYTES).put(HASHED_KEY_MARKER).putLong(position);
+    hash.copyTo(key);
+    return ByteString.copyFrom(key.array());
   }
 
   /** Returns whether {@code key} has the form of a result of {@link #hashKey}. */

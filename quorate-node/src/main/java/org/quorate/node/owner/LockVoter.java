@@ -89,7 +89,7 @@ final class LockVoter {
           ? Vote.Kind.SUPERSEDED
           : Vote.Kind.STALE;
     }
-    if (Keys.isReceiptKey(row.getKey()) && role.isBelowLockWatermark(request.getTransactionId())) {
+    if (role.isBelowLockWatermark(request.getTransactionId())) {
       return Vote.Kind.EXPIRED;
     }
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -136,7 +135,7 @@ final class CopyManager {
 
   void handleTick() {
     closeForkedCopies();
-    forks.releaseShards(this::isEmpty);
+    forks.releaseShards(context.rows()::isEmpty);
     context.roles().getRoles().forEach(this::startJoinIfDue);
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
       ShardCopy copy = entry.getValue();
@@ -188,19 +187,13 @@ final class CopyManager {
         context.roles().retireRole(role);
       }
     }
-    boolean isEmpty = isEmpty(shard);
+
+    boolean isEmpty = context.rows().isEmpty(shard);
+
     if (!isEmpty) {
       onCopyDropped.run();
     }
     return isEmpty;
-  }
-
-  private boolean isEmpty(long shard) {
-    long start = Shards.getStart(shard);
-    long end = Shards.getEnd(shard);
-    List<StoredRecord> firstRecord = new ArrayList<>();
-    context.rows().scanRecords(start, end, record -> !firstRecord.add(record));
-    return firstRecord.isEmpty() && context.rows().getPendingRows(start, end).isEmpty();
   }
 
   private boolean hasCapacity(@Nullable Role own) {

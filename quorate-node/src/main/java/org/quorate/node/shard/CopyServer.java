@@ -2,8 +2,8 @@ package org.quorate.node.shard;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import java.util.Map;
-import org.quorate.node.state.BucketDigests.Buckets;
 import org.quorate.node.state.ChangeLog;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
@@ -17,7 +17,7 @@ import org.quorate.protocol.wire.RangeRequest;
 /** Serves this node's rows to peers that copy or reconcile a shard. */
 final class CopyServer {
   static final int PAGE_BYTES = 256 * 1024;
-  static final int MAX_BUCKET_COUNT = 4_096;
+  static final int MAX_PROBE_COUNT = 64;
 
   private static final int MAX_RECENT_REQUEST_COUNT = 256;
   private static final long MIN_REPEAT_MILLIS = 3_000;
@@ -43,22 +43,19 @@ final class CopyServer {
     if (role == null) {
       reply.setRefused(true);
     } else {
-      Buckets buckets = new Buckets(request.getStart(), request.getEnd(), request.getBucketShift());
       checkArgument(
-          request.getStart() >= Shards.getStart(role.getShard())
-              && request.getStart() <= request.getEnd()
-              && request.getEnd() <= Shards.getEnd(role.getShard())
-              && buckets.shift() >= 0
-              && buckets.shift() <= Buckets.MAX_SHIFT
-              && request.getDigestsCount() == buckets.countBuckets()
-              && request.getDigestsCount() <= MAX_BUCKET_COUNT,
+          request.getProbesCount() <= MAX_PROBE_COUNT
+              && Iterables.all(
+                  request.getProbesList(),
+                  probe ->
+                      probe.getRegion().getStart() >= Shards.getStart(role.getShard())
+                          && probe.getRegion().getEnd() <= Shards.getEnd(role.getShard())),
           "invalid range request for %s",
           role);
       if (request.getTrackChanges()) {
         reply.setCursor(context.rows().getChangeLog().renewCursor());
       }
-      reply.setCoveredEnd(
-          context.rows().getDigests().visitBuckets(buckets, new RangeComparison(request, reply)));
+      RangeComparison.compareRegions(context.rows().getTable(), request, reply);
     }
     sendReply(sender, message, Message.newBuilder().setRangeReply(reply));
   }

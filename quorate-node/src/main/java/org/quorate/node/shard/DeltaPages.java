@@ -1,63 +1,80 @@
 package org.quorate.node.shard;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordCodec;
+import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Row;
 
 /** Divides the rows that changed since a cursor into the pages of a delta. */
 final class DeltaPages {
+  /** The rows at one stored position, which move in one page. */
+  private record Changes(Set<Region> committed, List<LiveRow> pending) {
+    Changes() {
+      this(new LinkedHashSet<>(2), new ArrayList<>());
+    }
+  }
+
   private DeltaPages() {}
 
   /** Adds the page that {@code request} starts at to {@code reply}. */
   static void addChangedRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
     long end = Shards.getEnd(request.getShard());
-    NavigableMap<Long, List<LiveRow>> pendingByPosition = new TreeMap<>();
+    NavigableMap<Long, Changes> changesByPosition = new TreeMap<>();
     store
         .getChangeLog()
         .visitChanges(
             request.getCursor(),
             request.getStart(),
             end,
-            position -> pendingByPosition.put(position, ImmutableList.of()));
+            changed ->
+                changesByPosition
+                    .computeIfAbsent(changed.start(), unused -> new Changes())
+                    .committed()
+                    .add(changed));
     if (request.hasHandoff() || request.getIsRecovery()) {
+
       for (LiveRow row : store.getPendingRows(request.getStart(), end)) {
-        List<LiveRow> rows =
-            new ArrayList<>(pendingByPosition.getOrDefault(row.getPosition(), ImmutableList.of()));
-        rows.add(row);
-        pendingByPosition.put(row.getPosition(), rows);
+        long position = RecordCodec.computeStoredPosition(row.getKey(), row.getPosition());
+        changesByPosition.computeIfAbsent(position, unused -> new Changes()).pending().add(row);
       }
     }
     int byteCount = 0;
-    for (Map.Entry<Long, List<LiveRow>> entry : pendingByPosition.entrySet()) {
+    for (Map.Entry<Long, Changes> entry :
+        changesByPosition.tailMap(request.getStart()).entrySet()) {
       if (byteCount > CopyServer.PAGE_BYTES) {
         reply.setNextStart(entry.getKey());
         return;
       }
       Map<ByteString, Row> rowsByKey = new LinkedHashMap<>();
-      store.scanRecords(
-          entry.getKey(),
-          entry.getKey() + 1,
-          stored -> {
-            rowsByKey.put(
-                stored.getKey(), Row.newBuilder().setRecord(stored.parseRecord()).build());
-            return true;
-          });
-      entry.getValue().forEach(row -> rowsByKey.put(row.getKey(), row.toRow()));
+      for (Region changed : entry.getValue().committed()) {
+        store
+            .getTable()
+            .scanRegion(
+                changed,
+                stored -> {
+                  Record record = stored.parseRecord();
+                  rowsByKey.put(record.getKey(), Row.newBuilder().setRecord(record).build());
+                });
+      }
+      entry.getValue().pending().forEach(row -> rowsByKey.put(row.getKey(), row.toRow()));
       long firstId =
           entry.getKey() == request.getStart() && request.hasStartAttemptId()
               ? request.getStartAttemptId()

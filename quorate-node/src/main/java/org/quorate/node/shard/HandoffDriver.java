@@ -140,9 +140,7 @@ final class HandoffDriver implements StagingRound.Listener {
       if (isLockWatermarkBehind(history)) {
         successor.setLockWatermarkMillis(history.computeWatermarkMillis());
       }
-      if (sweep.isComplete()) {
-        successor.setDeleteWatermarkMillis(current.getLockWatermarkMillis());
-      }
+      successor.setDeleteWatermarkMillis(sweep.getDeleteWatermarkMillis());
       successors.addConfigurations(
           successor.clearClockHistory().addAllClockHistory(history.intervals()));
     }

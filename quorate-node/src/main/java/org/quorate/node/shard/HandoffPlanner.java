@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.state.StoredRecord;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.BoundedMap;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
@@ -21,7 +21,7 @@ import org.quorate.protocol.wire.Successors;
 
 /** Works out whether one active role needs a successor, and which. */
 final class HandoffPlanner {
-  private static final int SAMPLE_ROW_COUNT = 1_024;
+
   private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
   private static final int MIN_SPLIT_RECORD_COUNT = 16;
   private static final long SPLIT_REQUESTS_PER_SECOND = 4_000;
@@ -115,7 +115,7 @@ final class HandoffPlanner {
         : null;
   }
 
-  /** Returns the latest estimate, from the density of the first rows of the shard. */
+  /** Returns the size at the latest sample. */
   Size estimateSize() {
     long nowMillis = context.getMonotonicMillis();
     if (nowMillis - sampledMillis < SAMPLE_INTERVAL_MILLIS) {
@@ -126,32 +126,12 @@ final class HandoffPlanner {
     busySampleCount = requestsPerSecond > SPLIT_REQUESTS_PER_SECOND ? busySampleCount + 1 : 0;
     sampledRequestCount = role.getRequestCount();
     sampledMillis = nowMillis;
-    long start = Shards.getStart(role.getShard());
-    long end = Shards.getEnd(role.getShard());
-    List<StoredRecord> sample = new ArrayList<>();
-    long[] sampledBytes = {0};
-    boolean[] isTruncated = {false};
-    context
-        .rows()
-        .scanRecords(
-            start,
-            end,
-            record -> {
-              sample.add(record);
-              sampledBytes[0] += record.getByteCount();
-              isTruncated[0] = sample.size() == SAMPLE_ROW_COUNT || sampledBytes[0] > 4 << 20;
-              return !isTruncated[0];
-            });
-    double scale =
-        isTruncated[0]
-            ? (double) (end - start) / (sample.get(sample.size() - 1).getPosition() - start + 1)
-            : 1;
-    sample.removeIf(record -> Keys.isReceiptKey(record.getKey()));
-    long byteCount = 0;
-    for (StoredRecord record : sample) {
-      byteCount += record.getByteCount();
-    }
-    size = new Size((long) (sample.size() * scale), (long) (byteCount * scale));
+    RowTotals totals =
+        context
+            .rows()
+            .getTable()
+            .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
+    size = new Size(totals.getRowCount(), totals.getByteCount());
     return size;
   }
 

@@ -1,36 +1,35 @@
 package org.quorate.node.shard;
 
-import com.google.common.math.LongMath;
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.quorate.node.state.Region;
 
 /**
- * The positions that a copy has yet to cover. Several pulls may share one instance.
+ * The regions that a copy has yet to compare. Several pulls may share one instance.
  *
- * <p>Invariant: each position is queued, taken by exactly one request, or covered.
+ * <p>Invariant: each row is in a region that is queued, taken by exactly one request, or covered.
  */
 final class PendingRanges {
-  /** The positions in [{@code start}, {@code end}). */
-  record Range(long start, long end) {}
+  /** A region, with its size at the source that named it; 0 if none has. */
+  record Range(Region region, long byteCount) {}
 
+  /** Depth first, which bounds its size. */
   private final Deque<Range> queue = new ArrayDeque<>();
+
   private final Runnable onChange;
   private int takenCount;
 
-  /** The estimated number of positions whose records fill one reply. */
-  private long pageWidth;
-
-  /** Queues [{@code start}, {@code end}), to be requested in one piece at first. */
-  PendingRanges(long start, long end) {
-    this(new Range(start, end), Long.MAX_VALUE, () -> {});
+  /** Queues {@code regions} for a single pull. */
+  PendingRanges(List<Region> regions) {
+    this(regions, () -> {});
   }
 
-  /** Queues {@code range}; {@code onChange} runs whenever a taken range is finished or returned. */
-  PendingRanges(Range range, long pageWidth, Runnable onChange) {
-    queue.add(range);
-    this.pageWidth = pageWidth;
+  /** Queues {@code regions}; {@code onChange} runs whenever taken ranges are finished. */
+  PendingRanges(List<Region> regions, Runnable onChange) {
+    regions.forEach(region -> queue.add(new Range(region, 0)));
     this.onChange = onChange;
   }
 
@@ -42,42 +41,25 @@ final class PendingRanges {
     return queue.isEmpty() && takenCount == 0;
   }
 
-  /** Returns the next range of about one page, without taking it, or null if none is queued. */
-  @Nullable Range peekPage() {
-    Range first = queue.peek();
-    return first == null || first.end() - first.start() <= pageWidth
-        ? first
-        : new Range(first.start(), first.start() + pageWidth);
-  }
-
-  /** Takes the first queued range up to {@code end}. */
-  Range takeUntil(long end) {
-    Range first = queue.remove();
-    if (end < first.end()) {
-      queue.addFirst(new Range(end, first.end()));
+  /** Takes the ranges of one request, which together have about a page of rows. */
+  List<Range> takePage() {
+    List<Range> page = new ArrayList<>();
+    long byteCount = 0;
+    while (!queue.isEmpty() && page.size() < CopyServer.MAX_PROBE_COUNT) {
+      byteCount += queue.element().byteCount();
+      if (!page.isEmpty() && byteCount > CopyServer.PAGE_BYTES) {
+        break;
+      }
+      page.add(queue.remove());
     }
-    takenCount++;
-    return new Range(first.start(), end);
+    takenCount += page.size();
+    return page;
   }
 
-  /** Records that a reply covered {@code range} up to {@code coveredEnd}, and queues the rest. */
-  void finishRange(Range range, long coveredEnd, boolean isReplySmall) {
-    takenCount--;
-    long coveredWidth = coveredEnd - range.start();
-    if (coveredEnd < range.end()) {
-      queue.addFirst(new Range(coveredEnd, range.end()));
-      // The margin makes most later pages fit, so that few short remainders need a request.
-      pageWidth = coveredWidth - coveredWidth / 8;
-    } else if (isReplySmall) {
-      pageWidth = Math.max(pageWidth, LongMath.saturatedMultiply(coveredWidth, 2));
-    }
-    onChange.run();
-  }
-
-  /** Queues again the taken {@code ranges}, whose requests have failed. */
-  void returnRanges(Collection<Range> ranges) {
-    takenCount -= ranges.size();
-    ranges.forEach(queue::addFirst);
+  /** Records that the {@code taken} ranges are covered, except for {@code remaining}. */
+  void finishRanges(List<Range> taken, List<Range> remaining) {
+    takenCount -= taken.size();
+    Lists.reverse(remaining).forEach(queue::addFirst);
     onChange.run();
   }
 }

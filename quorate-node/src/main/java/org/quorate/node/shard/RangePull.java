@@ -2,7 +2,9 @@ package org.quorate.node.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +13,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.PendingRanges.Range;
-import org.quorate.node.state.BucketDigests;
-import org.quorate.node.state.BucketDigests.Buckets;
-import org.quorate.node.state.StoredRecord;
+import org.quorate.node.state.RecordTable;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ChangeCursor;
@@ -24,20 +26,14 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RoleId;
 
 /**
- * Merges the committed records that one peer has, and this node lacks, in ranges of positions.
+ * Merges the committed records that one peer has, and this node lacks, in some regions. It descends
+ * into the regions whose digests differ, so its cost follows the differences.
  *
  * <p>One page is always in flight. Each further one takes a permit that the node's pulls share.
  */
 final class RangePull {
   static final long TIMEOUT_MILLIS = 15_000;
 
-  private static final int PAGE_ROW_COUNT = 4_096;
-  private static final int MAX_SCANNED_BYTES = 4 << 20;
-
-  /** A pull that no handoff waits for takes small pages, and pauses after each that is equal. */
-  private static final int BACKGROUND_BUCKET_COUNT = 96;
-
-  private static final long BACKGROUND_PAUSE_MILLIS = 2_000;
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
   private static final int MAX_WINDOW_PAGE_COUNT = 16;
 
@@ -50,14 +46,13 @@ final class RangePull {
   private final PendingRanges ranges;
   private final Semaphore pagePermits;
   private final boolean tracksChanges;
-  private final Map<Range, Timer> callsByRange = new LinkedHashMap<>();
+  private final Map<List<Range>, Timer> callsByPage = new LinkedHashMap<>();
   private Consumer<Boolean> callback = isFinished -> {};
   private long timeoutMillis = TIMEOUT_MILLIS;
   private boolean hasTimedOut;
   private boolean isRecovery;
   private int windowPageCount = INITIAL_WINDOW_PAGE_COUNT;
-  private int bucketShift = Buckets.MAX_SHIFT;
-  private long comparedBucketCount;
+
   private @Nullable ChangeCursor cursor;
   private @Nullable ChangeCursor latestCursor;
   private boolean isClosed;
@@ -74,7 +69,8 @@ final class RangePull {
         context,
         source,
         sourceRole,
-        new PendingRanges(start, end),
+        new PendingRanges(
+            ImmutableList.of(new Region(Region.RECORD_PERIOD, Region.PERIOD_LIMIT, start, end))),
         new Semaphore(0),
         tracksChanges);
   }
@@ -120,10 +116,6 @@ final class RangePull {
     return hasTimedOut;
   }
 
-  long getComparedBucketCount() {
-    return comparedBucketCount;
-  }
-
   /** Returns the source's cursor from before it sent anything of a finished pull. */
   ChangeCursor getCursor() {
     return requireNonNull(cursor);
@@ -136,67 +128,64 @@ final class RangePull {
 
   void close() {
     isClosed = true;
-    callsByRange.values().forEach(Timer::cancel);
-    pagePermits.release(Math.max(0, callsByRange.size() - 1));
-    callsByRange.clear();
+    callsByPage.values().forEach(Timer::cancel);
+    pagePermits.release(Math.max(0, callsByPage.size() - 1));
+    callsByPage.clear();
   }
 
   private void requestPages() {
     // The cursor must precede every page, so the page that fetches it is requested alone.
     int maxPageCount = cursor == null ? 1 : windowPageCount;
-    for (Range page = ranges.peekPage();
-        page != null
-            && callsByRange.size() < maxPageCount
-            && (callsByRange.isEmpty() || pagePermits.tryAcquire());
-        page = ranges.peekPage()) {
-      requestPage(page);
+    while (ranges.hasQueuedRange()
+        && callsByPage.size() < maxPageCount
+        && (callsByPage.isEmpty() || pagePermits.tryAcquire())) {
+      requestPage(ranges.takePage());
     }
-    if (callsByRange.isEmpty()) {
+    if (callsByPage.isEmpty()) {
       callback.accept(true);
     }
   }
 
-  private void requestPage(Range page) {
-    BucketDigests localDigests = context.rows().getDigests();
-    // All pages of a pull use one shift, so that they share cached digests with other pulls.
-    if (bucketShift == Buckets.MAX_SHIFT) {
-      bucketShift = localDigests.chooseShift(page.start(), page.end());
+  private RangeRequest.Probe createProbe(Range range) {
+    RecordTable table = context.rows().getTable();
+    RowTotals totals = table.sumRegion(range.region());
+    RangeRequest.Probe.Builder probe =
+        RangeRequest.Probe.newBuilder()
+            .setRegion(range.region().encode())
+            .setDigest(totals.getDigest());
+    // A region that no source has named is usually equal, and then its digest is enough.
+    if (totals.getRowCount() <= (range.byteCount() == 0 ? 0 : RecordTable.MAX_LEAF_ROW_COUNT)
+        && totals.getByteCount() <= CopyServer.PAGE_BYTES) {
+      table.scanRegion(range.region(), row -> probe.addRowDigests(row.computeDigest()));
+      probe.setListsRows(true);
     }
-    int maxBucketCount = tracksChanges ? CopyServer.MAX_BUCKET_COUNT : BACKGROUND_BUCKET_COUNT;
-    Buckets buckets = new Buckets(page.start(), page.end(), bucketShift).limitCount(maxBucketCount);
-    DigestCollector collector = new DigestCollector((int) buckets.countBuckets());
-    Range range = ranges.takeUntil(localDigests.visitBuckets(buckets, collector));
-    int bucketCount = (int) new Buckets(range.start(), range.end(), bucketShift).countBuckets();
-    comparedBucketCount += bucketCount;
+    return probe.build();
+  }
+
+  private void requestPage(List<Range> page) {
     RangeRequest.Builder request =
         RangeRequest.newBuilder()
             .setRole(sourceRole)
-            .setStart(range.start())
-            .setEnd(range.end())
-            .setBucketShift(bucketShift)
-            .addAllDigests(Longs.asList(collector.digests).subList(0, bucketCount))
             .setIsRecovery(isRecovery)
+            .addAllProbes(ImmutableList.copyOf(Lists.transform(page, this::createProbe)))
             .setTrackChanges(tracksChanges);
     long sentMillis = context.getMonotonicMillis();
-    callsByRange.put(
-        range,
+    callsByPage.put(
+        page,
         context.call(
             source,
             Message.newBuilder().setRangeRequest(request),
             timeoutMillis,
-            reply -> handleReply(range, sentMillis, reply)));
+            reply -> handleReply(page, sentMillis, reply)));
   }
 
-  private void handleReply(Range range, long sentMillis, @Nullable Message message) {
+  private void handleReply(List<Range> page, long sentMillis, @Nullable Message message) {
     RangeReply reply = message == null ? null : message.getRangeReply();
-    if (reply == null
-        || reply.getRefused()
-        || reply.getCoveredEnd() > range.end()
-        || (reply.getCoveredEnd() <= range.start() && range.start() < range.end())) {
+    if (reply == null || reply.getRefused()) {
       hasTimedOut = reply == null;
-      List<Range> takenRanges = new ArrayList<>(callsByRange.keySet());
+      List<Range> takenRanges = ImmutableList.copyOf(Iterables.concat(callsByPage.keySet()));
       close();
-      ranges.returnRanges(takenRanges);
+      ranges.finishRanges(takenRanges, takenRanges);
       callback.accept(false);
       return;
     }
@@ -215,12 +204,15 @@ final class RangePull {
       }
     }
     context.peer().environment().counters().add("records_copied", mergedCount);
-    long coveredEnd = reply.getCoveredEnd();
-    boolean isReplySmall = reply.getSerializedSize() < CopyServer.PAGE_BYTES / 3;
-    Runnable finish = () -> finishPage(range, coveredEnd, isReplySmall);
-    if (mergedCount == 0 && !tracksChanges && ranges.hasQueuedRange()) {
-      callsByRange.put(range, context.peer().schedule(BACKGROUND_PAUSE_MILLIS, finish));
-    } else if (mergedCount == 0) {
+    List<Range> differing = new ArrayList<>();
+    for (RangeReply.Part part : reply.getPartsList()) {
+      Region region = Region.decode(part.getRegion());
+      if (context.rows().getTable().sumRegion(region).getDigest() != part.getDigest()) {
+        differing.add(new Range(region, part.getByteCount()));
+      }
+    }
+    Runnable finish = () -> finishPage(page, differing);
+    if (mergedCount == 0) {
       finish.run();
     } else {
       // Waiting for the disk bounds the unsynced data of a large copy.
@@ -228,42 +220,15 @@ final class RangePull {
     }
   }
 
-  private void finishPage(Range range, long coveredEnd, boolean isReplySmall) {
+  private void finishPage(List<Range> page, List<Range> differing) {
     if (isClosed) {
       return;
     }
-    callsByRange.remove(range);
-    if (!callsByRange.isEmpty()) {
+    callsByPage.remove(page);
+    if (!callsByPage.isEmpty()) {
       pagePermits.release();
     }
-    ranges.finishRange(range, coveredEnd, isReplySmall);
+    ranges.finishRanges(page, differing);
     requestPages();
-  }
-
-  /** Collects this node's digests of one page. */
-  private static final class DigestCollector implements BucketDigests.Visitor {
-    private final long[] digests;
-    private long scannedBytes;
-
-    DigestCollector(int bucketCount) {
-      digests = new long[bucketCount];
-    }
-
-    @Override
-    public boolean visitCachedDigest(int index, long digest) {
-      digests[index] = digest;
-      return false;
-    }
-
-    @Override
-    public void visitRecords(int index, long digest, List<StoredRecord> records) {
-      digests[index] = digest;
-      records.forEach(record -> scannedBytes += record.getByteCount());
-    }
-
-    @Override
-    public boolean isFull(int scannedRowCount, int pendingBytes) {
-      return scannedRowCount >= PAGE_ROW_COUNT || scannedBytes + pendingBytes > MAX_SCANNED_BYTES;
-    }
   }
 }

@@ -8,10 +8,7 @@ import org.quorate.protocol.runtime.Timer;
 
 /** Compares each active shard with a co-owner now and then, so that rarely read records heal. */
 final class Reconciler {
-  private static final long MIN_INTERVAL_MILLIS = 30_000;
-
-  /** A comparison costs 8 bytes per bucket, so this keeps it near 50 bytes per second. */
-  private static final long MILLIS_PER_BUCKET = 160;
+  private static final long MIN_INTERVAL_MILLIS = 20_000;
 
   private final ShardContext context;
   private final Role role;
@@ -20,24 +17,29 @@ final class Reconciler {
   Reconciler(ShardContext context, Role role) {
     this.context = context;
     this.role = role;
-    timer = schedulePull(0);
+    timer = schedulePull();
   }
 
   void close() {
     timer.cancel();
   }
 
-  private Timer schedulePull(long bucketCount) {
-    long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, bucketCount * MILLIS_PER_BUCKET);
+  private Timer schedulePull() {
     return context
         .peer()
-        .schedule(intervalMillis + context.peer().drawDelayMillis(intervalMillis), this::startPull);
+        .schedule(
+            MIN_INTERVAL_MILLIS + context.peer().drawDelayMillis(MIN_INTERVAL_MILLIS),
+            this::startPull);
   }
 
   private void startPull() {
     List<Peer> others = new ArrayList<>(role.getOwners());
     others.remove(role.getOwnerIndex());
     if (others.isEmpty()) {
+      return;
+    }
+    if (context.store().isBacklogged() || context.peer().environment().load().isOverloaded()) {
+      timer = schedulePull();
       return;
     }
     RangePull pull =
@@ -52,7 +54,7 @@ final class Reconciler {
     pull.start(
         isFinished -> {
           context.peer().countEvent("reconciliations");
-          timer = schedulePull(pull.getComparedBucketCount());
+          timer = schedulePull();
         });
   }
 }

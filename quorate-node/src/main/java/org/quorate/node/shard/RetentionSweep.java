@@ -1,120 +1,153 @@
 package org.quorate.node.shard;
 
-import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Records;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.CommittedRead;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.SettlementReply;
 
 /**
- * Establishes that the decision records below a role's first watermark may be deleted (R10).
+ * Establishes how far a role's second watermark may rise (R10).
  *
- * <p>No receipt lock is granted below that watermark in this epoch, and this owner has merged a
- * sealed majority of the last one. It therefore holds the lock or the receipt of every attempt
- * there that can ever commit. The sweep waits for those locks to end, then checks each commit.
+ * <p>No owner grants a lock to an ID below its shard's first watermark, and an active owner has
+ * merged a sealed majority of the last epoch. For each older attempt that can ever commit in the
+ * shard, it therefore holds the lock or the result. Once a quorum of every shard holds no such
+ * lock, every older commit is applied at a quorum of each of its records.
  */
 final class RetentionSweep {
-  private static final int PAGE_ROW_COUNT = 2_048;
-  private static final int PAGE_KEY_COUNT = 512;
+  /** The second watermark rises by at least this fraction of the retention, or to the first. */
+  private static final int STEP_DIVISOR = 8;
+
+  /** A shard that is not settled is asked again after this fraction of the retention. */
+  private static final int RETRY_DIVISOR = 512;
 
   private final ShardContext context;
   private final Role role;
+  private final long goalMillis;
+
+  /** No ID below {@link #settledMillis} has a lock at a position below this one. */
   private long nextPosition;
-  private boolean isRunning;
-  private boolean hasExpiredRows;
-  private Timer timer = Timer.NONE;
+
+  private long settledMillis;
+
+  /** The running query, or the failed one until it may be repeated. */
+  private @Nullable SettlementQuery query;
+
+  private Timer retryTimer = Timer.NONE;
 
   RetentionSweep(ShardContext context, Role role) {
     this.context = context;
     this.role = role;
-    this.nextPosition = Shards.getStart(role.getShard());
+    Configuration configuration = role.getConfiguration();
+    settledMillis = configuration.getLockWatermarkMillis();
+    goalMillis =
+        Math.min(
+            settledMillis,
+            configuration.getDeleteWatermarkMillis()
+                + context.genesis().getRetentionMillis() / STEP_DIVISOR);
   }
 
-  /** Returns whether the second watermark may rise to the first. */
-  boolean isComplete() {
-    return nextPosition == Shards.getEnd(role.getShard());
+  /** Tells the sender below which ID time this owner has settled every attempt in one shard. */
+  static void handleRequest(ShardContext context, Peer sender, Message message) {
+    long position = message.getSettlementRequest().getPosition();
+    checkArgument(
+        position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
+    Role role = context.roles().findActiveRole(position);
+    if (role == null || context.store().isBacklogged()) {
+      return;
+    }
+    long settledMillis = role.getConfiguration().getLockWatermarkMillis();
+    long shard = role.getShard();
+    for (LiveRow row :
+        context.rows().getPendingRows(Shards.getStart(shard), Shards.getEnd(shard))) {
+      for (Lock lock : row.getLocks()) {
+        settledMillis = Math.min(settledMillis, Keys.getCreationMillis(lock.getTransactionId()));
+      }
+    }
+    SettlementReply.Builder reply =
+        SettlementReply.newBuilder()
+            .setVoter(role.getVoter())
+            .setShard(shard)
+            .setSettledMillis(settledMillis)
+            .setDeleteWatermarkMillis(role.getConfiguration().getDeleteWatermarkMillis());
+    // The ends of the earlier locks have to survive a power loss.
+    context
+        .store()
+        .sync(
+            () ->
+                context
+                    .peer()
+                    .sendReply(sender, message, Message.newBuilder().setSettlementReply(reply)));
+  }
+
+  /** Returns the second watermark for the next configuration. */
+  long getDeleteWatermarkMillis() {
+    return isComplete() ? settledMillis : role.getConfiguration().getDeleteWatermarkMillis();
   }
 
   /** Returns whether raising the second watermark is worth a handoff of its own. */
   boolean hasRowsToDelete() {
-    return isComplete() && hasExpiredRows;
+    if (!isComplete()) {
+      return false;
+    }
+    Region expired = Region.coverShard(role.getShard()).withOutcomesUpTo(settledMillis);
+    return context.rows().getTable().sumRegion(expired).getRowCount() > 0
+        || Iterables.any(
+            context.rows().getPendingRows(expired.start(), expired.end()),
+            row ->
+                Keys.isReceiptKey(row.getKey())
+                    && Keys.getCreationMillis(Keys.getTransactionId(row.getKey())) < settledMillis);
   }
 
   void startIfDue() {
-    Configuration configuration = role.getConfiguration();
-    if (isRunning
-        || isComplete()
-        || configuration.getDeleteWatermarkMillis() >= configuration.getLockWatermarkMillis()) {
-      return;
+    if (query == null
+        && !isComplete()
+        && goalMillis > role.getConfiguration().getDeleteWatermarkMillis()) {
+      query = new SettlementQuery(context.peer(), nextPosition, goalMillis, this::handleReplies);
+      query.start();
     }
-    for (LiveRow row :
-        context.rows().getPendingRows(nextPosition, Shards.getEnd(role.getShard()))) {
-      if (isExpiring(row.getKey())) {
-        hasExpiredRows = true;
-        if (!row.getLocks().isEmpty()) {
-          return;
-        }
-      }
-    }
-    isRunning = true;
-    verifyPage();
   }
 
   void close() {
-    timer.cancel();
+    retryTimer.cancel();
+    if (query != null) {
+      query.close();
+    }
   }
 
-  private boolean isExpiring(ByteString key) {
-    return Keys.isReceiptKey(key)
-        && role.isBelowLockWatermark(Keys.getTransactionId(key))
-        && !role.isBelowDeleteWatermark(Keys.getTransactionId(key));
+  private boolean isComplete() {
+    return nextPosition == Shards.POSITION_LIMIT;
   }
 
-  private void verifyPage() {
-    Map<ByteString, Long> commitTimestamps = new LinkedHashMap<>();
-    int[] rowCount = {0};
-    long pageEnd =
-        context
-            .rows()
-            .scanPage(
-                nextPosition,
-                Shards.getEnd(role.getShard()),
-                () -> rowCount[0] >= PAGE_ROW_COUNT || commitTimestamps.size() >= PAGE_KEY_COUNT,
-                stored -> {
-                  rowCount[0]++;
-                  if (isExpiring(stored.getKey())) {
-                    hasExpiredRows = true;
-                    Record receipt = stored.parseRecord();
-                    for (ByteString key : Records.parseReceipt(receipt).getKeysList()) {
-                      commitTimestamps.merge(key, receipt.getTimestamp(), Math::max);
-                    }
-                  }
-                });
-    if (commitTimestamps.isEmpty()) {
-      finishPage(pageEnd, true);
+  private void handleReplies(List<SettlementReply> replies) {
+    if (replies.isEmpty()) {
+      long delayMillis = context.genesis().getRetentionMillis() / RETRY_DIVISOR;
+      retryTimer = context.peer().schedule(delayMillis, () -> query = null);
+      return;
+    }
+    query = null;
+    long provenMillis = replies.get(0).getDeleteWatermarkMillis();
+    if (provenMillis >= goalMillis) {
+      // That shard's own sweep has asked all shards.
+      settledMillis = Math.min(provenMillis, role.getConfiguration().getLockWatermarkMillis());
+      nextPosition = Shards.POSITION_LIMIT;
     } else {
-      timer =
-          CommittedRead.verifyApplied(
-                  context.peer(), commitTimestamps, isApplied -> finishPage(pageEnd, isApplied))
-              ::close;
+      replies.forEach(reply -> settledMillis = Math.min(settledMillis, reply.getSettledMillis()));
+      nextPosition = Shards.getEnd(replies.get(0).getShard());
     }
-  }
-
-  private void finishPage(long pageEnd, boolean isApplied) {
-    if (isApplied) {
-      nextPosition = pageEnd;
-    }
-    isRunning = isApplied && !isComplete();
-    if (isRunning) {
-      timer = context.peer().schedule(10, this::verifyPage);
-    } else if (isApplied) {
+    if (isComplete()) {
       context.peer().countEvent("retention_sweeps");
     }
+    startIfDue();
   }
 }

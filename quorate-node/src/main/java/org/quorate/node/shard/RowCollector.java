@@ -1,14 +1,20 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordTable;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -27,8 +33,8 @@ final class RowCollector {
   private final ShardContext context;
   private final Supplier<Iterable<Long>> copiedShards;
 
-  /** The second watermark up to which each shard has been purged. */
-  private final Map<Long, Long> purgedWatermarks = new BoundedMap<>(4_096);
+  /** The second watermark up to which each range has been purged. */
+  private final Map<Region, Long> purgedWatermarks = new BoundedMap<>(4_096);
 
   /** The shards that this node has lost and expects back, whose records are not deleted yet. */
   private final Multiset<Long> retainedShards = TreeMultiset.create();
@@ -89,11 +95,11 @@ final class RowCollector {
         context.rows().deleteRow(row.getKey());
       }
     }
-    collectPage(0, 0);
+    collectFrom(0);
   }
 
-  /** Collects from {@code start}; {@code purgeWatermark} is nonzero partway through a purge. */
-  private void collectPage(long start, long purgeWatermark) {
+  /** Collects the positions from {@code start} on, one needed or unneeded range at a time. */
+  private void collectFrom(long start) {
     if (start == Shards.POSITION_LIMIT) {
       isRunning = false;
       if (isRequested) {
@@ -101,40 +107,52 @@ final class RowCollector {
       }
       return;
     }
+    Region range =
+        new Region(Region.RECORD_PERIOD, Region.PERIOD_LIMIT, start, findBoundaryAbove(start));
     Role active = context.roles().findActiveRole(start);
     long watermark = active == null ? 0 : active.getConfiguration().getDeleteWatermarkMillis();
-    boolean isPurge =
-        active != null && watermark > purgedWatermarks.getOrDefault(active.getShard(), 0L);
-    long end = findBoundaryAbove(start);
-    if (!isPurge && isNeeded(start)) {
-      collectPage(end, 0);
-      return;
+    RecordTable table = context.rows().getTable();
+    Deque<Region> periods = new ArrayDeque<>();
+    if (!isNeeded(start)) {
+      periods.addAll(table.listPeriods(range));
+    } else if (watermark > purgedWatermarks.getOrDefault(range, 0L)) {
+      purgedWatermarks.put(range, watermark);
+      periods.addAll(table.listPeriods(range.withOutcomesUpTo(watermark)));
     }
-    long pageEnd = context.store().isBacklogged() ? start : deleteGarbage(start, end);
-    long reached = purgeWatermark == 0 ? watermark : purgeWatermark;
-    if (active != null && pageEnd == Shards.getEnd(active.getShard())) {
-      purgedWatermarks.put(active.getShard(), reached);
-    }
-    context
-        .peer()
-        .schedule(PAGE_INTERVAL_MILLIS, () -> collectPage(pageEnd, pageEnd == end ? 0 : reached));
+    collectPage(periods, range.end());
   }
 
-  private long deleteGarbage(long start, long end) {
-    List<ByteString> keys = new ArrayList<>();
+  private void collectPage(Deque<Region> periods, long end) {
+    if (periods.isEmpty()) {
+      collectFrom(end);
+      return;
+    }
+    int rowCount = 0;
+    while (!periods.isEmpty() && rowCount < PAGE_ROW_COUNT && !context.store().isBacklogged()) {
+      rowCount += 1 + deleteGarbage(periods);
+    }
+    context.peer().schedule(PAGE_INTERVAL_MILLIS, () -> collectPage(periods, end));
+  }
+
+  /** Takes one page off the first of {@code periods}, and returns its number of rows. */
+  private int deleteGarbage(Deque<Region> periods) {
+    Region region = periods.remove();
+    List<StoredRecord> page = new ArrayList<>();
     long pageEnd =
-        context
-            .rows()
-            .scanPage(
-                start, end, () -> keys.size() >= PAGE_ROW_COUNT, row -> keys.add(row.getKey()));
-    boolean isNeeded = isNeeded(start);
-    for (ByteString key : keys) {
+        context.rows().getTable().scanPage(region, () -> page.size() >= PAGE_ROW_COUNT, page::add);
+    if (pageEnd < region.end()) {
+      periods.addFirst(new Region(region.startPeriod(), region.endPeriod(), pageEnd, region.end()));
+    }
+    List<Long> neededShards = ImmutableList.copyOf(getNeededShards());
+    for (StoredRecord stored : page) {
+      ByteString key = stored.parseRecord().getKey();
+      boolean isNeeded = containsPosition(neededShards, stored.getPosition());
       if (!isNeeded || context.isDeletedReceipt(key)) {
         context.peer().countEvent(isNeeded ? "decision_records_deleted" : "rows_collected");
         context.rows().deleteRow(key);
       }
     }
-    return pageEnd;
+    return page.size();
   }
 
   /** Locks and registers are not retained, because nothing would settle them. */

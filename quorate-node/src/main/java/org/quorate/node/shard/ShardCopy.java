@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
@@ -21,7 +23,7 @@ import org.quorate.protocol.wire.RolePhase;
  * with one owner that is or was active in the new epoch.
  */
 final class ShardCopy {
-  private static final int INITIAL_PAGE_COUNT = 64;
+
   private static final int LOOKUP_TICKS = 5;
   private static final long STRAGGLER_MILLIS = 2_000;
 
@@ -62,10 +64,8 @@ final class ShardCopy {
       }
     }
     if (!holdsSourceState() && sources.size() > 1) {
-      PendingRanges.Range range =
-          new PendingRanges.Range(Shards.getStart(shard), Shards.getEnd(shard));
-      long pageWidth = (range.end() - range.start()) / INITIAL_PAGE_COUNT;
-      firstCopy = new PendingRanges(range, pageWidth, this::wakeWaitingSources);
+      firstCopy =
+          new PendingRanges(ImmutableList.of(Region.coverShard(shard)), this::wakeWaitingSources);
     }
   }
 

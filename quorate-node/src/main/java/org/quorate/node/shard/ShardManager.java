@@ -65,6 +65,7 @@ public final class ShardManager {
       case STAGE_REQUEST -> copies.handleStageRequest(sender, message);
       case SUCCESSOR_REQUEST -> acceptor.handleRequest(sender, message);
       case RANGE_REQUEST -> copyServer.handleRangeRequest(sender, message);
+      case SETTLEMENT_REQUEST -> RetentionSweep.handleRequest(context, sender, message);
       case DELTA_REQUEST -> copyServer.handleDeltaRequest(sender, message);
       case REVIVE_REQUEST -> revivals.handleRequest(sender, message);
       case REPLACING_ROUTE -> handleReplacingRoute(message.getReplacingRoute());

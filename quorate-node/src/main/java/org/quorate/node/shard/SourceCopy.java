@@ -1,7 +1,9 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.ImmutableList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
@@ -72,13 +74,14 @@ final class SourceCopy {
     }
   }
 
-  /** Starts with an empty range, to find out whether the source serves the shard. */
+  /** Starts with an empty region, to find out whether the source serves the shard. */
   void start() {
     latestCursor = null;
     cursor = null;
     isResponsive = false;
-    long start = Shards.getStart(shard);
-    pullRanges(new PendingRanges(start, start), pull -> continueCopy());
+    pullRanges(
+        new PendingRanges(ImmutableList.of(Region.coverShard(shard).withPeriods(0, 0))),
+        pull -> continueCopy());
   }
 
   void close() {
@@ -119,7 +122,7 @@ final class SourceCopy {
 
   private void compareAll() {
     pullRanges(
-        new PendingRanges(Shards.getStart(shard), Shards.getEnd(shard)),
+        new PendingRanges(ImmutableList.of(Region.coverShard(shard))),
         pull -> {
           cursor = pull.getCursor();
           waitForNextDelta(/* isFinalDue= */ parent.getHandoff() != null);

@@ -1,22 +1,24 @@
 package org.quorate.node.state;
 
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.ChangeCursor;
 
 /**
- * The positions of recently changed records, kept only while some peer is copying from this node.
- * It lets a handoff move just the differences after the seal.
+ * The periods and positions of recently changed rows, kept only while some peer is copying from
+ * this node. It lets a handoff move just the differences after the seal.
  */
 public final class ChangeLog {
   private static final int MAX_ENTRY_COUNT = 1 << 19;
   private static final long TRACKING_MILLIS = 30_000;
   private static final long[] NO_POSITIONS = {};
+  private static final int[] NO_PERIODS = {};
 
   private final Environment environment;
   private final long logId;
   private long[] positions = NO_POSITIONS;
+  private int[] periods = NO_PERIODS;
   private int entryCount;
 
   /** The sequence number of {@code positions[0]}. */
@@ -45,29 +47,34 @@ public final class ChangeLog {
         && cursor.getSequence() <= firstSequence + entryCount;
   }
 
-  /** Passes each position in [{@code start}, {@code end}) changed since a covered cursor. */
-  public void visitChanges(ChangeCursor cursor, long start, long end, LongConsumer visitor) {
+  /** Passes each stored position in [{@code start}, {@code end}) changed since a covered cursor. */
+  public void visitChanges(ChangeCursor cursor, long start, long end, Consumer<Region> visitor) {
     for (int index = (int) (cursor.getSequence() - firstSequence); index < entryCount; index++) {
       if (positions[index] >= start && positions[index] < end) {
-        visitor.accept(positions[index]);
+        visitor.accept(
+            new Region(periods[index], periods[index] + 1, positions[index], positions[index] + 1));
       }
     }
   }
 
-  void addChange(long position) {
+  void addChange(int period, long position) {
     if (environment.getMonotonicMillis() > trackUntilMillis) {
       firstSequence += entryCount + 1L;
       entryCount = 0;
       positions = NO_POSITIONS;
+      periods = NO_PERIODS;
       return;
     }
     if (entryCount == MAX_ENTRY_COUNT) {
       entryCount /= 2;
       firstSequence += entryCount;
       System.arraycopy(positions, entryCount, positions, 0, entryCount);
+      System.arraycopy(periods, entryCount, periods, 0, entryCount);
     } else if (entryCount == positions.length) {
       positions = Arrays.copyOf(positions, Math.max(64, 2 * entryCount));
+      periods = Arrays.copyOf(periods, positions.length);
     }
+    periods[entryCount] = period;
     positions[entryCount++] = position;
   }
 }

@@ -14,12 +14,19 @@ import org.quorate.protocol.wire.Row;
 public final class LiveRow {
   final ByteString key;
   final long position;
-  final Map<Long, Lock> locks = new LinkedHashMap<>(2);
+  final ByteString storageKey;
+
+  /** Shared by the rows of a key's text and of its hashed key. */
+  final Map<Long, Lock> locks;
+
   final Map<Long, Register> registers = new LinkedHashMap<>(2);
   Record record;
   boolean isRecentlyUsed;
 
-  LiveRow(ByteString key, long position, Record record) {
+  LiveRow(
+      ByteString key, long position, ByteString storageKey, Record record, Map<Long, Lock> locks) {
+    this.storageKey = storageKey;
+    this.locks = locks;
     this.key = key;
     this.position = position;
     this.record = record;

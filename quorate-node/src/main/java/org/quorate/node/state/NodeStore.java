@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.runtime.Storage;
 
@@ -24,9 +25,11 @@ import org.quorate.protocol.runtime.Storage;
 public final class NodeStore {
   /** A table and the first byte of its keys. */
   public enum Table {
-    /** Position and key to Record. */
+    /** Hashed key to Record. See {@link RecordCodec}. */
     RECORDS('r'),
-    /** Attempt ID and key to a Row with one lock. */
+    /** Period, position and transaction ID to a packed receipt. */
+    OUTCOMES('c'),
+    /** Attempt ID and a record's storage key to a Row with one lock. */
     LOCKS('l'),
     /** Attempt ID and receipt key to a Row with one register. */
     REGISTERS('g'),
@@ -51,6 +54,11 @@ public final class NodeStore {
       ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix).putLong(number);
       suffix.copyTo(buffer);
       return UnsafeByteOperations.unsafeWrap(key);
+    }
+
+    /** Returns whether {@code storageKey} belongs to this table. */
+    public boolean containsKey(ByteString storageKey) {
+      return !storageKey.isEmpty() && storageKey.byteAt(0) == prefix;
     }
 
     /** Returns the storage key made of two numbers. */
@@ -82,7 +90,11 @@ public final class NodeStore {
 
   /** Returns the number that a key from {@link Table#createKey} starts with. */
   public static long getKeyNumber(ByteString storageKey) {
-    return storageKey.asReadOnlyByteBuffer().slice().getLong(1);
+    long number = 0;
+    for (int index = 1; index <= Long.BYTES; index++) {
+      number = number << Byte.SIZE | (storageKey.byteAt(index) & 0xff);
+    }
+    return number;
   }
 
   /** Returns what follows the number in a key from {@link Table#createKey}. */
@@ -125,6 +137,14 @@ public final class NodeStore {
   /** Visits the entries whose storage key is in [{@code start}, {@code end}). */
   void scanKeys(ByteString start, ByteString end, BiPredicate<ByteString, ByteString> visitor) {
     storage.scan(start, end, visitor);
+  }
+
+  @Nullable ByteString getValue(ByteString key) {
+    return storage.get(key);
+  }
+
+  void putValue(ByteString key, ByteString value) {
+    storage.put(key, value);
   }
 
   public void putMessage(ByteString key, MessageLite message) {

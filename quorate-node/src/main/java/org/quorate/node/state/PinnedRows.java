@@ -50,6 +50,7 @@ public final class PinnedRows {
   private final Environment environment;
   private final NodeStore store;
   private final RowStore rows;
+  private final PinnedRowCipher cipher;
   private final Map<Long, Lease> leasesByPinId = new LinkedHashMap<>();
   private final RecordAges ages;
   private long highestRecordTimestamp;
@@ -66,6 +67,7 @@ public final class PinnedRows {
     this.store = store;
     this.rows = rows;
     this.ages = new RecordAges(environment);
+    this.cipher = new PinnedRowCipher(environment.random());
     writtenBound = store.getNumber(BOUND_KEY);
     highestRecordTimestamp = writtenBound;
     sweep.scheduleIf(true);
@@ -114,21 +116,18 @@ public final class PinnedRows {
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     PageBudget budget = new PageBudget();
     long recordsEnd =
-        rows.scanPage(
-            start,
-            end,
-            budget::isExhausted,
-            stored -> {
-              boolean isReceipt = Keys.isReceiptKey(stored.getKey());
-              budget.addRow(isReceipt ? 0 : stored.getByteCount());
-              if (!isReceipt) {
-                Record record = stored.parseRecord();
-                // A later record has a copy, unless its row was empty.
-                if (record.getTimestamp() <= pin.timestamp()) {
-                  page.put(stored.storageKey(), Row.newBuilder().setRecord(record).build());
-                }
-              }
-            });
+        rows.getTable()
+            .scanPage(
+                new Region(Region.RECORD_PERIOD, Region.RECORD_PERIOD + 1, start, end),
+                budget::isExhausted,
+                stored -> {
+                  budget.addRow(stored.getByteCount());
+                  Record record = stored.parseRecord();
+                  // A later record has a copy, unless its row was empty.
+                  if (record.getTimestamp() <= pin.timestamp()) {
+                    page.put(stored.storageKey(), Row.newBuilder().setRecord(record).build());
+                  }
+                });
     for (LiveRow row : rows.getPendingRows(start, recordsEnd)) {
       if (!Keys.isReceiptKey(row.key) && row.record.getTimestamp() <= pin.timestamp()) {
         putRow(page, copyRow(pin, row.record, row.getLocks()));
@@ -159,11 +158,12 @@ public final class PinnedRows {
       if (record.getTimestamp() <= pin.timestamp()
           && nextTimestamp > pin.timestamp()
           && Shards.containsPosition(pin.range(), position)) {
-        ByteString copyKey = createCopyKey(pin, position, record.getKey());
+        ByteString copyKey = createCopyKey(pin, position, Keys.hashKey(record.getKey()));
         // A row that was deleted and then merged again keeps its first copy.
-        if (!store.getMessage(copyKey, Row.parser()).hasRecord()) {
+        if (store.getValue(copyKey) == null) {
           environment.counters().increment("pinned_rows_copied");
-          store.putMessage(copyKey, copyRow(pin, record, locks));
+          store.putValue(
+              copyKey, cipher.applyKeyStream(copyKey, copyRow(pin, record, locks).toByteString()));
         }
       }
     }
@@ -177,7 +177,7 @@ public final class PinnedRows {
         createCopyKey(pin, start, ByteString.EMPTY),
         createCopyKey(pin, end, ByteString.EMPTY),
         (key, value) -> {
-          Row copy = NodeStore.parseValue(Row.parser(), value);
+          Row copy = NodeStore.parseValue(Row.parser(), cipher.applyKeyStream(key, value));
           if (!boundary.admitRow(Keys.computePosition(copy.getRecord().getKey()))) {
             return false;
           }
@@ -206,8 +206,7 @@ public final class PinnedRows {
   }
 
   private static void putRow(Map<ByteString, Row> page, Row row) {
-    ByteString key = row.getRecord().getKey();
-    page.put(NodeStore.Table.RECORDS.createKey(Keys.computePosition(key), key), row);
+    page.put(RecordCodec.createStorageKey(row.getRecord().getKey()), row);
   }
 
   /** Keeps the locks that can commit at or below the pin, without what differs between owners. */

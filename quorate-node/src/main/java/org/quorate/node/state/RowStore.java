@@ -1,15 +1,14 @@
 package org.quorate.node.state;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;
@@ -25,6 +24,9 @@ import org.quorate.protocol.wire.Row;
  * registers stay in memory; other rows are cached briefly. A {@link LiveRow} is valid until the end
  * of the current task.
  *
+ * <p>A key's text and its hashed key name the same record and locks. Each has its own {@link
+ * LiveRow} in memory, called the twin of the other.
+ *
  * <p>Invariant: a record's version never decreases, and every copy from a peer is a merge (R5).
  */
 public final class RowStore {
@@ -37,8 +39,13 @@ public final class RowStore {
   private final NodeStore store;
   private final ChangeLog changeLog;
   private final PinnedRows pinnedRows;
-  private final BucketDigests digests;
+  private final RecordTable table;
   private final Map<ByteString, LiveRow> rowsByKey = new LinkedHashMap<>();
+
+  // The rows of rowsByKey, by storage key: those named by a hashed key, and all others.
+  private final Map<ByteString, LiveRow> hashedRows = new HashMap<>();
+  private final Map<ByteString, LiveRow> textRows = new HashMap<>();
+
   private Consumer<LiveRow> listener = row -> {};
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
@@ -51,7 +58,8 @@ public final class RowStore {
     this.store = store;
     this.changeLog = new ChangeLog(environment);
     this.pinnedRows = new PinnedRows(environment, store, this);
-    this.digests = new BucketDigests(environment.scheduler(), this);
+    this.table = new RecordTable(store);
+    table.loadDigests();
     for (Row stored : store.loadTable(NodeStore.Table.LOCKS, Row.parser())) {
       Lock lock = stored.getLocks(0);
       getRow(stored.getRecord().getKey()).locks.put(lock.getAttemptId(), lock);
@@ -72,8 +80,8 @@ public final class RowStore {
     return pinnedRows;
   }
 
-  public BucketDigests getDigests() {
-    return digests;
+  public RecordTable getTable() {
+    return table;
   }
 
   public ChangeLog getChangeLog() {
@@ -95,9 +103,9 @@ public final class RowStore {
   public LiveRow getRow(ByteString key) {
     LiveRow row = rowsByKey.get(key);
     if (row == null) {
-      long position = Keys.computePosition(key);
-      row = new LiveRow(key, position, loadRecord(key, position));
+      row = loadRow(key);
       rowsByKey.put(key, row);
+      getRowsOfSameForm(key).put(row.storageKey, row);
       countLoadedBytes(row.record);
     }
     row.isRecentlyUsed = true;
@@ -108,53 +116,28 @@ public final class RowStore {
   public List<LiveRow> getPendingRows(long start, long end) {
     List<LiveRow> pending = new ArrayList<>();
     for (LiveRow row : rowsByKey.values()) {
-      if (row.position >= start && row.position < end && row.isPending()) {
+      if (row.position >= start
+          && row.position < end
+          && row.isPending()
+          && getPreferredKey(row).equals(row.key)) {
         pending.add(row);
       }
     }
     return pending;
   }
 
-  /** Visits the records in [{@code start}, {@code end}) by position until told to stop. */
-  public void scanRecords(long start, long end, RecordVisitor visitor) {
-    store.scanTable(
-        NodeStore.Table.RECORDS,
-        start,
-        end,
-        (key, value) -> visitor.visitRecord(new StoredRecord(key, value)));
-  }
-
-  /**
-   * Visits the records in [{@code start}, {@code end}) until {@code isFull}, and returns the end of
-   * the positions that it covered. A page never ends between two records of one position.
-   */
-  public long scanPage(
-      long start, long end, BooleanSupplier isFull, Consumer<StoredRecord> visitor) {
-    PageBoundary boundary = new PageBoundary(end, isFull);
-    scanRecords(
-        start,
-        end,
-        record -> {
-          if (!boundary.admitRow(record.getPosition())) {
-            return false;
-          }
-          visitor.accept(record);
-          return true;
-        });
-    return boundary.getEnd();
-  }
-
-  /** Receives stored records. It does not call the store. */
-  public interface RecordVisitor {
-    /** Returns whether the scan goes on. */
-    boolean visitRecord(StoredRecord record);
+  /** Returns whether {@code shard} has no record, outcome, lock or register here. */
+  public boolean isEmpty(long shard) {
+    Region region = Region.coverShard(shard);
+    return table.sumRegion(region).getRowCount() == 0
+        && getPendingRows(region.start(), region.end()).isEmpty();
   }
 
   public void putLock(LiveRow row, Lock lock) {
     Lock previous = row.locks.put(lock.getAttemptId(), lock);
     lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
     store.putTransientMessage(
-        NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.key),
+        NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),
         createStoredRow(row).addLocks(lock).build(),
         /* isAbsent= */ previous == null);
   }
@@ -163,7 +146,8 @@ public final class RowStore {
     Lock lock = row.locks.remove(attemptId);
     if (lock != null) {
       lockBytes -= getLockBytes(lock);
-      store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.key));
+      store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
+      updateTwin(row);
       scheduleEviction();
     }
   }
@@ -186,9 +170,11 @@ public final class RowStore {
     if (record.getVersion() <= row.record.getVersion()) {
       return false;
     }
-    pinnedRows.handleChange(row.position, row.record, row.getLocks(), record);
-    row.record = record;
-    writeRecord(record, row.position);
+    ByteString key = selectStoredKey(row, record);
+    pinnedRows.handleChange(row.position, replaceKey(row.record, key), row.getLocks(), record);
+    row.record = replaceKey(record, row.key);
+    writeRecord(row.storageKey, replaceKey(record, key));
+    updateTwin(row);
     countLoadedBytes(record);
     for (Lock lock : new ArrayList<>(row.locks.values())) {
       if (Records.isObsolete(lock, record)) {
@@ -201,20 +187,17 @@ public final class RowStore {
 
   /** Merges a committed record from a peer, and returns whether it was newer. */
   public boolean mergeRecord(Record record) {
-    LiveRow row = rowsByKey.get(record.getKey());
-    if (row != null) {
-      boolean isNewer = installRecord(row, record);
-      if (isNewer) {
-        listener.accept(row);
-      }
-      return isNewer;
+    ByteString key = record.getKey();
+    LiveRow row = rowsByKey.get(key);
+    boolean isCached = row != null;
+    if (row == null) {
+      row = loadRow(key);
     }
-    long position = Keys.computePosition(record.getKey());
-    Record stored = loadRecord(record.getKey(), position);
-    boolean isNewer = record.getVersion() > stored.getVersion();
-    if (isNewer) {
-      pinnedRows.handleChange(position, stored, ImmutableList.of(), record);
-      writeRecord(record, position);
+    boolean isNewer = installRecord(row, record);
+    if (isNewer && isCached) {
+      listener.accept(row);
+    } else if (!isNewer && suppliesKeyText(row, record)) {
+      writeRecord(row.storageKey, row.record);
     }
     return isNewer;
   }
@@ -239,18 +222,15 @@ public final class RowStore {
 
   /** Deletes a row that this node no longer has to keep. */
   public void deleteRow(ByteString key) {
-    if (!Iterables.isEmpty(pinnedRows.getPins())) {
-      LiveRow pinned = getRow(key);
-      pinnedRows.handleChange(pinned.position, pinned.record, pinned.getLocks(), null);
-    }
-    LiveRow row = rowsByKey.remove(key);
-    if (row != null) {
-      new ArrayList<>(row.locks.keySet()).forEach(attemptId -> removeLock(row, attemptId));
-      removeRegisters(row);
-    }
-    long position = Keys.computePosition(key);
-    store.delete(NodeStore.Table.RECORDS.createKey(position, key));
-    digests.invalidateBucket(position);
+    LiveRow cached = rowsByKey.get(key);
+    LiveRow row = cached == null ? loadRow(key) : cached;
+    pinnedRows.handleChange(
+        row.position, replaceKey(row.record, getPreferredKey(row)), row.getLocks(), null);
+    new ArrayList<>(row.locks.keySet()).forEach(attemptId -> removeLock(row, attemptId));
+    removeRegisters(row);
+    row.record = Record.newBuilder().setKey(key).build();
+    table.writeRecord(row.storageKey, null);
+    updateTwin(row);
   }
 
   private void mergeLock(LiveRow row, Lock source) {
@@ -292,22 +272,66 @@ public final class RowStore {
     row.registers.clear();
   }
 
-  private Record loadRecord(ByteString key, long position) {
-    Record stored =
-        store.getMessage(NodeStore.Table.RECORDS.createKey(position, key), Record.parser());
-    return stored.toBuilder().setKey(key).build();
+  private LiveRow loadRow(ByteString key) {
+    ByteString storageKey = RecordCodec.createStorageKey(key);
+    LiveRow twin = findTwin(key, storageKey);
+    return new LiveRow(
+        key,
+        Keys.isReceiptKey(key) ? Keys.computePosition(key) : RecordCodec.decodePosition(storageKey),
+        storageKey,
+        replaceKey(table.readRecord(storageKey), key),
+        twin == null ? new LinkedHashMap<>(2) : twin.locks);
   }
 
-  private void writeRecord(Record record, long position) {
-    store.putMessage(
-        NodeStore.Table.RECORDS.createKey(position, record.getKey()),
-        record.toBuilder().clearKey().build());
-    changeLog.addChange(position);
-    digests.invalidateBucket(position);
+  private void writeRecord(ByteString storageKey, Record record) {
+    table.writeRecord(storageKey, record);
+    changeLog.addChange(
+        RecordCodec.decodePeriod(storageKey), RecordCodec.decodePosition(storageKey));
   }
 
-  private static Row.Builder createStoredRow(LiveRow row) {
-    return Row.newBuilder().setRecord(Record.newBuilder().setKey(row.key));
+  private Map<ByteString, LiveRow> getRowsOfSameForm(ByteString key) {
+    return Keys.isHashedKey(key) ? hashedRows : textRows;
+  }
+
+  private @Nullable LiveRow findTwin(ByteString key, ByteString storageKey) {
+    return (Keys.isHashedKey(key) ? textRows : hashedRows).get(storageKey);
+  }
+
+  /** Passes the record of {@code row} to its twin, whose own waiters then have to be told. */
+  private void updateTwin(LiveRow row) {
+    LiveRow twin = findTwin(row.key, row.storageKey);
+    if (twin != null) {
+      twin.record = replaceKey(row.record, twin.key);
+      environment.scheduler().schedule(0, () -> listener.accept(getRow(twin.key)));
+    }
+  }
+
+  /** Returns the text of the key of {@code row} if a row in memory has it. */
+  private ByteString getPreferredKey(LiveRow row) {
+    return Keys.isHashedKey(row.key) ? textRows.getOrDefault(row.storageKey, row).key : row.key;
+  }
+
+  /** Returns the text of the key if {@code row}, {@code next} or the store has it. */
+  private ByteString selectStoredKey(LiveRow row, Record next) {
+    ByteString key = Keys.isHashedKey(next.getKey()) ? getPreferredKey(row) : next.getKey();
+    ByteString storedKey = Keys.isHashedKey(key) ? table.readRecord(row.storageKey).getKey() : key;
+    return storedKey.isEmpty() ? key : storedKey;
+  }
+
+  /** A value that was first merged under its hashed key gets the text from a later merge. */
+  private boolean suppliesKeyText(LiveRow row, Record record) {
+    return record.getVersion() == row.record.getVersion()
+        && record.hasValue()
+        && !Keys.isHashedKey(row.key)
+        && Keys.isHashedKey(table.readRecord(row.storageKey).getKey());
+  }
+
+  private static Record replaceKey(Record record, ByteString key) {
+    return record.getKey().equals(key) ? record : record.toBuilder().setKey(key).build();
+  }
+
+  private Row.Builder createStoredRow(LiveRow row) {
+    return Row.newBuilder().setRecord(Record.newBuilder().setKey(getPreferredKey(row)));
   }
 
   private static int getLockBytes(Lock lock) {
@@ -348,6 +372,7 @@ public final class RowStore {
         scheduleEviction();
       } else {
         rows.remove();
+        getRowsOfSameForm(row.key).remove(row.storageKey);
       }
     }
   }

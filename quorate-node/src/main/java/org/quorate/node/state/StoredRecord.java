@@ -2,16 +2,14 @@ package org.quorate.node.state;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import org.quorate.protocol.wire.Record;
 
-/** A record as a scan finds it, parsed on demand. */
+/** A committed record or outcome as a scan finds it, parsed on demand. */
 public record StoredRecord(ByteString storageKey, ByteString storageValue) {
+  /** Returns the position that orders the record in the store. */
   public long getPosition() {
-    return NodeStore.getKeyNumber(storageKey);
-  }
-
-  public ByteString getKey() {
-    return NodeStore.getKeySuffix(storageKey);
+    return RecordCodec.decodePosition(storageKey);
   }
 
   public int getByteCount() {
@@ -20,11 +18,14 @@ public record StoredRecord(ByteString storageKey, ByteString storageValue) {
 
   /** Returns a hash that is equal on all owners that hold the same version. */
   public long computeDigest() {
-    return 31 * Hashing.farmHashFingerprint64().hashBytes(storageKey.toByteArray()).asLong()
-        ^ Hashing.farmHashFingerprint64().hashBytes(storageValue.toByteArray()).asLong();
+    ByteBuffer bytes = ByteBuffer.allocate(getByteCount());
+    storageKey.copyTo(bytes);
+    storageValue.copyTo(bytes);
+    return Hashing.farmHashFingerprint64().hashBytes(bytes.array()).asLong();
   }
 
+  /** Returns the record. That of a tombstone has the hashed key. */
   public Record parseRecord() {
-    return NodeStore.parseValue(Record.parser(), storageValue).toBuilder().setKey(getKey()).build();
+    return RecordCodec.decodeRecord(storageKey, storageValue);
   }
 }

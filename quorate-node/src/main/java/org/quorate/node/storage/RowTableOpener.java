@@ -3,6 +3,7 @@ package org.quorate.node.storage;
 import static org.quorate.node.storage.Database.checkIntegrity;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.node.state.FormatOneMigration;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.Storage;
 import org.slf4j.Logger;
@@ -75,8 +77,19 @@ final class RowTableOpener {
 
   private void migrateRows() throws IOException {
     LOGGER.info("Migrating the store in {} to format {}", directory, RowTable.FORMAT_VERSION);
-    long sequence = rebuildTable(sink -> FormatOneReader.readEntries(engine, file, sink));
+    long sequence =
+        rebuildTable(
+            sink ->
+                FormatOneReader.readEntries(
+                    engine, file, entry -> sink.addEntry(migrateEntry(entry))));
     RedoLog.createFile(directory, sequence + 1);
+  }
+
+  private static Entry migrateEntry(Entry entry) {
+    ByteString value = entry.value();
+    return new Entry(
+        FormatOneMigration.migrateKey(entry.key()),
+        value == null ? null : FormatOneMigration.migrateValue(entry.key(), value));
   }
 
   private void salvageRows(RowTable damaged, long sequence) throws IOException {

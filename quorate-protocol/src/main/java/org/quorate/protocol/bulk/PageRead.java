@@ -63,6 +63,8 @@ final class PageRead {
   private final Set<Peer> askedOwners = new HashSet<>();
   private final Set<Peer> answeredOwners = new HashSet<>();
   private final List<ScanReply> replies = new ArrayList<>();
+
+  // By hashed key, because one owner's tombstone may lack the text that another's row has.
   private final Map<ByteString, Record> recordsByKey = new LinkedHashMap<>();
   private final Map<ByteString, List<Lock>> locksByKey = new LinkedHashMap<>();
   private final Map<Long, Decision> decisionsByAttempt = new HashMap<>();
@@ -184,7 +186,9 @@ final class PageRead {
         }
         mergeRecord(record);
         for (Lock lock : row.getLocksList()) {
-          locksByKey.computeIfAbsent(record.getKey(), key -> new ArrayList<>()).add(lock);
+          locksByKey
+              .computeIfAbsent(Keys.hashKey(record.getKey()), key -> new ArrayList<>())
+              .add(lock);
           if (lock.getCommitTimestamp() != 0) {
             decisionsByAttempt.put(
                 lock.getAttemptId(), Records.createCommit(lock.getCommitTimestamp()));
@@ -269,9 +273,13 @@ final class PageRead {
 
   private void mergeRecord(Record record) {
     recordsByKey.merge(
-        record.getKey(),
+        Keys.hashKey(record.getKey()),
         record,
-        (first, second) -> first.getVersion() >= second.getVersion() ? first : second);
+        (first, second) ->
+            (first.getVersion() >= second.getVersion() ? first : second)
+                .toBuilder()
+                    .setKey(Keys.isHashedKey(first.getKey()) ? second.getKey() : first.getKey())
+                    .build());
   }
 
   private void recordDecision(long attemptId, Decision decision) {

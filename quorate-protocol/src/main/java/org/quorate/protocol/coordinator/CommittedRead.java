@@ -19,7 +19,7 @@ import org.quorate.protocol.wire.Record;
 
 /**
  * Reads the committed state that a quorum holds, without waiting for locks. The result is not a
- * snapshot: it serves owners that catch up, retention checks and passive observers.
+ * snapshot: it serves owners that catch up, checks of durability and passive observers.
  */
 public final class CommittedRead extends QuorumCall<Record> {
   private final Map<ByteString, Long> minTimestamps;

@@ -249,8 +249,8 @@ final class TransactionCall implements Attempt.Listener {
         receiptKey,
         RequestPlanner.createReceiptChange(
             Receipt.newBuilder()
-                .addAllKeys(changes.keySet())
                 .setRequestFingerprint(RequestFingerprint.computeFingerprint(request))));
+
     uploadAndStartAttempt(changes, snapshots.getTimestamp() + 1);
   }
 

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -113,11 +112,11 @@ final class Footprint implements MessageObserver {
 
   /** Returns the size of the stored entries other than records and receipts. */
   private static long sumMetadataBytes(SimulatedNode node) {
-    var entries = node.getStorage().getVisibleEntries();
-    return Stream.of(
-            entries.headMap(NodeStore.Table.RECORDS.createKey(0, 0)),
-            entries.tailMap(NodeStore.Table.RECORDS.createKey(Shards.POSITION_LIMIT, 0)))
-        .flatMap(part -> part.entrySet().stream())
+    return node.getStorage().getVisibleEntries().entrySet().stream()
+        .filter(
+            entry ->
+                !NodeStore.Table.RECORDS.containsKey(entry.getKey())
+                    && !NodeStore.Table.OUTCOMES.containsKey(entry.getKey()))
         .mapToLong(entry -> entry.getKey().size() + entry.getValue().size())
         .sum();
   }

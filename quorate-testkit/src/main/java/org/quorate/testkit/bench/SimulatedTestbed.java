@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.Keys;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -127,15 +127,22 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
     Map<ByteString, ByteString> values = new HashMap<>();
     for (int index = 0; index < dataset.getRecordCount(); index++) {
       ByteString key = ByteString.copyFromUtf8(dataset.getKey(index));
-      ByteString storageKey = NodeStore.Table.RECORDS.createKey(Keys.computePosition(key), key);
+      ByteString storageKey = RecordCodec.createStorageKey(key);
+      // Concatenated messages parse as one, and a rope shares the value among records.
       ByteString stored =
-          values.computeIfAbsent(
-              ByteString.copyFrom(dataset.createInitialValue(index)),
-              value -> record.setValue(value).build().toByteString());
+          Record.newBuilder()
+              .setKey(key)
+              .build()
+              .toByteString()
+              .concat(
+                  values.computeIfAbsent(
+                      ByteString.copyFrom(dataset.createInitialValue(index)),
+                      value -> record.setValue(value).build().toByteString()));
       for (SimulatedNode owner : shards.findEntry(key).orElseThrow().activeOwners()) {
         owner.getStorage().installEntry(storageKey, stored);
       }
     }
+    cluster.getRunningNodes().forEach(SimulatedNode::reloadDigests);
     return true;
   }
 

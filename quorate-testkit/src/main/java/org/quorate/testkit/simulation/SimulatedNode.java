@@ -169,6 +169,11 @@ public final class SimulatedNode extends SimulatedPeer {
     return text.toString();
   }
 
+  /** Makes the running node take account of the entries installed in its store. */
+  public void reloadDigests() {
+    getStateMachine().reloadDigests();
+  }
+
   /** Returns the running node's store. */
   public SimulatedStorage getStorage() {
     return requireNonNull(storage, () -> this + " is not running");

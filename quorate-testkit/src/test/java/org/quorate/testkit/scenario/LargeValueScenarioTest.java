@@ -22,7 +22,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
-import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Lock;
@@ -201,7 +201,7 @@ final class LargeValueScenarioTest extends Scenario {
               .setChange(Change.newBuilder().setAppend(ByteString.copyFromUtf8(LARGE_VALUE)));
       Row row = Row.newBuilder().setRecord(Record.newBuilder().setKey(key)).addLocks(lock).build();
       for (SimulatedNode node : List.of(nodeA, nodeB)) {
-        node.getStorage().put(NodeStore.Table.LOCKS.createKey(attemptId, key), row.toByteString());
+        node.getStorage().put(RecordCodec.createLockKey(attemptId, key), row.toByteString());
         node.getStorage().sync(() -> {});
       }
     }

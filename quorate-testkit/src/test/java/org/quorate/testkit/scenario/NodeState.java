@@ -2,7 +2,7 @@ package org.quorate.testkit.scenario;
 
 import com.google.protobuf.ByteString;
 import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.Keys;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
@@ -37,12 +37,11 @@ final class NodeState {
   }
 
   static Record getStoredRecord(SimulatedNode node, String key) {
-    ByteString encoded = ByteString.copyFromUtf8(key);
-    ByteString storageKey =
-        NodeStore.Table.RECORDS.createKey(Keys.computePosition(encoded), encoded);
-    return NodeStore.parseValue(
-        Record.parser(),
-        node.getStorage().getVisibleEntries().getOrDefault(storageKey, ByteString.EMPTY));
+    ByteString storageKey = RecordCodec.createStorageKey(ByteString.copyFromUtf8(key));
+    ByteString value = node.getStorage().getVisibleEntries().get(storageKey);
+    return value == null
+        ? Record.getDefaultInstance()
+        : RecordCodec.decodeRecord(storageKey, value);
   }
 
   /** Returns how many locks {@code node} has on {@code key}, in any role and phase. */

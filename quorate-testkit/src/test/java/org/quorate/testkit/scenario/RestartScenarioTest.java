@@ -19,11 +19,10 @@ import static org.quorate.testkit.scenario.NodeState.getPhase;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -120,8 +119,12 @@ class RestartScenarioTest extends Scenario {
     startCluster(3);
     dropMessages(ELECTION);
     DiskImage backup = nodeA.captureDisk();
-    writeRecords(
-        Maps.toMap(IntStream.range(0, 60).mapToObj(index -> "item/" + index).toList(), key -> "v"));
+    // Each of these records costs the copy one sync, and nodeA none before its rollback.
+    MessageRule isolation = dropMessages(HEARTBEAT.negate().and(matchRecipients(nodeA)));
+    for (int index = 0; index < 20; index++) {
+      cluster.writeRecords(Map.of("item/" + index, "v".repeat(150_000)));
+    }
+    isolation.remove();
     dropMessages(COMMIT_PROTOCOL.and(matchRecipients(nodeC)).or(ANNOUNCEMENT).or(RECOVERY));
     assertCommitted(startCommit(createCheckedPut("9")));
     runSeconds(2);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
 import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
-import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
@@ -75,7 +74,7 @@ class RetentionScenarioTest extends ShardedScenario {
     startCluster(3, createExpiringSettings());
     // The sweep cannot verify the first commit, so the second watermark stays behind.
     MessageRule verification =
-        dropMessages(matchMessage(message -> message.getReadRequest().getOmitValues()));
+        dropMessages(matchMessage(message -> message.hasSettlementRequest()));
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
     cluster.runFor(RETENTION.multipliedBy(2));
@@ -110,8 +109,7 @@ class RetentionScenarioTest extends ShardedScenario {
   void fetchesRecordBeforeDroppingExpiredLock() {
     startShardedCluster(createExpiringSettings());
     SimulatedNode lagging = otherOwners.get(0);
-    dropMessages(ELECTION.and(matchRecipients(otherOwners)));
-    runSeconds(2);
+
     dropMessages(RANGE_REPLY.or(DELTA_REPLY).or(REPAIR).and(matchRecipients(lagging)));
     MessageRule outcomes = dropMessages(ANNOUNCEMENT.and(matchRecipients(lagging)));
     Call call = startTransfer(addClient());

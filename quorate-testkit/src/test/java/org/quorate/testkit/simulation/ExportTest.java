@@ -16,7 +16,6 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.wire.Row;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 
 class ExportTest {
@@ -113,14 +112,11 @@ class ExportTest {
     assertThat(countCopies()).isZero();
   }
 
-  private int countCopies() {
+  private long countCopies() {
     return cluster.getNodes().stream()
-        .mapToInt(
-            node ->
-                new NodeStore(node.getStorage(), () -> 0)
-                    .loadTable(NodeStore.Table.PINNED_ROWS, Row.parser())
-                    .size())
-        .sum();
+        .flatMap(node -> node.getStorage().getVisibleEntries().keySet().stream())
+        .filter(NodeStore.Table.PINNED_ROWS::containsKey)
+        .count();
   }
 
   private static void checkExport(ExportResult result) {

@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
@@ -47,8 +48,10 @@ public final class VersionInvariant implements MessageObserver {
   }
 
   private void checkRecord(Record record, SimulatedHost sender) {
+    ByteString key = record.getKey();
+    // A copied tombstone has only the hashed key.
     values.checkValue(
-        new Version(record.getKey(), record.getVersion()),
+        new Version(Keys.isReceiptKey(key) ? key : Keys.hashKey(key), record.getVersion()),
         record.hasValue() ? Optional.of(record.getValue()) : Optional.empty(),
         sender);
   }

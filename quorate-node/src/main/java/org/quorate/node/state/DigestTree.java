@@ -1,0 +1,189 @@
+package org.quorate.node.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Shards;
+
+/**
+ * The totals of one period's rows for each prefix of positions, down to small leaves. Each write
+ * updates it, so two owners find their differences without reading the rows that are equal.
+ */
+final class DigestTree {
+  private static final int MAX_LEAF_BYTES = 16 * 1024;
+
+  /** Reads the rows that the tree has counted. */
+  interface RowSource {
+    void scanRows(long start, long end, Consumer<StoredRecord> visitor);
+  }
+
+  /** The rows with one prefix, which is encoded like a shard. An empty child is null. */
+  private static final class Node extends RowTotals {
+    @Nullable Node lower;
+    @Nullable Node upper;
+
+    boolean isLeaf() {
+      return lower == null && upper == null;
+    }
+
+    /** Returns whether this node exceeds the size of a leaf divided by {@code divisor}. */
+    boolean exceedsLeafSize(int divisor) {
+      return rowCount > RecordTable.MAX_LEAF_ROW_COUNT / divisor
+          || (rowCount > 1 && byteCount > MAX_LEAF_BYTES / divisor);
+    }
+  }
+
+  private record Branch(Node node, long prefix) {}
+
+  private final RowSource source;
+  private @Nullable Node root;
+
+  DigestTree(RowSource source) {
+    this.source = source;
+  }
+
+  boolean isEmpty() {
+    return root == null;
+  }
+
+  /** Builds the tree from all of the period's rows, which ascend. Hashes each row once. */
+  void loadRows(Iterator<StoredRecord> rows) {
+    root = buildNode(Shards.ROOT, new ArrayDeque<>(), rows);
+  }
+
+  /** Adds {@code change} at {@code position}. The source has the changed row already. */
+  void applyChange(long position, RowTotals change) {
+    root = updateNode(root, Shards.ROOT, position, change);
+  }
+
+  /** Adds the rows in [{@code start}, {@code end}) to {@code totals}. Reads at most two leaves. */
+  void sumRows(long start, long end, RowTotals totals) {
+    sumNode(root, Shards.ROOT, start, end, totals);
+  }
+
+  /** Divides the rows of {@code region} into at most about {@code partCount} parts, but no leaf. */
+  List<Region> splitRegion(Region region, int partCount) {
+    List<Region> parts = new ArrayList<>();
+    Deque<Branch> branches = new ArrayDeque<>();
+    addBranch(branches, root, Shards.ROOT, region);
+    while (!branches.isEmpty()) {
+      Branch branch = branches.remove();
+      if (branch.node().isLeaf() || parts.size() + branches.size() + 1 >= partCount) {
+        parts.add(
+            new Region(
+                region.startPeriod(),
+                region.endPeriod(),
+                Math.max(region.start(), Shards.getStart(branch.prefix())),
+                Math.min(region.end(), Shards.getEnd(branch.prefix()))));
+      } else {
+        addBranch(branches, branch.node().lower, 2 * branch.prefix(), region);
+        addBranch(branches, branch.node().upper, 2 * branch.prefix() + 1, region);
+      }
+    }
+    parts.sort(Comparator.comparingLong(Region::start));
+    return parts;
+  }
+
+  private static void addBranch(
+      Deque<Branch> branches, @Nullable Node node, long prefix, Region region) {
+    if (node != null
+        && Shards.getStart(prefix) < region.end()
+        && Shards.getEnd(prefix) > region.start()) {
+      branches.add(new Branch(node, prefix));
+    }
+  }
+
+  private void sumNode(@Nullable Node node, long prefix, long start, long end, RowTotals totals) {
+    long nodeStart = Shards.getStart(prefix);
+    long nodeEnd = Shards.getEnd(prefix);
+    if (node == null || nodeStart >= end || nodeEnd <= start) {
+      return;
+    }
+    if (start <= nodeStart && nodeEnd <= end) {
+      totals.addTotals(node);
+    } else if (node.isLeaf()) {
+      source.scanRows(
+          Math.max(start, nodeStart), Math.min(end, nodeEnd), row -> totals.addRow(row, 1));
+    } else {
+      sumNode(node.lower, 2 * prefix, start, end, totals);
+      sumNode(node.upper, 2 * prefix + 1, start, end, totals);
+    }
+  }
+
+  private @Nullable Node updateNode(
+      @Nullable Node existing, long prefix, long position, RowTotals change) {
+    Node node = existing == null ? new Node() : existing;
+    node.addTotals(change);
+    if (node.rowCount == 0) {
+      return null;
+    }
+    if (node.isLeaf()) {
+      return node.exceedsLeafSize(1) ? splitLeaf(prefix) : node;
+    }
+    if (!node.exceedsLeafSize(2)) {
+      node.lower = null;
+      node.upper = null;
+    } else if (Shards.containsPosition(2 * prefix, position)) {
+      node.lower = updateNode(node.lower, 2 * prefix, position, change);
+    } else {
+      node.upper = updateNode(node.upper, 2 * prefix + 1, position, change);
+    }
+    return node;
+  }
+
+  private @Nullable Node splitLeaf(long prefix) {
+    Deque<StoredRecord> rows = new ArrayDeque<>();
+    source.scanRows(Shards.getStart(prefix), Shards.getEnd(prefix), rows::add);
+    return buildNode(prefix, rows, Collections.emptyIterator());
+  }
+
+  /** Builds a node from the leading rows that have {@code prefix}: those read, then the unread. */
+  private static @Nullable Node buildNode(
+      long prefix, Deque<StoredRecord> readRows, Iterator<StoredRecord> unreadRows) {
+    Node node = measureLeadingRows(Shards.getEnd(prefix), readRows, unreadRows);
+    int rowCount = node.rowCount;
+    boolean isLeaf = !node.exceedsLeafSize(1) || Shards.getDepth(prefix) == Shards.POSITION_BITS;
+    node = new Node();
+    if (isLeaf) {
+      while (node.rowCount < rowCount) {
+        node.addRow(readRows.remove(), 1);
+      }
+      return rowCount == 0 ? null : node;
+    }
+    node.lower = buildNode(2 * prefix, readRows, unreadRows);
+    node.upper = buildNode(2 * prefix + 1, readRows, unreadRows);
+    if (node.lower != null) {
+      node.addTotals(node.lower);
+    }
+    if (node.upper != null) {
+      node.addTotals(node.upper);
+    }
+    return node;
+  }
+
+  /** Returns the size, without a digest, of the rows below {@code end}, up to just over a leaf. */
+  private static Node measureLeadingRows(
+      long end, Deque<StoredRecord> readRows, Iterator<StoredRecord> unreadRows) {
+    Node size = new Node();
+    Iterator<StoredRecord> rows = readRows.iterator();
+    int readCount = readRows.size();
+    while (!size.exceedsLeafSize(1) && (size.rowCount < readCount || unreadRows.hasNext())) {
+      if (size.rowCount >= readCount) {
+        readRows.add(unreadRows.next());
+      }
+      StoredRecord row = size.rowCount < readCount ? rows.next() : readRows.getLast();
+      if (row.getPosition() >= end) {
+        break;
+      }
+      size.rowCount++;
+      size.byteCount += row.getByteCount();
+    }
+    return size;
+  }
+}
