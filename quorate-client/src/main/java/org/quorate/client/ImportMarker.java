@@ -1,16 +1,16 @@
 package org.quorate.client;
 
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
 
 /** Marks the messages of an import's client, so that a shard that awaits an import serves them. */
-final class ImportMarker implements Network {
-  private final Network network;
+final class ImportMarker extends ForwardingNetwork {
   private boolean isImport;
 
   ImportMarker(Network network) {
-    this.network = network;
+    super(network);
   }
 
   void startImport() {
@@ -19,19 +19,9 @@ final class ImportMarker implements Network {
 
   @Override
   public void send(Peer peer, Message message, int expectedReplyBytes) {
-    network.send(
+    super.send(
         peer,
         isImport ? message.toBuilder().setIsImport(true).build() : message,
         expectedReplyBytes);
-  }
-
-  @Override
-  public void sendFromFreshPort(Peer peer, Message message) {
-    network.sendFromFreshPort(peer, message);
-  }
-
-  @Override
-  public long getPendingBytes() {
-    return network.getPendingBytes();
   }
 }

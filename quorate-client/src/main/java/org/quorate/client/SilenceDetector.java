@@ -1,6 +1,7 @@
 package org.quorate.client;
 
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.Message;
@@ -9,14 +10,13 @@ import org.quorate.protocol.wire.Message;
  * A network that reports when requests keep going out and nothing comes in, as happens to a socket
  * whose network the device has left. It has no timer, so an idle client costs nothing.
  */
-final class SilenceDetector implements Network {
+final class SilenceDetector extends ForwardingNetwork {
   private static final long MIN_SILENCE_MILLIS = 4_000;
   private static final long MAX_SILENCE_MILLIS = 32_000;
 
   /** Longer than any retransmission delay: after such a gap the client was idle or asleep. */
   private static final long IDLE_GAP_MILLIS = 10_000;
 
-  private final Network network;
   private final Scheduler scheduler;
   private final Runnable onSilence;
   private long silenceLimitMillis = MIN_SILENCE_MILLIS;
@@ -26,7 +26,7 @@ final class SilenceDetector implements Network {
 
   /** Creates a detector that runs {@code onSilence} in a task of its own, with backoff. */
   SilenceDetector(Network network, Scheduler scheduler, Runnable onSilence) {
-    this.network = network;
+    super(network);
     this.scheduler = scheduler;
     this.onSilence = onSilence;
   }
@@ -42,22 +42,7 @@ final class SilenceDetector implements Network {
     if (message.getRequestId() != 0) {
       recordRequest(scheduler.getMonotonicMillis());
     }
-    network.send(peer, message, expectedReplyBytes);
-  }
-
-  @Override
-  public void sendFromFreshPort(Peer peer, Message message) {
-    network.sendFromFreshPort(peer, message);
-  }
-
-  @Override
-  public boolean isReceivingFrom(Peer peer) {
-    return network.isReceivingFrom(peer);
-  }
-
-  @Override
-  public long getPendingBytes() {
-    return network.getPendingBytes();
+    super.send(peer, message, expectedReplyBytes);
   }
 
   private void recordRequest(long nowMillis) {

@@ -106,6 +106,11 @@ public final class DatagramTransport implements Network {
   }
 
   @Override
+  public long getReceivedBytes(Peer peer) {
+    return reassembler.getReceivedBytes(peer.publicKey());
+  }
+
+  @Override
   public long getPendingBytes() {
     return bulkState.getPendingBytes();
   }

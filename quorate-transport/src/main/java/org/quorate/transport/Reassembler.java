@@ -18,6 +18,7 @@ final class Reassembler {
   private static final int CHUNKS_PER_ACK = 4;
   private static final long IDLE_TIMEOUT_MILLIS = 15_000;
   private static final long MAX_CHUNK_GAP_MILLIS = 3_000;
+  private static final int MAX_COUNTED_SENDERS = 1_024;
   private static final int MAX_FINISHED_TRANSFERS = 2_048;
 
   /** The address is not part of the key, so a transfer survives a change of address. */
@@ -52,6 +53,7 @@ final class Reassembler {
   private final Map<TransferKey, Boolean> finished = new BoundedMap<>(MAX_FINISHED_TRANSFERS);
   private final Map<ByteString, Long> bytesBySender = new HashMap<>();
   private final List<Transfer> pendingAcks = new ArrayList<>();
+  private final Map<ByteString, Long> receivedBytesBySender = new BoundedMap<>(MAX_COUNTED_SENDERS);
   private long totalBytes;
   private Timer ackTimer = Timer.NONE;
   private Timer expiryTimer = Timer.NONE;
@@ -83,6 +85,7 @@ final class Reassembler {
     if (!transfer.received.get(chunk.index())) {
       transfer.received.set(chunk.index());
       transfer.missingCount--;
+      receivedBytesBySender.merge(key.senderKey(), (long) chunk.data().length, Long::sum);
       int offset = chunk.index() * Frame.Chunk.DATA_BYTES;
       System.arraycopy(chunk.data(), 0, message, offset, chunk.data().length);
     }
@@ -109,6 +112,10 @@ final class Reassembler {
             transfer ->
                 transfer.receivedMillis > cutoffMillis
                     && transfer.key.senderKey().equals(senderKey));
+  }
+
+  long getReceivedBytes(ByteString senderKey) {
+    return receivedBytesBySender.getOrDefault(senderKey, 0L);
   }
 
   long getReservedBytes() {

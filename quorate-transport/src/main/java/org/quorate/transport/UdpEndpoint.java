@@ -137,6 +137,11 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
+  public long getReceivedBytes(Peer peer) {
+    return transport.getReceivedBytes(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
   }

@@ -29,12 +29,13 @@ import org.quorate.protocol.wire.ValueReply;
 import org.quorate.protocol.wire.ValueRequest;
 
 /**
- * Keeps the large values that clients offer, fetches those that went to a co-owner, and puts them
- * into the lock requests that refer to them. Losing a value only delays or refuses its attempt.
+ * Keeps the large values that clients offer, fetches those that it has missed, and puts them into
+ * the lock requests that refer to them. Losing a value only delays or refuses its attempt.
  */
 final class ValueCache {
   private static final int MAX_CACHED_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int DIGEST_BYTES = 32;
   private static final int MAX_FETCH_COUNT = 256;
   private static final int MAX_WAITERS_PER_FETCH = 4;
   private static final long FETCH_TIMEOUT_MILLIS = 15_000;
@@ -60,6 +61,7 @@ final class ValueCache {
 
   private final Set<ByteString> recentlyUsedDigests = new HashSet<>();
   private final Map<ByteString, Fetch> fetchesByDigest = new HashMap<>();
+  private final PartialValues partialValues = new PartialValues();
   private int cachedBytes;
   private final CoalescedTask expiry;
 
@@ -75,34 +77,56 @@ final class ValueCache {
     Limits.checkRecordCount(entries.size());
     ValueOfferReply.Builder reply = ValueOfferReply.newBuilder();
     for (ValueOffer.Entry entry : entries) {
-      long position = context.rows().getPosition(entry.getKey());
-      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
-      if (role == null) {
-        continue;
+      ByteString digest = entry.getDigest();
+      checkArgument(digest.size() == DIGEST_BYTES, "digest has %s bytes", digest.size());
+      if (entry.hasPiece() && findValue(digest) == null) {
+        ByteString value = partialValues.addPiece(digest, entry.getPiece());
+        if (value != null) {
+          addValue(digest, value);
+        }
       }
-      boolean hasValue = entry.hasValue() || findValue(entry.getReference().getDigest()) != null;
-      if (entry.hasValue()) {
-        addValue(entry.getValue());
-      } else if (!hasValue) {
-        ByteString digest = entry.getReference().getDigest();
-        ValueOffer.Builder sameValue =
-            ValueOffer.newBuilder()
-                .addAllEntries(
-                    Iterables.filter(
-                        entries, other -> other.getReference().getDigest().equals(digest)));
-        Message remainder = message.toBuilder().setValueOffer(sameValue).build();
-        fetchValue(
-            entry.getReference(), message.getRequestId(), () -> handleOffer(sender, remainder));
+      // A forwarded piece has no request ID, and needs no reply.
+      if (message.getRequestId() != 0) {
+        answerEntry(sender, message, entry, reply);
       }
-      reply.addEntries(
-          ValueOfferReply.Entry.newBuilder()
-              .setKey(entry.getKey())
-              .setVoter(role.getVoter())
-              .setHasValue(hasValue));
     }
+    scheduleExpiry();
     if (reply.getEntriesCount() > 0) {
       context.peer().sendReply(sender, message, Message.newBuilder().setValueOfferReply(reply));
     }
+  }
+
+  private void answerEntry(
+      Peer sender, Message message, ValueOffer.Entry entry, ValueOfferReply.Builder reply) {
+    long position = context.rows().getPosition(entry.getKey());
+    Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+    if (role == null) {
+      return;
+    }
+    if (entry.getPiece().getForward()) {
+      Message forwarded = createOffer(entry.toBuilder().clearKey()).build();
+      for (Peer owner : role.getOwners()) {
+        if (!owner.equals(role.getOwners().get(role.getVoter().getIndex()))) {
+          context.peer().environment().network().send(owner, forwarded);
+        }
+      }
+    }
+    ValueOfferReply.Entry.Builder answer =
+        ValueOfferReply.Entry.newBuilder()
+            .setKey(entry.getKey())
+            .setVoter(role.getVoter())
+            .setHasValue(findValue(entry.getDigest()) != null);
+    if (!answer.getHasValue()) {
+      Message query =
+          createOffer(entry.toBuilder().clearPiece()).setRequestId(message.getRequestId()).build();
+      answer.setPieceMask(
+          partialValues.addWaiter(entry.getDigest(), query, () -> handleOffer(sender, query)));
+    }
+    reply.addEntries(answer);
+  }
+
+  private static Message.Builder createOffer(ValueOffer.Entry.Builder entry) {
+    return Message.newBuilder().setValueOffer(ValueOffer.newBuilder().addEntries(entry));
   }
 
   void handleValueRequest(Peer sender, Message message) {
@@ -182,18 +206,18 @@ final class ValueCache {
     if (reply != null
         && reply.getValueReply().hasValue()
         && reply.getValueReply().getValue().size() <= Limits.MAX_VALUE_BYTES) {
-      addValue(reply.getValueReply().getValue());
+      ByteString value = reply.getValueReply().getValue();
+      addValue(LargeValues.computeDigest(value), value);
     }
     fetchesByDigest.remove(digest);
   }
 
-  private void addValue(ByteString value) {
+  private void addValue(ByteString digest, ByteString value) {
     checkArgument(
         value.size() <= Limits.MAX_VALUE_BYTES,
         "value has %s bytes; the limit is %s",
         value.size(),
         Limits.MAX_VALUE_BYTES);
-    ByteString digest = LargeValues.computeDigest(value);
     if (valuesByDigest.put(digest, value) == null) {
       cachedBytes += ENTRY_OVERHEAD_BYTES + value.size();
     }
@@ -202,6 +226,7 @@ final class ValueCache {
       removeValue(valuesByDigest.keySet().iterator().next());
     }
     scheduleExpiry();
+    partialValues.removeValue(digest).forEach(waiter -> context.peer().schedule(0, waiter));
     Fetch fetch = fetchesByDigest.remove(digest);
     if (fetch != null) {
       fetch.call.cancel();
@@ -215,7 +240,7 @@ final class ValueCache {
   }
 
   private void scheduleExpiry() {
-    expiry.scheduleIf(!valuesByDigest.isEmpty());
+    expiry.scheduleIf(!valuesByDigest.isEmpty() || !partialValues.isEmpty());
   }
 
   private void removeUnusedValues() {
@@ -223,6 +248,7 @@ final class ValueCache {
         .immutableCopy()
         .forEach(this::removeValue);
     recentlyUsedDigests.clear();
+    partialValues.removeUnusedValues();
     scheduleExpiry();
   }
 }

@@ -3,20 +3,20 @@ package org.quorate.node.shard;
 import java.util.Map;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
 
 /** Forwards messages for owners that have left the address that their configuration names. */
-public final class AddressBook implements Network {
+public final class AddressBook extends ForwardingNetwork {
   private static final int MAX_MOVED_PEER_COUNT = 1_024;
 
-  private final Network network;
   private final Peer self;
   private final Map<Peer, Peer> currentByNamed = new BoundedMap<>(MAX_MOVED_PEER_COUNT);
 
   /** Creates an address book that sends through {@code network}. */
   public AddressBook(Network network, Peer self) {
-    this.network = network;
+    super(network);
     this.self = self;
   }
 
@@ -42,27 +42,7 @@ public final class AddressBook implements Network {
 
   @Override
   public void send(Peer peer, Message message, int expectedReplyBytes) {
-    network.send(forwardPeer(peer), message, expectedReplyBytes);
-  }
-
-  @Override
-  public void sendFromFreshPort(Peer peer, Message message) {
-    network.sendFromFreshPort(peer, message);
-  }
-
-  @Override
-  public long getQueueDelayMillis() {
-    return network.getQueueDelayMillis();
-  }
-
-  @Override
-  public boolean isReceivingFrom(Peer peer) {
-    return network.isReceivingFrom(peer);
-  }
-
-  @Override
-  public long getPendingBytes() {
-    return network.getPendingBytes();
+    super.send(forwardPeer(peer), message, expectedReplyBytes);
   }
 
   private Peer forwardPeer(Peer named) {

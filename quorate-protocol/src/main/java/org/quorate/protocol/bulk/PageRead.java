@@ -105,6 +105,9 @@ final class PageRead {
   private void checkTimeout() {
     long remainingMillis = 0;
     for (Peer owner : Sets.difference(askedOwners, answeredOwners)) {
+      if (context.environment().network().isReceivingFrom(owner)) {
+        replyMillisByOwner.put(owner, context.getMonotonicMillis());
+      }
       Long replyMillis = replyMillisByOwner.get(owner);
       if (replyMillis != null) {
         remainingMillis =

@@ -283,8 +283,7 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void uploadAndStartAttempt(Map<ByteString, Change> changes, long minTimestamp) {
-    Map<ByteString, ByteString> values =
-        ValueUpload.selectValues(changes, /* wasSlow= */ recoveryCount > 0);
+    Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
     if (values.isEmpty()) {
       startAttempt(changes, ImmutableMap.of(), minTimestamp, BACKUP_COUNT);
       return;

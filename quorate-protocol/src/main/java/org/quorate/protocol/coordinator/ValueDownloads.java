@@ -1,17 +1,26 @@
 package org.quorate.protocol.coordinator;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
@@ -20,18 +29,27 @@ import org.quorate.protocol.wire.Record;
 
 /**
  * Fetches the values that owners omit from a snapshot's replies, each from one owner. A download
- * may be slow, and fails only when its source stops answering small requests too.
+ * may be slow, and fails only when its source stops answering small requests too. One that barely
+ * advances gets a second source beside it, and the first to finish ends the other.
  */
 final class ValueDownloads {
   /** Well below what the transport reassembles from one sender. */
   private static final int MAX_DOWNLOADING_BYTES = 2 << 20;
 
+  /** The rate at which the largest value takes half of the default timeout. */
+  private static final int MIN_INTERVAL_BYTES = 40 * 1_024;
+
+  private static final long RATE_INTERVAL_MILLIS = 1_500;
   private static final long PROBE_INTERVAL_MILLIS = 1_500;
   private static final long PROBE_TIMEOUT_MILLIS = 2_500;
   private static final long DOWNLOAD_TIMEOUT_MILLIS = 60_000;
 
   /** An owner, and its reply without the value. */
-  private record Source(Peer owner, ReadReply.Entry entry) {}
+  private record Source(Peer owner, ReadReply.Entry entry) {
+    long getVersion() {
+      return entry.getRecord().getVersion();
+    }
+  }
 
   private final PeerContext context;
   private final Runnable onProgress;
@@ -39,7 +57,7 @@ final class ValueDownloads {
   /** The sources that have not been tried, for each key in the order of their replies. */
   private final Map<ByteString, Deque<Source>> sourcesByKey = new LinkedHashMap<>();
 
-  private final Map<ByteString, Download> downloadsByKey = new LinkedHashMap<>();
+  private final Multimap<ByteString, Download> downloadsByKey = LinkedHashMultimap.create();
   private final Map<ByteString, Record> recordsByKey = new HashMap<>();
   private int downloadingBytes;
 
@@ -54,9 +72,7 @@ final class ValueDownloads {
     Deque<Source> sources =
         sourcesByKey.computeIfAbsent(entry.getRecord().getKey(), key -> new ArrayDeque<>());
     long version = entry.getRecord().getVersion();
-    sources.removeIf(
-        source ->
-            source.owner().equals(owner) || source.entry().getRecord().getVersion() < version);
+    sources.removeIf(source -> source.owner().equals(owner) || source.getVersion() < version);
     sources.add(new Source(owner, entry));
     startDownloads();
   }
@@ -80,9 +96,17 @@ final class ValueDownloads {
     for (Map.Entry<ByteString, Deque<Source>> entry : sourcesByKey.entrySet()) {
       long version = getRecord(entry.getKey()).getVersion();
       Deque<Source> sources = entry.getValue();
-      sources.removeIf(source -> source.entry().getRecord().getVersion() <= version);
+      Collection<Download> running = downloadsByKey.get(entry.getKey());
+      sources.removeIf(
+          source ->
+              source.getVersion() <= version
+                  || Iterables.any(
+                      running,
+                      download ->
+                          download.source.owner().equals(source.owner())
+                              && download.source.getVersion() >= source.getVersion()));
       if (!sources.isEmpty()
-          && !downloadsByKey.containsKey(entry.getKey())
+          && Iterables.all(running, download -> download.isLagging)
           && downloadingBytes < MAX_DOWNLOADING_BYTES) {
         new Download(entry.getKey(), sources.remove()).start();
       }
@@ -90,11 +114,19 @@ final class ValueDownloads {
     sourcesByKey.values().removeIf(Deque::isEmpty);
   }
 
+  private long sumReceivedBytes(Set<Peer> owners) {
+    return owners.stream().mapToLong(context.environment().network()::getReceivedBytes).sum();
+  }
+
   private final class Download {
     private final ByteString key;
     private final Source source;
     private Timer call = Timer.NONE;
     private Timer probe = Timer.NONE;
+    private Timer rateCheck = Timer.NONE;
+
+    /** A lagging download does not count toward {@link #downloadingBytes}. */
+    private boolean isLagging;
 
     Download(ByteString key, Source source) {
       this.key = key;
@@ -106,14 +138,51 @@ final class ValueDownloads {
       downloadsByKey.put(key, this);
       downloadingBytes += source.entry().getOmittedValueBytes();
       call = readRecord(/* omitsValue= */ false, DOWNLOAD_TIMEOUT_MILLIS, this::finish);
+      scheduleRateCheck();
       probe = context.schedule(PROBE_INTERVAL_MILLIS, this::sendProbe);
     }
 
     void close() {
       call.cancel();
       probe.cancel();
-      downloadsByKey.remove(key);
-      downloadingBytes -= source.entry().getOmittedValueBytes();
+      rateCheck.cancel();
+      downloadsByKey.remove(key, this);
+      markLagging();
+    }
+
+    private void markLagging() {
+      downloadingBytes -= isLagging ? 0 : source.entry().getOmittedValueBytes();
+      isLagging = true;
+    }
+
+    /** The owners that answered the read with this version may all be faulty. */
+    private void addRemainingOwners() {
+      ShardRoute route = context.routes().findRoute(Keys.computePosition(key));
+      if (route != null && !sourcesByKey.containsKey(key)) {
+        sourcesByKey.put(
+            key,
+            new ArrayDeque<>(
+                Lists.transform(route.owners(), owner -> new Source(owner, source.entry()))));
+      }
+    }
+
+    private void scheduleRateCheck() {
+      // While other downloads use the link, another source would only compete with them.
+      Set<Peer> owners = new HashSet<>();
+      downloadsByKey.values().forEach(download -> owners.add(download.source.owner()));
+      long startBytes = sumReceivedBytes(owners);
+      rateCheck =
+          context.schedule(
+              RATE_INTERVAL_MILLIS,
+              () -> {
+                if (sumReceivedBytes(owners) - startBytes >= MIN_INTERVAL_BYTES) {
+                  scheduleRateCheck();
+                } else {
+                  markLagging();
+                  addRemainingOwners();
+                  startDownloads();
+                }
+              });
     }
 
     private void sendProbe() {
@@ -156,6 +225,11 @@ final class ValueDownloads {
         Record record = entry.getRecord();
         if (record.getKey().equals(key) && record.getVersion() > getRecord(key).getVersion()) {
           recordsByKey.put(key, record);
+        }
+      }
+      for (Download other : new ArrayList<>(downloadsByKey.get(key))) {
+        if (other.source.getVersion() <= getRecord(key).getVersion()) {
+          other.close();
         }
       }
       startDownloads();

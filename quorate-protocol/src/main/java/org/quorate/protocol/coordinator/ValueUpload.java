@@ -2,91 +2,107 @@ package org.quorate.protocol.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.Limits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValueOfferReply;
+import org.quorate.protocol.wire.ValuePiece;
 import org.quorate.protocol.wire.ValueReference;
 
 /**
- * Brings the large values of an attempt to a quorum of their owners before it locks anything. Each
- * value is uploaded to one owner, and the others fetch it from there.
+ * Brings the large values of an attempt to a quorum of their owners before it locks anything.
+ *
+ * <p>Each piece of a value goes to one owner, which forwards it to the others. An owner gets more
+ * pieces as it acknowledges earlier ones, so a faulty one takes few. An owner that still lacks a
+ * piece after {@link #getForwardingMillis} gets it directly, so no piece depends on a minority.
  *
  * <p>This is not a vote. An owner still grants a lock only once it has stored the value with it.
  */
-final class ValueUpload extends QuorumCall<Boolean> {
-  /** Up to this total, sending every value to every owner takes fewer round trips. */
-  private static final int MAX_DIRECT_BYTES = 80 * 1024;
-
-  /** The same once an attempt has been too slow, as when its copies fill the uplink. */
-  private static final int MAX_SLOW_DIRECT_BYTES = 16 * 1024;
+final class ValueUpload extends QuorumCall<Integer> {
+  /** Up to this total, a copy for every owner is quicker than forwarding, even at 2 Mbit/s. */
+  private static final int MAX_DIRECT_BYTES = 12 * 1024;
 
   /** A reference is not much shorter than a value of this size. */
   private static final int MIN_REFERENCED_BYTES = 256;
 
-  /** More concurrent uploads would only delay the first one's distribution. */
-  private static final int MAX_UPLOADING_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+  /** What a link of 1 Mbit/s carries and queues in one wide-area round trip. */
+  private static final int MIN_WINDOW_BYTES = 56 * 1024;
 
-  /** A value is uploaded to another owner once its recipient or holder is silent this long. */
-  private static final long RETRY_MILLIS = 4_000;
+  /** The piece mask of an owner that has the whole value. */
+  private static final int COMPLETE = -1;
 
-  /** The state of one value. */
+  /** The pieces that an owner had at some time. */
+  private record Report(int pieceMask, long receivedMillis) {}
+
+  /** A piece on its way to an owner. */
+  private record Delivery(Transfer transfer, int index, Peer owner) {
+    ByteString getData() {
+      return transfer.pieces.get(index);
+    }
+  }
+
+  /** The state of one value. Pieces are first sent in order. */
   private static final class Transfer {
-    private final ByteString value;
+    private final ByteString key;
+    private final List<ByteString> pieces;
+
+    /** When each piece was last sent for forwarding. */
+    private final long[] forwardMillis;
+
+    /** The pieces that a second owner was asked to forward. */
+    private final Set<Integer> repeatedIndexes = new HashSet<>();
+
     private final ValueReference.Builder reference = ValueReference.newBuilder();
+    private final Map<Peer, Report> reportsByOwner = new LinkedHashMap<>();
+    private int sentCount;
 
-    /** The owners that have said that they lack the value, the first to answer first. */
-    private final Set<Peer> candidates = new LinkedHashSet<>();
-
-    /** The owner that the value is being uploaded to. */
-    private @Nullable Peer recipient;
-
-    /** The owner that the others fetch the value from. */
-    private @Nullable Peer holder;
-
-    private long holderMillis;
-    private long retryMillis;
-
-    Transfer(ByteString value) {
-      this.value = value;
+    Transfer(ByteString key, ByteString value) {
+      this.key = key;
+      pieces = LargeValues.splitValue(value);
+      forwardMillis = new long[pieces.size()];
       reference.setDigest(LargeValues.computeDigest(value));
     }
   }
 
   private final Map<ByteString, Transfer> transfersByKey = new LinkedHashMap<>();
-  private final Map<Peer, Long> heardMillisByOwner = new HashMap<>();
+  private final Map<Delivery, Long> sentMillisByDelivery = new LinkedHashMap<>();
   private final Consumer<@Nullable Map<ByteString, ValueReference>> callback;
+
+  /** The transport has a window for each owner, but all of them share this client's uplink. */
+  private int windowBytes = MIN_WINDOW_BYTES;
 
   /** Creates an upload whose {@code callback} gets the references, or null if it stalls. */
   ValueUpload(
       PeerContext context,
       Map<ByteString, ByteString> values,
       Consumer<@Nullable Map<ByteString, ValueReference>> callback) {
-    super(context, values.keySet(), hasValue -> hasValue);
-    values.forEach((key, value) -> transfersByKey.put(key, new Transfer(value)));
+    super(context, values.keySet(), pieceMask -> pieceMask == COMPLETE);
+    values.forEach((key, value) -> transfersByKey.put(key, new Transfer(key, value)));
     this.callback = callback;
   }
 
   /** Returns the values of {@code changes} that should be uploaded ahead of the lock requests. */
-  static Map<ByteString, ByteString> selectValues(
-      Map<ByteString, Change> changes, boolean wasSlow) {
+  static Map<ByteString, ByteString> selectValues(Map<ByteString, Change> changes) {
     Map<ByteString, ByteString> values = new LinkedHashMap<>();
     int byteCount = 0;
     for (Map.Entry<ByteString, Change> entry : changes.entrySet()) {
@@ -96,23 +112,20 @@ final class ValueUpload extends QuorumCall<Boolean> {
         byteCount += value.size();
       }
     }
-    return byteCount > (wasSlow ? MAX_SLOW_DIRECT_BYTES : MAX_DIRECT_BYTES)
-        ? values
-        : ImmutableMap.of();
+    return byteCount > MAX_DIRECT_BYTES ? values : ImmutableMap.of();
   }
 
   @Override
-  protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
+  protected Message.Builder buildRequest(List<Target<Integer>> owned) {
     ValueOffer.Builder offer = ValueOffer.newBuilder();
-    for (Target<Boolean> target : owned) {
-      Transfer transfer = getTransfer(target);
-      // Repeating every entry would take much of a slow uplink; one shows that the owner is live.
-      if (offer.getEntriesCount() == 0
-          || transfer.holder != null
-          || findLiveCandidate(transfer) == null) {
-        offer.addEntries(createEntry(target).setReference(transfer.reference));
+    for (Target<Integer> target : owned) {
+      Transfer transfer = getTransfer(target.getKey());
+      // Repeating every entry would take much of a slow uplink.
+      if (offer.getEntriesCount() == 0 || getSendCount() == 1 || transfer.sentCount > 0) {
+        offer.addEntries(createEntry(transfer));
       }
     }
+    context.schedule(0, this::sendPieces);
     return Message.newBuilder().setValueOffer(offer);
   }
 
@@ -123,23 +136,14 @@ final class ValueUpload extends QuorumCall<Boolean> {
 
   @Override
   protected void handleReply(Peer sender, Message message) {
-    heardMillisByOwner.put(sender, context.getMonotonicMillis());
-    for (ValueOfferReply.Entry entry : message.getValueOfferReply().getEntriesList()) {
-      Target<Boolean> target = getTarget(entry.getKey());
-      addReply(target, entry.getVoter(), entry.getHasValue());
-      if (entry.getHasValue()) {
-        recordHolder(target, sender);
-      } else {
-        recordCandidate(getTransfer(target), sender);
-      }
-    }
+    message.getValueOfferReply().getEntriesList().forEach(entry -> recordReport(sender, entry));
     if (isComplete()) {
       close();
       callback.accept(
           ImmutableMap.copyOf(
               Maps.transformValues(transfersByKey, transfer -> transfer.reference.build())));
     } else {
-      startUploads();
+      sendPieces();
     }
   }
 
@@ -150,111 +154,151 @@ final class ValueUpload extends QuorumCall<Boolean> {
       callback.accept(null);
       return;
     }
+    // The transport does not retransmit a piece that fits one datagram.
+    long cutoffMillis = context.getMonotonicMillis() - 3 * getForwardingMillis();
+    sentMillisByDelivery.values().removeIf(sentMillis -> sentMillis < cutoffMillis);
+  }
+
+  private void recordReport(Peer sender, ValueOfferReply.Entry entry) {
+    Target<Integer> target = getTarget(entry.getKey());
+    Transfer transfer = getTransfer(entry.getKey());
+    int pieceMask = entry.getHasValue() ? COMPLETE : entry.getPieceMask();
+    addReply(target, entry.getVoter(), pieceMask);
+    // A host with several addresses may answer from another one than its route names.
+    Peer owner =
+        Iterables.tryFind(target.getOwners(), peer -> peer.publicKey().equals(sender.publicKey()))
+            .or(sender);
     long nowMillis = context.getMonotonicMillis();
-    boolean isSending = context.environment().network().getPendingBytes() > 0;
-    for (Target<Boolean> target : getTargets()) {
-      Transfer transfer = getTransfer(target);
-      if (transfer.recipient == null) {
-        checkHolder(target);
-        continue;
-      }
-      boolean isRecipientLive = isLive(transfer.recipient);
-      if (isRecipientLive && isSending) {
-        transfer.retryMillis = nowMillis + RETRY_MILLIS;
-      } else if (!isRecipientLive || nowMillis >= transfer.retryMillis) {
-        transfer.candidates.remove(transfer.recipient);
-        transfer.recipient = null;
-      }
-    }
-    startUploads();
-  }
-
-  /** Gives up a silent holder. A live one is asked again, because retransmissions skip it. */
-  private void checkHolder(Target<Boolean> target) {
-    Transfer transfer = getTransfer(target);
-    if (transfer.holder == null || target.getTally().hasQuorum()) {
-      return;
-    }
-    if (isLive(transfer.holder)) {
-      sendOffer(transfer.holder, target);
-    } else {
-      transfer.holder = null;
-    }
-  }
-
-  /** Makes {@code owner} the source for the other owners if they have none, and tells them. */
-  private void recordHolder(Target<Boolean> target, Peer owner) {
-    Transfer transfer = getTransfer(target);
-    transfer.candidates.remove(owner);
-    if (owner.equals(transfer.recipient)) {
-      transfer.recipient = null;
-    }
-    if (transfer.holder == null) {
-      transfer.holder = owner;
-      transfer.holderMillis = context.getMonotonicMillis();
+    transfer.reportsByOwner.put(owner, new Report(pieceMask, nowMillis));
+    if (entry.getHasValue() && transfer.reference.getHolder().isEmpty()) {
       transfer.reference.setHolder(owner.encode());
-      for (Peer other : target.getOwners()) {
-        if (!other.equals(owner)) {
-          sendOffer(other, target);
+    }
+    for (int index = 0; index < transfer.sentCount; index++) {
+      Delivery delivery = new Delivery(transfer, index, owner);
+      Long sentMillis = hasPiece(pieceMask, index) ? sentMillisByDelivery.remove(delivery) : null;
+      if (sentMillis != null) {
+        boolean wasQueued =
+            nowMillis - sentMillis
+                > context.requester().getRoundTrip().getMeanMillis() * 9 / 8 + 20;
+        int pieceBytes = delivery.getData().size();
+        windowBytes =
+            Math.max(windowBytes + (wasQueued ? -pieceBytes : pieceBytes), MIN_WINDOW_BYTES);
+      }
+    }
+  }
+
+  private void sendPieces() {
+    while (!isClosed() && hasWindowSpace() && (sendNewPiece() || sendMissingPiece())) {
+      context.countEvent("value_pieces_sent");
+    }
+  }
+
+  /** An overdue piece is stuck at its owner, not in the uplink. */
+  private boolean hasWindowSpace() {
+    long cutoffMillis = context.getMonotonicMillis() - getForwardingMillis();
+    int byteCount = LargeValues.MAX_PIECE_BYTES;
+    for (Map.Entry<Delivery, Long> entry : sentMillisByDelivery.entrySet()) {
+      byteCount += entry.getValue() < cutoffMillis ? 0 : entry.getKey().getData().size();
+    }
+    return byteCount <= windowBytes;
+  }
+
+  private boolean sendNewPiece() {
+    for (Transfer transfer : listIncompleteTransfers()) {
+      Peer owner = transfer.sentCount < transfer.pieces.size() ? selectForwarder(transfer) : null;
+      if (owner != null) {
+        sendPiece(new Delivery(transfer, transfer.sentCount++, owner), /* forward= */ true);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the nearest owner with the fewest unacknowledged pieces, or null without a route. */
+  private @Nullable Peer selectForwarder(Transfer transfer) {
+    List<Peer> owners =
+        context
+            .requester()
+            .getShardLatencies()
+            .selectNearestOwners(getTarget(transfer.key).getOwners(), Shards.OWNER_COUNT);
+    Multiset<Peer> recipients =
+        HashMultiset.create(Iterables.transform(sentMillisByDelivery.keySet(), Delivery::owner));
+    return owners.isEmpty()
+        ? null
+        : Collections.min(owners, Comparator.comparingInt(recipients::count));
+  }
+
+  private boolean sendMissingPiece() {
+    for (Transfer transfer : listIncompleteTransfers()) {
+      // The owners that have the most pieces are the likeliest to form the quorum.
+      List<Map.Entry<Peer, Report>> reports = new ArrayList<>(transfer.reportsByOwner.entrySet());
+      reports.sort(
+          Comparator.comparingInt(entry -> -Integer.bitCount(entry.getValue().pieceMask())));
+      for (Map.Entry<Peer, Report> entry : reports) {
+        Delivery delivery = findMissingPiece(transfer, entry.getKey(), entry.getValue());
+        if (delivery != null) {
+          sendPiece(delivery, /* forward= */ transfer.repeatedIndexes.add(delivery.index()));
+          return true;
         }
       }
     }
+    return false;
   }
 
-  private void recordCandidate(Transfer transfer, Peer owner) {
-    transfer.candidates.add(owner);
-    // An earlier reply of the holder may arrive late. After that, it has lost the value.
-    if (owner.equals(transfer.holder)
-        && context.getMonotonicMillis() - transfer.holderMillis
-            > context.getSlowRoundTripMillis()) {
-      transfer.holder = null;
+  private @Nullable Delivery findMissingPiece(Transfer transfer, Peer owner, Report report) {
+    if (Iterables.any(
+        sentMillisByDelivery.keySet(),
+        sent -> sent.transfer().equals(transfer) && sent.owner().equals(owner))) {
+      return null;
     }
-  }
-
-  private void sendOffer(Peer owner, Target<Boolean> target) {
-    context.send(owner, buildRequest(ImmutableList.of(target)).setRequestId(getRequestId()));
-  }
-
-  private void startUploads() {
-    long nowMillis = context.getMonotonicMillis();
-    int uploadingBytes = 0;
-    for (Transfer transfer : transfersByKey.values()) {
-      uploadingBytes += transfer.recipient == null ? 0 : transfer.value.size();
-    }
-    for (Target<Boolean> target : getTargets()) {
-      Transfer transfer = getTransfer(target);
-      Peer recipient = findLiveCandidate(transfer);
-      if (transfer.recipient == null
-          && transfer.holder == null
-          && !target.getTally().hasQuorum()
-          && recipient != null
-          && uploadingBytes + transfer.value.size() <= MAX_UPLOADING_BYTES) {
-        uploadingBytes += transfer.value.size();
-        transfer.recipient = recipient;
-        transfer.retryMillis = nowMillis + RETRY_MILLIS;
-        context.countEvent("value_uploads");
-        ValueOffer.Builder offer =
-            ValueOffer.newBuilder().addEntries(createEntry(target).setValue(transfer.value));
-        context.send(
-            recipient, Message.newBuilder().setRequestId(getRequestId()).setValueOffer(offer));
+    for (int index = 0; index < transfer.sentCount; index++) {
+      if (!hasPiece(report.pieceMask(), index)
+          && report.receivedMillis() - transfer.forwardMillis[index] > getForwardingMillis()) {
+        return new Delivery(transfer, index, owner);
       }
     }
+    return null;
   }
 
-  private @Nullable Peer findLiveCandidate(Transfer transfer) {
-    return Iterables.find(transfer.candidates, this::isLive, null);
+  private void sendPiece(Delivery delivery, boolean forward) {
+    sentMillisByDelivery.put(delivery, context.getMonotonicMillis());
+    if (forward) {
+      delivery.transfer().forwardMillis[delivery.index()] = context.getMonotonicMillis();
+    }
+    ValuePiece.Builder piece =
+        ValuePiece.newBuilder()
+            .setIndex(delivery.index())
+            .setCount(delivery.transfer().pieces.size())
+            .setData(delivery.getData())
+            .setForward(forward);
+    ValueOffer.Builder offer =
+        ValueOffer.newBuilder().addEntries(createEntry(delivery.transfer()).setPiece(piece));
+    context.send(
+        delivery.owner(), Message.newBuilder().setRequestId(getRequestId()).setValueOffer(offer));
   }
 
-  private boolean isLive(Peer owner) {
-    return context.getMonotonicMillis() - requireNonNull(heardMillisByOwner.get(owner))
-        <= RETRY_MILLIS;
+  /** Returns the time for a piece's two hops and the report, with one retransmission. */
+  private long getForwardingMillis() {
+    return 5 * context.getSlowRoundTripMillis() / 2;
   }
 
-  private Transfer getTransfer(Target<Boolean> target) {
-    return requireNonNull(transfersByKey.get(target.getKey()));
+  private Iterable<Transfer> listIncompleteTransfers() {
+    return Iterables.filter(
+        transfersByKey.values(), transfer -> !getTarget(transfer.key).getTally().hasQuorum());
   }
 
-  private static ValueOffer.Entry.Builder createEntry(Target<Boolean> target) {
-    return ValueOffer.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch());
+  private Transfer getTransfer(ByteString key) {
+    return requireNonNull(transfersByKey.get(key));
+  }
+
+  private ValueOffer.Entry.Builder createEntry(Transfer transfer) {
+    return ValueOffer.Entry.newBuilder()
+        .setKey(transfer.key)
+        .setEpoch(getTarget(transfer.key).getEpoch())
+        .setDigest(transfer.reference.getDigest());
+  }
+
+  private static boolean hasPiece(int pieceMask, int index) {
+    return (pieceMask >> index & 1) != 0;
   }
 }

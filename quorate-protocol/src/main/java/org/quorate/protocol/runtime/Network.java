@@ -35,6 +35,11 @@ public interface Network {
     return false;
   }
 
+  /** Returns a count that rises with each byte of a multi-datagram message from {@code peer}. */
+  default long getReceivedBytes(Peer peer) {
+    return 0;
+  }
+
   /** Returns the bytes of multi-datagram messages that are not yet acknowledged. */
   default long getPendingBytes() {
     return 0;

@@ -1,6 +1,7 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
@@ -37,6 +38,7 @@ import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.transport.TransportCounters;
 
 /** Values that travel to or from one owner only. */
@@ -61,6 +63,46 @@ final class LargeValueScenarioTest extends Scenario {
     assertThat(client.getCounters().getCounts().get(TransportCounters.BYTES_SENT))
         .isLessThan(2L * Limits.MAX_TRANSACTION_BYTES);
     verifyRecords(Maps.transformValues(values, value -> createValue(1, value)));
+  }
+
+  @Test
+  void uploadsMediumValueOnce() {
+    startDatagramCluster();
+    SimulatedClient client = addClient();
+    client.getHost().limitUplink(2 * ONE_MEGABIT_BYTES);
+    String value = createLargeValue(KEY, 48 * 1_024);
+
+    assertCommitted(startCommit(client, createBlindPut(value)));
+
+    assertThat(client.getCounters().getCounts().get(TransportCounters.BYTES_SENT))
+        .isLessThan(3L * value.length());
+    verifyRecord(2, value);
+  }
+
+  @Test
+  void writesAndReadsEveryValueWhileMinorityLosesHalfOfItsDatagrams() {
+    startDatagramCluster();
+    SimulatedClient client = addClient();
+    List<SimulatedHost> lossyHosts = List.of(nodeA.getHost(), nodeB.getHost(), nodeC.getHost());
+    LinkModel links = LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(150));
+    cluster
+        .getNetwork()
+        .setLinkModel(
+            (sender, recipient, random) ->
+                links
+                    .withLoss(
+                        lossyHosts.contains(sender) || lossyHosts.contains(recipient) ? 0.5 : 0.02)
+                    .sampleDelayMicros(sender, recipient, random));
+
+    createValues(20, 200_000)
+        .forEach(
+            (key, value) -> {
+              assertCommitted(
+                  startCommit(client, TransactionRequest.newBuilder().put(key, value).build()));
+              runSeconds(5);
+              assertThat(client.readSnapshot(List.of(key)).containsValue(createValue(1, value)))
+                  .isTrue();
+            });
   }
 
   @Test
@@ -130,7 +172,9 @@ final class LargeValueScenarioTest extends Scenario {
     startCluster(7);
     Call call = startCommit(createBlindPut(LARGE_VALUE));
 
-    findNode(awaitMessage(matchKind(BodyCase.VALUE_REQUEST)).recipient()).crash();
+    Envelope piece = awaitMessage(matchKind(BodyCase.VALUE_OFFER).and(FROM_NODE));
+    dropMessages(matchSenders(findNode(piece.sender())));
+    findNode(piece.sender()).crash();
 
     assertCommitted(call);
     verifyRecord(2, LARGE_VALUE);

@@ -52,6 +52,11 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
   }
 
   @Override
+  public long getReceivedBytes(Peer peer) {
+    return transport.getReceivedBytes(peer);
+  }
+
+  @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
   }
