@@ -3,6 +3,7 @@ package org.quorate.cli;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.status.NodeStatus;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.CommitListReply;
@@ -141,7 +143,20 @@ final class InDoubtReport {
       }
       consumer.accept(reply.getCommitListReply());
       request.setStart(reply.getCommitListReply().getCoveredEnd());
+      if (request.getStart() == request.getEnd()
+          && reply.getCommitListReply().getNextPeriod() > request.getPeriod()) {
+        request
+            .setStart(Shards.getStart(shard))
+            .setPeriod(reply.getCommitListReply().getNextPeriod());
+      }
     }
+  }
+
+  /** A tombstone keeps only the hash of its key. */
+  private static String formatKey(ByteString key) {
+    return Keys.isHashedKey(key)
+        ? "(deleted " + HexFormat.of().formatHex(key.toByteArray()) + ")"
+        : '"' + TextForms.escapeText(key.toStringUtf8()) + '"';
   }
 
   private synchronized void addPage(CommitListReply page) {
@@ -156,7 +171,7 @@ final class InDoubtReport {
         transaction.ids().add(TransactionId.fromByteArray(id.toByteArray()).toString());
       }
       if (!entry.getKey().isEmpty()) {
-        transaction.keys().add('"' + TextForms.escapeText(entry.getKey().toStringUtf8()) + '"');
+        transaction.keys().add(formatKey(entry.getKey()));
       }
       if (commitsByTimestamp.size() > MAX_COMMIT_COUNT) {
         commitsByTimestamp.pollLastEntry();

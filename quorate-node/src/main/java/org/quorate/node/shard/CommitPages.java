@@ -1,14 +1,13 @@
 package org.quorate.node.shard;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Lock;
@@ -31,24 +30,31 @@ final class CommitPages {
 
   /** Returns the page that {@code request} starts at. */
   static CommitListReply readPage(RowStore rows, CommitListRequest request) {
-    checkArgument(
-        request.getStart() >= 0
-            && request.getStart() < request.getEnd()
-            && request.getEnd() <= Shards.POSITION_LIMIT,
-        "invalid positions [%s, %s)",
-        request.getStart(),
-        request.getEnd());
+    int period = request.getPeriod();
+    Region region = new Region(period, period + 1, request.getStart(), request.getEnd());
     CommitPages page = new CommitPages(request);
-    long end = rows.scanPage(request.getStart(), request.getEnd(), page::isFull, page::addRecord);
-    for (LiveRow row : rows.getPendingRows(request.getStart(), end)) {
-      for (Lock lock : row.getLocks()) {
-        page.addEntry(
-            lock.getTransactionId(),
-            Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
-            0);
-      }
+    long end = rows.getTable().scanPage(region, page::isFull, page::addRecord);
+    if (period == Region.RECORD_PERIOD) {
+      rows.getPendingRows(request.getStart(), end).forEach(page::addLocks);
     }
-    return page.reply.setCoveredEnd(end).build();
+    // An ID is older than its commit, so the preceding period counts too.
+    int minPeriod =
+        Math.max(period + 1, Region.computePeriod(request.getMinTimestamp() / 1_000) - 1);
+    List<Region> later =
+        rows.getTable().listPeriods(region.withPeriods(minPeriod, Region.PERIOD_LIMIT));
+    return page.reply
+        .setCoveredEnd(end)
+        .setNextPeriod(later.isEmpty() ? 0 : later.get(0).startPeriod())
+        .build();
+  }
+
+  private void addLocks(LiveRow row) {
+    for (Lock lock : row.getLocks()) {
+      addEntry(
+          lock.getTransactionId(),
+          Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
+          0);
+    }
   }
 
   private boolean isFull() {

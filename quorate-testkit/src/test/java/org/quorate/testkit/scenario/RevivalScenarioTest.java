@@ -1,6 +1,7 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -17,7 +18,8 @@ class RevivalScenarioTest extends Scenario {
     cluster.getOwners(KEY).forEach(SimulatedNode::crash);
     runSeconds(15);
     for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
-      assertThat(cluster.addClient().startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+      assertThat(cluster.addClient().startRevival(plan).awaitResult())
+          .isEqualTo(ReviveReply.Result.DONE);
     }
     cluster.addNodes(2);
     runSeconds(30);
