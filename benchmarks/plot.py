@@ -52,7 +52,25 @@ def collect_percentiles(rows: list[dict], x_field: str, field_prefix: str) -> Se
     }
 
 
+def collect_scale_out() -> Series:
+    """Reads scale-out-VERSION-COUNT.json for each version and number of machines."""
+    series: Series = {}
+    for path in sorted(RESULTS.glob("scale-out-*-*.json"), reverse=True):
+        report = load_report(path.stem)
+        points = series.setdefault(f"Quorate {path.stem.split('-')[2]}", [])
+        points.append((report["node_count"], report["committed_per_second"]))
+    return {title: sorted(points) for title, points in series.items()}
+
+
 def main() -> None:
+    if scale_out := collect_scale_out():
+        draw_plot(
+            "scale-out",
+            "set logscale xy 2; set xtics (7, 28, 112); set key left; set format y '%.0f';"
+            "set xlabel 'Machines'; set ylabel 'Bookings/s'",
+            "linespoints",
+            scale_out,
+        )
     draw_plot(
         "latency-distribution",
         "set logscale y; set xrange [0:10]; set yrange [0.05:100];"
