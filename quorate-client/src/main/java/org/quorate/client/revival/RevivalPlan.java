@@ -46,7 +46,7 @@ public record RevivalPlan(
         plans.add(createPlan(status, shard, null));
       }
       for (ShardStatus shard : status.shards()) {
-        if (!shard.hasQuorum()) {
+        if (!shard.hasActiveMajority()) {
           plans.add(createPlan(status, shard.route().getShard(), shard.route()));
         }
       }

@@ -74,6 +74,7 @@ final class ShardMap {
 
   private static ShardStatus computeShardStatus(ShardRoute route, List<StatusReply.Role> roles) {
     int activeCount = 0;
+    int writableCount = 0;
     int joiningCount = 0;
     int atTargetCount = 0;
     long recordCount = 0;
@@ -81,6 +82,7 @@ final class ShardMap {
     for (StatusReply.Role role : roles) {
       if (role.getPhase() == RolePhase.ROLE_ACTIVE) {
         activeCount++;
+        writableCount += role.getUnwritable() ? 0 : 1;
         atTargetCount += role.getAtTarget() ? 1 : 0;
         recordCount = Math.max(recordCount, role.getRecordCount());
         recordBytes = Math.max(recordBytes, role.getRecordBytes());
@@ -89,6 +91,7 @@ final class ShardMap {
       }
     }
     boolean isAtTarget = atTargetCount == route.owners().size();
-    return new ShardStatus(route, activeCount, joiningCount, isAtTarget, recordCount, recordBytes);
+    return new ShardStatus(
+        route, activeCount, writableCount, joiningCount, isAtTarget, recordCount, recordBytes);
   }
 }

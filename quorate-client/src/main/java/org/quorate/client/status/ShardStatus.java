@@ -7,6 +7,8 @@ import org.quorate.protocol.routing.ShardRoute;
  * The health of one shard in its latest known epoch.
  *
  * @param activeOwnerCount how many owners answered that they are active in that epoch
+ * @param writableOwnerCount how many of the active owners have a disk that is neither full nor
+ *     stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
  * @param isAtTarget whether every owner is active and none of them has a handoff to make
  * @param recordCount the highest of the active owners' estimates
@@ -15,18 +17,26 @@ import org.quorate.protocol.routing.ShardRoute;
 public record ShardStatus(
     ShardRoute route,
     int activeOwnerCount,
+    int writableOwnerCount,
     int joiningOwnerCount,
     boolean isAtTarget,
     long recordCount,
     long recordBytes) {
-  /** Returns whether a majority of the owners is active, so that the shard serves requests. */
+  /**
+   * Returns whether a majority of the owners is active and can write, so that the shard commits.
+   */
   public boolean hasQuorum() {
+    return writableOwnerCount >= getQuorumSize();
+  }
+
+  /** Returns whether a majority of the owners is active, even if their disks are full. */
+  public boolean hasActiveMajority() {
     return activeOwnerCount >= getQuorumSize();
   }
 
   /** Returns whether the shard has no quorum now, but will once its joining owners are active. */
   public boolean isActivating() {
-    return !hasQuorum() && activeOwnerCount + joiningOwnerCount >= getQuorumSize();
+    return !hasActiveMajority() && activeOwnerCount + joiningOwnerCount >= getQuorumSize();
   }
 
   private int getQuorumSize() {

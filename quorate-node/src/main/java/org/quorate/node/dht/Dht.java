@@ -21,6 +21,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.BootstrapPeers;
+import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.FindPeersReply;
@@ -37,6 +38,8 @@ import org.quorate.protocol.wire.PeerInfo;
 public final class Dht implements PeerDirectory {
   private static final int CLOCK_PEER_COUNT = 5;
   private static final int PEER_SEARCH_SIZE = 8;
+  private static final long TICK_MILLIS = 1_000;
+  private static final long ANNOUNCEMENT_DELAY_MILLIS = 2_000;
 
   private final Environment environment;
   private final Contact self;
@@ -52,6 +55,10 @@ public final class Dht implements PeerDirectory {
   private final RouteMap routes;
   private final SharedRouteLookups routeLookups;
   private final RouteService routeService;
+  private final Uptime uptime;
+  private final NetworkCensus census;
+  private final CoalescedTask capacityAnnouncement;
+  private float spareFraction;
   private long recentRoundTripMillis;
 
   /**
@@ -79,11 +86,18 @@ public final class Dht implements PeerDirectory {
     this.clock = clock;
     table = new RoutingTable(environment, this.self.position());
     eligibility = new Eligibility(environment, self, incarnation, table, this::announceState);
-    queries = new PeerQueries(environment, table, eligibility::getState, this::observeResponse);
+    uptime = new Uptime(environment.scheduler(), genesis.getEligibilityMillis());
+    queries = new PeerQueries(environment, table, this::getState, this::observeResponse);
+    census =
+        new NetworkCensus(
+            environment, table, queries, () -> eligibility.getState().getInfo().getEligible());
     clockSampler = new ClockSampler(environment.scheduler(), self, clock);
     rememberedPeers = new RememberedPeers(storage, environment.random());
     maintenance =
         new TableMaintenance(environment, table, queries, this::createLookup, this::runChecks);
+    capacityAnnouncement =
+        new CoalescedTask(
+            environment.scheduler(), ANNOUNCEMENT_DELAY_MILLIS, maintenance::announceState);
     bootstrap =
         new Bootstrap(
             environment,
@@ -102,8 +116,8 @@ public final class Dht implements PeerDirectory {
   /** Joins the network and starts the periodic upkeep. Call it once. */
   public void start() {
     rememberedPeers.loadPeers();
-    sampleClock();
-    eligibility.start(genesis.getEligibilityMillis());
+    handleTick();
+
     maintenance.start();
     bootstrap.restart();
   }
@@ -154,21 +168,50 @@ public final class Dht implements PeerDirectory {
 
   @Override
   public PeerInfo getSelf() {
-    return eligibility.getState().getInfo();
+    return eligibility.getState().getInfo().toBuilder()
+        .setUptimeSeconds((int) (uptime.getMillis() / 1_000))
+        .setSpareFraction(spareFraction)
+        .build();
   }
 
   @Override
-  public List<PeerInfo> getClosestEligiblePeers(long position) {
+  public void setSpareFraction(float fraction) {
+    // A smaller difference comes from a change of the node count, and is not worth the messages.
+    capacityAnnouncement.scheduleIf(
+        Math.abs(fraction - spareFraction) > 1f / Math.max(getNodeCount(), 1));
+    spareFraction = fraction;
+  }
+
+  @Override
+  public void reportLostContact() {
+    uptime.recordLostContact();
+  }
+
+  @Override
+  public int getNodeCount() {
+    return census.getNodeCount();
+  }
+
+  @Override
+  public long getOfferChangeCount() {
+    return table.getOfferChangeCount();
+  }
+
+  @Override
+  public List<PeerInfo> getClosestEligiblePeers(long position, int maxCount) {
     Map<Long, PeerInfo> peersByDistance = new TreeMap<>();
-    for (Entry entry : table.findClosest(position, LOOKUP_SIZE, Entry::isEligible)) {
-      peersByDistance.put(entry.contact().getDistance(position), entry.state().getInfo());
+    for (Entry entry : table.findClosest(position, maxCount, Entry::isEligible)) {
+      peersByDistance.put(
+          entry.contact().getDistance(position), entry.getInfoAt(environment.getMonotonicMillis()));
     }
-    return mergeSelf(position, peersByDistance);
+    return mergeSelf(position, peersByDistance, maxCount);
   }
 
   @Override
-  public void findClosestEligiblePeers(long position, Consumer<List<PeerInfo>> callback) {
+  public void findClosestEligiblePeers(
+      long position, List<Peer> extraPeers, Consumer<List<PeerInfo>> callback) {
     Lookup lookup = createLookup(position, LOOKUP_SIZE);
+    extraPeers.forEach(peer -> lookup.addRequiredSeed(Contact.fromPeer(peer)));
     lookup.requireEligibility();
     lookup.addTableSeeds();
     lookup.setRouteTarget(routes.createTarget(position));
@@ -179,7 +222,9 @@ public final class Dht implements PeerDirectory {
             peersByDistance.put(
                 result.contact().getDistance(position), result.reply().getSender().getInfo());
           }
-          callback.accept(mergeSelf(position, peersByDistance));
+          callback.accept(
+              mergeSelf(
+                  position, peersByDistance, extraPeers.isEmpty() ? LOOKUP_SIZE : CANDIDATE_COUNT));
         });
   }
 
@@ -223,11 +268,16 @@ public final class Dht implements PeerDirectory {
     }
   }
 
-  private List<PeerInfo> mergeSelf(long position, Map<Long, PeerInfo> peersByDistance) {
+  private NodeState getState() {
+    return eligibility.getState().toBuilder().setInfo(getSelf()).build();
+  }
+
+  private List<PeerInfo> mergeSelf(
+      long position, Map<Long, PeerInfo> peersByDistance, int maxCount) {
     if (getSelf().getEligible()) {
       peersByDistance.put(self.getDistance(position), getSelf());
     }
-    return ImmutableList.copyOf(Iterables.limit(peersByDistance.values(), LOOKUP_SIZE));
+    return ImmutableList.copyOf(Iterables.limit(peersByDistance.values(), maxCount));
   }
 
   private Lookup createLookup(long position, int resultCount) {
@@ -243,6 +293,7 @@ public final class Dht implements PeerDirectory {
         contact.peer(),
         sender);
     if (contact.position() != self.position()) {
+      uptime.recordMessage();
       table.recordMessage(contact, state);
       maintenance.checkNeighborChanges();
     }
@@ -256,7 +307,8 @@ public final class Dht implements PeerDirectory {
     Contact requester = recordSender(sender, request.getSender());
     FindPeersReply.Builder reply =
         FindPeersReply.newBuilder()
-            .setSender(eligibility.getState())
+            .setSender(getState())
+            .setSubtreeNodeCount(census.countSubtree(requester))
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
             .setIdFloorMillis(clock.getIdFloorMillis())
             .setHorizonMillis(clock.getHorizonMillis());
@@ -316,6 +368,9 @@ public final class Dht implements PeerDirectory {
         .forEach(this::resampleClock);
     clock.raiseIdFloor(reply.getIdFloorMillis());
     clock.raiseHorizon(reply.getHorizonMillis());
+    if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
+      census.recordReport(response.contact(), reply.getSubtreeNodeCount());
+    }
     eligibility.recordResponder(peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
       // The state changed while the request was in flight, so the announcement may have missed it.
@@ -353,6 +408,16 @@ public final class Dht implements PeerDirectory {
             clock.removeSample(peer);
           }
         });
+  }
+
+  private void handleTick() {
+    environment.scheduler().schedule(TICK_MILLIS, this::handleTick);
+    uptime.handleTick();
+    eligibility.setUptimeElapsed(uptime.isSufficient());
+    census.handleTick();
+    if (!clock.isSynchronized()) {
+      sampleClock();
+    }
   }
 
   private void runChecks() {

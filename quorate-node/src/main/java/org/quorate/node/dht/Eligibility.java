@@ -67,16 +67,9 @@ final class Eligibility {
             .build();
   }
 
-  /** Starts counting the uptime that eligibility requires. */
-  void start(long eligibilityMillis) {
-    environment
-        .scheduler()
-        .schedule(
-            eligibilityMillis,
-            () -> {
-              uptimeElapsed = true;
-              updateState();
-            });
+  void setUptimeElapsed(boolean value) {
+    uptimeElapsed = value;
+    updateState();
   }
 
   NodeState getState() {

@@ -1,6 +1,5 @@
 package org.quorate.node.dht;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -57,6 +56,7 @@ final class Lookup {
   /** Sorted by distance from {@link #position}. One key may appear with several addresses. */
   private final List<Candidate> candidates = new ArrayList<>();
 
+  private final List<Candidate> requiredCandidates = new ArrayList<>();
   private final Set<ByteString> encodedCandidates = new HashSet<>();
   private final Map<Long, Response> resultsByDistance = new TreeMap<>();
   private Consumer<List<Response>> callback = results -> {};
@@ -85,6 +85,14 @@ final class Lookup {
   /** Adds {@code contact} to the first candidates. */
   void addSeed(Contact contact) {
     addCandidate(new Candidate(contact, /* wasEligible= */ false, /* hopCount= */ 1));
+  }
+
+  /** Adds a candidate that is queried, and passed if it answers, even beyond the closest ones. */
+  void addRequiredSeed(Contact contact) {
+    Candidate candidate = new Candidate(contact, /* wasEligible= */ true, /* hopCount= */ 1);
+    if (addCandidate(candidate) >= 0) {
+      requiredCandidates.add(candidate);
+    }
   }
 
   /** Adds the closest peers of the routing table to the first candidates. */
@@ -160,12 +168,31 @@ final class Lookup {
       rejectedCount += candidate.state == State.REJECTED ? 1 : 0;
       waiting |= candidate.isUnresolved();
     }
+    for (Candidate candidate : requiredCandidates) {
+      if (candidate.state == State.NEW) {
+        candidate.sendQuery();
+      }
+      waiting |= candidate.isUnresolved();
+    }
     if (!waiting) {
       finished = true;
       environment.counters().add("dht_lookup_hops", maxHopCount);
-      callback.accept(
-          ImmutableList.copyOf(Iterables.limit(resultsByDistance.values(), resultCount)));
+      callback.accept(listResults());
     }
+  }
+
+  private List<Response> listResults() {
+    List<Response> results = new ArrayList<>();
+    resultsByDistance.forEach(
+        (distance, response) -> {
+          if (results.size() < resultCount
+              || Iterables.any(
+                  requiredCandidates,
+                  required -> required.contact.getDistance(position) == distance)) {
+            results.add(response);
+          }
+        });
+    return results;
   }
 
   private FindPeersRequest.Builder createRequest() {

@@ -11,20 +11,26 @@ public interface PeerDirectory extends RouteResolver {
   /** The most peers that a lookup returns. */
   int LOOKUP_SIZE = 16;
 
+  /** How far from a shard's point an owner may be, if the closer peers own their share already. */
+  int CANDIDATE_COUNT = 48;
+
   /** Returns this node as others should see it. */
   PeerInfo getSelf();
 
   /**
-   * Returns up to {@link #LOOKUP_SIZE} eligible peers from the local table, this node included if
+   * Returns up to {@code maxCount} eligible peers from the local table, this node included if
    * eligible, closest to {@code position} first. They may have failed since they were last heard.
    */
-  List<PeerInfo> getClosestEligiblePeers(long position);
+  List<PeerInfo> getClosestEligiblePeers(long position, int maxCount);
 
   /**
    * Runs a lookup and passes up to {@link #LOOKUP_SIZE} eligible peers that answered it, this node
    * included if eligible, closest to {@code position} first. Always calls back, in a later task.
+   *
+   * @param extraPeers are asked too, and passed if they answer and are eligible, however distant
    */
-  void findClosestEligiblePeers(long position, Consumer<List<PeerInfo>> callback);
+  void findClosestEligiblePeers(
+      long position, List<Peer> extraPeers, Consumer<List<PeerInfo>> callback);
 
   /**
    * Looks for the current address of {@code peer}'s key, and calls back only if that key answers.
@@ -36,4 +42,16 @@ public interface PeerDirectory extends RouteResolver {
 
   /** Stops or resumes offering this node as an owner. */
   void setDraining(boolean draining);
+
+  /** Tells peers what part of the key space this node has room for. */
+  void setSpareFraction(float fraction);
+
+  /** Makes this node a newcomer, because most of its co-owners have stopped answering it. */
+  void reportLostContact();
+
+  /** Returns the approximate number of eligible nodes in the network. */
+  int getNodeCount();
+
+  /** Returns a number that rises when the result of {@link #getClosestEligiblePeers} may change. */
+  long getOfferChangeCount();
 }

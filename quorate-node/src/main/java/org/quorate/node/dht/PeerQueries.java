@@ -25,7 +25,7 @@ final class PeerQueries {
   static final int MAX_REPLY_BYTES = 1_080;
 
   // Upper bounds on the parts of a reply, with IPv6 addresses.
-  private static final int BASE_REPLY_BYTES = 176;
+  private static final int BASE_REPLY_BYTES = 190;
   private static final int ROUTE_BYTES = 390;
   private static final int PEER_BYTES = 52;
 

@@ -15,6 +15,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.NodeState;
+import org.quorate.protocol.wire.PeerInfo;
 
 /**
  * The reachable peers that this node has heard from directly: all of the {@link #NEIGHBOR_COUNT}
@@ -32,6 +33,13 @@ final class RoutingTable {
     boolean isEligible() {
       return state.getInfo().getEligible();
     }
+
+    /** Returns the peer's description, with the uptime that it has at {@code nowMillis}. */
+    PeerInfo getInfoAt(long nowMillis) {
+      int uptimeSeconds =
+          state.getInfo().getUptimeSeconds() + (int) ((nowMillis - heardAtMillis) / 1_000);
+      return state.getInfo().toBuilder().setUptimeSeconds(uptimeSeconds).build();
+    }
   }
 
   private final Environment environment;
@@ -46,6 +54,7 @@ final class RoutingTable {
   private final Map<Peer, Long> failureTimesByPeer = new BoundedMap<>(MAX_FAILED_COUNT);
   private long changeCount;
   private long neighborChangeCount;
+  private long stateChangeCount;
 
   RoutingTable(Environment environment, long ownPosition) {
     this.environment = environment;
@@ -76,6 +85,17 @@ final class RoutingTable {
     return changeCount;
   }
 
+  /** Like {@link #getChangeCount}, and also counts what makes a peer a better or worse owner. */
+  long getOfferChangeCount() {
+    return changeCount + stateChangeCount;
+  }
+
+  /** Returns a random position that shares exactly {@code bucketIndex} bits with this node. */
+  long drawBucketPosition(int bucketIndex) {
+    long minDistance = Shards.POSITION_LIMIT >>> (bucketIndex + 1);
+    return ownPosition ^ (minDistance | (environment.random().nextLong() & (minDistance - 1)));
+  }
+
   /** Returns how many times a neighbor has been added or removed. */
   long getNeighborChangeCount() {
     return neighborChangeCount;
@@ -83,7 +103,7 @@ final class RoutingTable {
 
   /** Returns the length of the prefix that this node shares with about {@code peerCount} peers. */
   int estimateDepth(int peerCount) {
-    return entries.size() < peerCount ? 0 : getBucketIndex(entries.get(peerCount - 1));
+    return entries.size() < peerCount ? 0 : getBucketIndex(entries.get(peerCount - 1).contact());
   }
 
   /** Returns the number of entries that share exactly {@code bucketIndex} bits with this node. */
@@ -133,6 +153,10 @@ final class RoutingTable {
         Contact previous = entries.get(index).contact();
         boolean hasMoved = !previous.encoded().equals(contact.encoded());
         changeCount += hasMoved ? 1 : 0;
+        if (known.getInfo().getEligible() != state.getInfo().getEligible()
+            || known.getInfo().getSpareFraction() != state.getInfo().getSpareFraction()) {
+          stateChangeCount++;
+        }
         entries.set(index, hasMoved ? entry : new Entry(previous, state, entry.heardAtMillis()));
       } else {
         removeEntry(index);
@@ -262,8 +286,9 @@ final class RoutingTable {
     return index >= 0 ? index : -index - 1;
   }
 
-  private int getBucketIndex(Entry entry) {
-    return Long.numberOfLeadingZeros(entry.contact().getDistance(ownPosition))
+  /** Returns the number of leading bits that {@code contact} shares with this node. */
+  int getBucketIndex(Contact contact) {
+    return Long.numberOfLeadingZeros(contact.getDistance(ownPosition))
         - (Long.SIZE - Shards.POSITION_BITS);
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerQueries.Response;
 import org.quorate.node.dht.RoutingTable.Entry;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.FindPeersRequest;
@@ -20,7 +19,7 @@ import org.quorate.protocol.wire.FindPeersRequest;
  */
 final class TableMaintenance {
   private static final long MIN_EXCHANGE_INTERVAL_MILLIS = 250;
-  private static final long MAX_EXCHANGE_INTERVAL_MILLIS = 6_000;
+  private static final long MAX_EXCHANGE_INTERVAL_MILLIS = 12_000;
   private static final int EXCHANGE_PEER_COUNT = 8;
   private static final long BUCKET_CHECK_INTERVAL_MILLIS = 60_000;
   private static final int MIN_BUCKET_ENTRY_COUNT = 4;
@@ -113,10 +112,8 @@ final class TableMaintenance {
   private void fillSparseBuckets() {
     for (int index = 0; index < table.estimateDepth(RoutingTable.NEIGHBOR_COUNT / 2); index++) {
       if (table.countBucketEntries(index) < MIN_BUCKET_ENTRY_COUNT) {
-        long minDistance = Shards.POSITION_LIMIT >>> (index + 1);
-        long distance = minDistance | (environment.random().nextLong() & (minDistance - 1));
         Lookup lookup =
-            lookups.createLookup(table.getOwnPosition() ^ distance, MIN_BUCKET_ENTRY_COUNT);
+            lookups.createLookup(table.drawBucketPosition(index), MIN_BUCKET_ENTRY_COUNT);
         lookup.addTableSeeds();
         lookup.start(results -> {});
       }

@@ -40,7 +40,10 @@ public final class TimestampFilter {
     clock.raiseHorizon(storedTimestamp / 1_000);
   }
 
-  /** Returns true, and tells the sender the network time, if {@code message} is too far ahead. */
+  /**
+   * Returns whether {@code message} is too far ahead. A sender that gets no reply asks for routes,
+   * and learns the network time with them.
+   */
   public boolean rejectMessage(Peer sender, Message message) {
     long millis = findHighestTimestamp(message) / 1_000;
     if (millis == 0) {
@@ -48,7 +51,6 @@ public final class TimestampFilter {
     }
     if (millis > Math.max(clock.getMillis(), clock.getHorizonMillis()) + MAX_LEAD_MILLIS) {
       context.countEvent("timestamps_rejected");
-      context.send(sender, Message.newBuilder().setRejectedAtMillis(clock.getMillis()));
       return true;
     }
     // Whatever one owner admits, all must admit once the horizon has reached them.

@@ -7,12 +7,21 @@ import org.quorate.protocol.runtime.Scheduler;
 public final class Availability {
   private static final long MAX_SYNC_DELAY_MILLIS = 4_000;
 
+  /** A disk that has stalled recovers only once no sync takes this long. */
+  private static final long SLOW_SYNC_MILLIS = 1_000;
+
+  private static final long RECOVERY_MILLIS = 3_000;
+
+  /** A node takes new shards only after its disk has kept up for this long. */
+  private static final long PROBATION_MILLIS = 20_000;
+
   /** Without this delay, a node that has just freed space would get the same shard back at once. */
   private static final long DISK_LIMIT_COOLDOWN_MILLIS = 600_000;
 
   private final NodeStore store;
   private final Scheduler scheduler;
   private long cooldownEndMillis = Long.MIN_VALUE;
+  private long slowSyncMillis = Long.MIN_VALUE / 2;
   private boolean isDrainRequested;
   private boolean isLeaving;
 
@@ -33,13 +42,41 @@ public final class Availability {
     return store.getSyncDelayMillis() > MAX_SYNC_DELAY_MILLIS;
   }
 
+  /** Returns whether the disk is stalled, or has been and has not kept up since. */
+  boolean isDiskFailing() {
+    return isDiskStalled() || scheduler.getMonotonicMillis() - slowSyncMillis < RECOVERY_MILLIS;
+  }
+
+  /** Returns whether this node can store new data. */
+  boolean isWritable() {
+    return !isDiskStalled() && !store.exceedsDiskLimit();
+  }
+
+  /** Returns whether this node offers to own more shards. */
+  boolean acceptsShards() {
+    return !isDraining() && !isOnProbation();
+  }
+
+  /** Tests a disk that has stalled, because a node without shards has nothing else to sync. */
+  void handleTick() {
+    if (isDiskStalled() || (isOnProbation() && store.getSyncDelayMillis() > SLOW_SYNC_MILLIS)) {
+      slowSyncMillis = scheduler.getMonotonicMillis();
+    } else if (isOnProbation() && store.getSyncDelayMillis() == 0) {
+      store.sync(() -> {});
+    }
+  }
+
+  private boolean isOnProbation() {
+    return scheduler.getMonotonicMillis() - slowSyncMillis < PROBATION_MILLIS;
+  }
+
   /** Returns whether this node asks to be replaced. */
   public boolean isDraining() {
     long nowMillis = scheduler.getMonotonicMillis();
     if (store.exceedsDiskLimit()) {
       cooldownEndMillis = nowMillis + DISK_LIMIT_COOLDOWN_MILLIS;
     }
-    return isDrainRequested || isDiskStalled() || nowMillis < cooldownEndMillis;
+    return isDrainRequested || isDiskFailing() || nowMillis < cooldownEndMillis;
   }
 
   boolean isLeaving() {

@@ -2,8 +2,11 @@ package org.quorate.node.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.dht.PeerDirectory;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
@@ -16,8 +19,19 @@ import org.quorate.protocol.wire.Successors;
  */
 final class HandoffDriver implements StagingRound.Listener {
   private static final long RANK_DELAY_MILLIS = 6_000;
+
+  /**
+   * Only the first owners move a healthy shard: they know its surroundings, and one cut link leaves
+   * one.
+   */
+  private static final int MOVING_RANK_COUNT = 3;
+
   private static final long RETRY_MILLIS = 2_000;
-  private static final long LOOKUP_INTERVAL_MILLIS = 120_000;
+  private static final long LOOKUP_INTERVAL_MILLIS = 300_000;
+
+  /** A move or split waits for an overload to end, but not for good: it may be what ends it. */
+  private static final long OVERLOAD_DELAY_MILLIS = 120_000;
+
   private static final long PLAN_INTERVAL_MILLIS = 2_000;
   private static final long MAX_WATERMARK_RETRY_MILLIS = 60_000;
 
@@ -30,18 +44,21 @@ final class HandoffDriver implements StagingRound.Listener {
   private boolean isRunning;
   private boolean isClosed;
   private boolean isAtTarget;
+  private boolean hasDraft;
   private long neededSinceMillis = Long.MAX_VALUE;
   private long nextPlanMillis;
+  private long plannedInputHash;
+
   private long nextLookupMillis;
   private long nextWatermarkMillis;
   private HandoffPlanner.@Nullable Plan plan;
   private Runnable stopPhase = () -> {};
 
-  HandoffDriver(ShardContext context, Role role, RetentionClock retention) {
+  HandoffDriver(ShardContext context, Role role, RetentionClock retention, HandoffPlanner planner) {
     this.retention = retention;
     this.context = context;
     this.role = role;
-    this.planner = new HandoffPlanner(context, role);
+    this.planner = planner;
     this.sweep = new RetentionSweep(context, role);
     long nowMillis = context.getMonotonicMillis();
     nextPlanMillis = nowMillis;
@@ -57,7 +74,7 @@ final class HandoffDriver implements StagingRound.Listener {
     return isAtTarget;
   }
 
-  HandoffPlanner.Size estimateSize() {
+  SplitRule.Size estimateSize() {
     return planner.estimateSize();
   }
 
@@ -67,35 +84,80 @@ final class HandoffDriver implements StagingRound.Listener {
     sweep.close();
   }
 
-  /** Checks whether a handoff is due; {@code mayStart} is false while too many others run. */
-  void handleTick(boolean mayStart) {
+  /**
+   * Checks whether a handoff is due.
+   *
+   * @param mayRepair false while too many handoffs run to start any
+   * @param mayMove false while too many run to start one for a healthy shard
+   */
+  void handleTick(boolean mayRepair, boolean mayMove) {
     long nowMillis = context.getMonotonicMillis();
+    isAtTarget &= planner.hasFinalOwners();
     if (isRunning || nowMillis < nextPlanMillis) {
       return;
     }
     int rank = computeRank();
-    nextPlanMillis = rank == 0 ? nowMillis : nowMillis + PLAN_INTERVAL_MILLIS;
     if (rank == 0 && nowMillis >= nextWatermarkMillis) {
       sweep.startIfDue();
     }
-    isAtTarget =
-        planner.createPlan(context.directory().getClosestEligiblePeers(planner.getPoint()), false)
-            == null;
-    boolean isNeeded = !isAtTarget || (rank == 0 && isWatermarkDue());
-    neededSinceMillis = isNeeded ? Math.min(neededSinceMillis, nowMillis) : Long.MAX_VALUE;
+    boolean isForced = rank == 0 && isWatermarkDue();
+    boolean isLookupDue = rank == 0 && nowMillis >= nextLookupMillis;
+    if (rank >= MOVING_RANK_COUNT && planner.hasFinalOwners()) {
+      isAtTarget = true;
+      neededSinceMillis = Long.MAX_VALUE;
+      return;
+    }
+    if (isAtTarget
+        && !hasDraft
+        && !isForced
+        && !isLookupDue
+        && plannedInputHash == planner.computeInputHash()) {
+      return;
+    }
+    nextPlanMillis = rank == 0 ? nowMillis : nowMillis + PLAN_INTERVAL_MILLIS;
+    HandoffPlanner.Plan draft = draftPlan(rank, isForced);
     boolean isDue =
-        isNeeded
-            ? nowMillis - neededSinceMillis >= rank * RANK_DELAY_MILLIS
-            : rank == 0 && nowMillis >= nextLookupMillis;
+        draft == null
+            ? isLookupDue && mayMove
+            : nowMillis - neededSinceMillis >= computeDelayMillis(draft, rank)
+                && (draft.isRepair() ? mayRepair : mayMove)
+                && planner.isFeasible(draft);
     if (isDue
-        && mayStart
         && role.countActivatedOwners() >= role.getQuorumSize()
-        && !context.availability().isDiskStalled()) {
+        && FailureDetector.countSpareOwners(role) >= 0
+        && !context.availability().isDiskFailing()) {
       isRunning = true;
       nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
       reportFailedOwners();
-      context.directory().findClosestEligiblePeers(planner.getPoint(), this::handleLookup);
+      context
+          .directory()
+          .findClosestEligiblePeers(
+              planner.getPoint(),
+              draft == null ? ImmutableList.of() : draft.newOwners(),
+              this::handleLookup);
     }
+  }
+
+  /** Plans with the peers of the local table, which a lookup has yet to confirm. */
+  private HandoffPlanner.@Nullable Plan draftPlan(int rank, boolean isForced) {
+    // Each owner knows other distant peers, so only the first looks among them.
+    int candidateCount = rank == 0 ? PeerDirectory.CANDIDATE_COUNT : PeerDirectory.LOOKUP_SIZE;
+    long nowMillis = context.getMonotonicMillis();
+    plannedInputHash = planner.computeInputHash();
+    HandoffPlanner.Plan draft =
+        planner.createPlan(
+            context.directory().getClosestEligiblePeers(planner.getPoint(), candidateCount),
+            isForced);
+    hasDraft = draft != null;
+    isAtTarget = (draft == null || rank > 0) && planner.hasFinalOwners();
+    neededSinceMillis = draft == null ? Long.MAX_VALUE : Math.min(neededSinceMillis, nowMillis);
+    return draft;
+  }
+
+  private long computeDelayMillis(HandoffPlanner.Plan draft, int rank) {
+    boolean isPostponed =
+        !draft.isRepair() && Iterables.any(role.views, view -> view.health.isOverloaded());
+    return rank * RANK_DELAY_MILLIS + (isPostponed ? OVERLOAD_DELAY_MILLIS : 0);
   }
 
   private void handleLookup(List<PeerInfo> closest) {
@@ -104,7 +166,6 @@ final class HandoffDriver implements StagingRound.Listener {
     }
     plan = planner.createPlan(closest, isWatermarkDue());
     if (plan == null) {
-      isAtTarget = true;
       neededSinceMillis = Long.MAX_VALUE;
       retryLater();
       return;
@@ -190,7 +251,7 @@ final class HandoffDriver implements StagingRound.Listener {
   private int computeRank() {
     int rank = 0;
     for (Role.OwnerView view : role.views.subList(0, role.getOwnerIndex())) {
-      rank += view.isActivated() && !view.isFailed() && !view.isDraining ? 1 : 0;
+      rank += view.isActivated() && !view.isFailed() && !view.health.isDraining() ? 1 : 0;
     }
     return rank;
   }

@@ -1,6 +1,8 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.state.Region;
-import org.quorate.node.state.RowTotals;
+import org.quorate.node.shard.OwnerSelection.Candidate;
+import org.quorate.node.shard.OwnerSelection.Health;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -21,44 +23,44 @@ import org.quorate.protocol.wire.Successors;
 
 /** Works out whether one active role needs a successor, and which. */
 final class HandoffPlanner {
-
-  private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
-  private static final int MIN_SPLIT_RECORD_COUNT = 16;
-  private static final long SPLIT_REQUESTS_PER_SECOND = 4_000;
-
-  /** A split adds load at first, so it is not worth it for a burst such as an import. */
-  private static final int SPLIT_BUSY_SAMPLE_COUNT = 12;
-
-  private static final long BUSY_REQUESTS_PER_SECOND = 1_000;
-  private static final int BUSY_SPLIT_SIZE_FACTOR = 4;
   private static final long EXCLUSION_MILLIS = 20_000;
   private static final int MAX_CACHED_PEER_COUNT = 64;
+
+  /** A peer is no newcomer after this many eligibility delays: 20 minutes by default. */
+  private static final int PROVEN_DELAY_FACTOR = 40;
 
   /**
    * Proposed successors, with the predecessor's watermarks.
    *
    * @param mustCopy the peers that have to finish their copy before the successors are chosen
    * @param skipped the owners that are kept only to fill the configuration
+   * @param newOwners the peers that are not owners yet
+   * @param isRepair whether it concerns an owner that is not live or has restarted
    */
-  record Plan(Successors successors, Set<ByteString> mustCopy, Set<ByteString> skipped) {}
-
-  /** Estimates for the users' records of a shard. */
-  record Size(long recordCount, long byteCount) {}
+  record Plan(
+      Successors successors,
+      Set<ByteString> mustCopy,
+      Set<ByteString> skipped,
+      List<Peer> newOwners,
+      boolean isRepair) {}
 
   private record Located(Peer peer, long position) {}
 
   private final ShardContext context;
   private final Role role;
+  private final FailureDetector detector;
+  private final Capacity capacity;
+  private final SplitRule splits;
   private final long point;
   private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
-  private Size size = new Size(0, 0);
-  private long sampledMillis = Long.MIN_VALUE / 2;
-  private long sampledRequestCount;
-  private long requestsPerSecond;
-  private int busySampleCount;
+  private boolean isWaitingForNewcomers;
+  private long quorumLostMillis = Long.MIN_VALUE / 2;
 
-  HandoffPlanner(ShardContext context, Role role) {
+  HandoffPlanner(ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
+    this.detector = detector;
+    this.capacity = capacity;
+    this.splits = new SplitRule(context, role);
     this.context = context;
     this.role = role;
     this.point = Shards.computePoint(role.getShard());
@@ -80,148 +82,227 @@ final class HandoffPlanner {
    * @param isForced asks for a plan even if the owners stay the same
    */
   @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
-    List<OwnerSelection.Candidate> owners = describeOwners();
-    List<OwnerSelection.Candidate> candidates = new ArrayList<>(owners);
-    int peersInShard = 0;
+    List<Candidate> owners = describeOwners();
+    List<Candidate> candidates = new ArrayList<>(owners);
+    List<Candidate> outsiders = describeOutsiders(closest);
+    long failedMillis = measureFailure(owners);
+    if (!isInGrace(owners, failedMillis)) {
+      candidates.addAll(outsiders);
+    }
+    long provenMillis =
+        LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
+    List<Candidate> selected =
+        new OwnerSelection(candidates, provenMillis).selectOwners(failedMillis);
+    boolean isHealthy = Iterables.all(owners, Candidate::isLive);
+    boolean isRenamed = Iterables.any(owners, this::isRenamed);
+    boolean isSame =
+        selected.size() == owners.size() && Iterables.all(selected, Candidate::isOwner);
+    isWaitingForNewcomers =
+        isSame && !selected.equals(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
+    // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
+    boolean maySplit =
+        isHealthy
+            && (isSame
+                || (selected.size() == owners.size()
+                    && countInShard(owners) >= role.getQuorumSize()));
+    if (maySplit && isSplitDue(candidates)) {
+      return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
+    }
+    return isForced || role.isOpenRequested || !isSame || isRenamed
+        ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
+        : null;
+  }
+
+  /** Returns whether every owner is live under its name, and no change is pending. */
+  boolean hasFinalOwners() {
+    if (FailureDetector.countSpareOwners(role) < 0) {
+      quorumLostMillis = context.getMonotonicMillis();
+    }
+    for (int index = 0; index < role.views.size(); index++) {
+      if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
+        return false;
+      }
+    }
+    return !isWaitingForNewcomers
+        && !role.isOpenRequested
+        && FailureDetector.countSpareOwners(role) >= 0;
+  }
+
+  /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
+  long computeInputHash() {
+    long hash = 31 * context.directory().getOfferChangeCount() + context.directory().getNodeCount();
+    hash = 31 * hash + splits.countChangedSamples();
+    for (int index = 0; index < role.views.size(); index++) {
+      hash = 2 * hash + (isSurplus(index) ? 1 : 0);
+    }
+    return hash;
+  }
+
+  /** Returns whether every owner that {@code plan} relies on is answering this node. */
+  boolean isFeasible(Plan plan) {
+    for (int index = 0; index < role.views.size(); index++) {
+      if (role.views.get(index).health.isDoubted()
+          && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  SplitRule.Size estimateSize() {
+    return splits.estimateSize();
+  }
+
+  private boolean isSplitDue(List<Candidate> candidates) {
+    return (!isWaitingForNewcomers
+            && Capacity.isOversized(role.getShard(), context.directory().getNodeCount()))
+        || splits.isSplitDue(countInShard(candidates), candidates.size());
+  }
+
+  /** Time without a quorum does not count, because the owners that were cut off return together. */
+  private long measureFailure(List<Candidate> owners) {
+    long failedMillis = 0;
+    for (int index = 0; index < owners.size(); index++) {
+      if (owners.get(index).health() == Health.FAILED && index != role.getOwnerIndex()) {
+        failedMillis =
+            Math.max(
+                failedMillis, role.views.get(index).health.getUselessMillis(detector.getTick()));
+      }
+    }
+    return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
+  }
+
+  /** Returns whether failed owners get time to return: one of 7, or any after a lost quorum. */
+  private boolean isInGrace(List<Candidate> owners, long failedMillis) {
+    int reliableCount = 0;
+    for (int index = 0; index < owners.size(); index++) {
+      reliableCount +=
+          owners.get(index).isLive() && !role.views.get(index).health.isDoubted() ? 1 : 0;
+    }
+    return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
+        && ((failedMillis < OwnerSelection.GRACE_MILLIS && reliableCount == Shards.OWNER_COUNT - 1)
+            || context.getMonotonicMillis() - quorumLostMillis < OwnerSelection.GRACE_MILLIS / 2);
+  }
+
+  private int countInShard(List<Candidate> peers) {
+    return Iterables.size(
+        Iterables.filter(
+            peers, peer -> Shards.containsPosition(role.getShard(), peer.distance() ^ point)));
+  }
+
+  private List<Candidate> describeOutsiders(List<PeerInfo> closest) {
+    List<Candidate> outsiders = new ArrayList<>();
     for (PeerInfo info : closest) {
       Located located = locatePeer(info.getPeer());
-      peersInShard += Shards.containsPosition(role.getShard(), located.position()) ? 1 : 0;
       int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), located.peer());
       if (ownerIndex >= 0 && role.views.get(ownerIndex).isFailed()) {
         // An owner that moved and lost its store knows no co-owner to tell its new address.
         context.addresses().recordAddress(role.getOwners().get(ownerIndex), located.peer());
       } else if (ownerIndex < 0 && !isExcluded(located.peer())) {
-        candidates.add(
-            new OwnerSelection.Candidate(
+        outsiders.add(
+            new Candidate(
                 located.peer(),
                 info.getIncarnation(),
                 located.position() ^ point,
-                OwnerSelection.Health.LIVE,
-                /* isOwner= */ false));
+                Health.LIVE,
+                /* isOwner= */ false,
+                info.getUptimeSeconds() * 1_000L,
+                !capacity.hasRoom(info, role.getShard())));
       }
     }
-    List<OwnerSelection.Candidate> selected = OwnerSelection.selectOwners(candidates);
-    boolean isHealthy =
-        Iterables.all(owners, owner -> owner.health() == OwnerSelection.Health.LIVE);
-    boolean isSame = selected.size() == owners.size() && selected.containsAll(owners);
-    // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
-    boolean maySplitFirst =
-        isHealthy && selected.size() == owners.size() && hasQuorumInShard(owners);
-    if ((isSame || maySplitFirst) && isSplitDue(peersInShard, candidates.size())) {
-      return buildPlan(owners, 2 * role.getShard(), 2 * role.getShard() + 1);
-    }
-    return isForced || role.isOpenRequested || !isSame || Iterables.any(owners, this::isRenamed)
-        ? buildPlan(selected, role.getShard())
-        : null;
+    return outsiders;
   }
 
-  /** Returns the size at the latest sample. */
-  Size estimateSize() {
-    long nowMillis = context.getMonotonicMillis();
-    if (nowMillis - sampledMillis < SAMPLE_INTERVAL_MILLIS) {
-      return size;
-    }
-    requestsPerSecond =
-        (role.getRequestCount() - sampledRequestCount) * 1_000 / (nowMillis - sampledMillis);
-    busySampleCount = requestsPerSecond > SPLIT_REQUESTS_PER_SECOND ? busySampleCount + 1 : 0;
-    sampledRequestCount = role.getRequestCount();
-    sampledMillis = nowMillis;
-    RowTotals totals =
-        context
-            .rows()
-            .getTable()
-            .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
-    size = new Size(totals.getRowCount(), totals.getByteCount());
-    return size;
-  }
-
-  private boolean hasQuorumInShard(List<OwnerSelection.Candidate> owners) {
-    int insideCount = 0;
-    for (OwnerSelection.Candidate owner : owners) {
-      insideCount += Shards.containsPosition(role.getShard(), owner.distance() ^ point) ? 1 : 0;
-    }
-    return insideCount >= role.getQuorumSize();
-  }
-
-  private boolean isSplitDue(int peersInShard, int candidateCount) {
-    if (Shards.getDepth(role.getShard()) == Shards.MAX_DEPTH) {
-      return false;
-    }
-    if (peersInShard > Shards.OWNER_COUNT) {
-      return true;
-    }
-    if (estimateSize().recordCount() < MIN_SPLIT_RECORD_COUNT) {
-      return false;
-    }
-    // Staging scans the shard and copies its changes from every owner, so it avoids busy times.
-    int sizeFactor = requestsPerSecond > BUSY_REQUESTS_PER_SECOND ? BUSY_SPLIT_SIZE_FACTOR : 1;
-    // A split for load helps only where the children can get different owners.
-    return size.byteCount() / sizeFactor > context.genesis().getSplitBytes()
-        || (busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT
-            && candidateCount > Shards.OWNER_COUNT
-            && role.getShard() != Shards.ROOT
-            && peersInShard >= 2);
-  }
-
-  private List<OwnerSelection.Candidate> describeOwners() {
-    List<OwnerSelection.Candidate> owners = new ArrayList<>();
+  private List<Candidate> describeOwners() {
+    List<Candidate> owners = new ArrayList<>();
     for (int index = 0; index < role.views.size(); index++) {
       Role.OwnerView view = role.views.get(index);
       Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
-      if (index == role.getOwnerIndex()) {
-        view.incarnation = context.lineage().getIncarnation();
-        view.isDraining = context.availability().isDraining();
-        view.isLeaving = context.availability().isLeaving();
-      }
-      OwnerSelection.Health health = OwnerSelection.Health.LIVE;
-      if (view.isLeaving) {
-        health = OwnerSelection.Health.LEAVING;
-      } else if (view.isFailed()) {
-        health = OwnerSelection.Health.FAILED;
-      } else if (view.isDraining || isExcluded(located.peer())) {
-        health = OwnerSelection.Health.DRAINING;
-      }
+      Health health = classifyOwner(index);
       // A silent owner keeps its name: the last process heard may have been a copy of it.
-      boolean isSilent = view.isFailed();
+      boolean keepsName = health == Health.FAILED || view.isFailed();
       owners.add(
-          new OwnerSelection.Candidate(
-              isSilent ? located.peer() : context.addresses().resolveAddress(located.peer()),
-              isSilent ? role.getConfiguration().getIncarnations(index) : view.incarnation,
+          new Candidate(
+              keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
+              keepsName ? role.getConfiguration().getIncarnations(index) : getIncarnation(index),
               located.position() ^ point,
               health,
-              /* isOwner= */ true));
+              /* isOwner= */ true,
+              index == role.getOwnerIndex()
+                  ? context.directory().getSelf().getUptimeSeconds() * 1_000L
+                  : view.health.getUptimeMillis(detector.getTick()),
+              isSurplus(index)
+                  && !Capacity.isOversized(role.getShard(), context.directory().getNodeCount())));
     }
     return owners;
   }
 
-  /** Returns whether a live owner is suspended, or has a new incarnation or address. */
-  private boolean isRenamed(OwnerSelection.Candidate owner) {
-    int index = Configurations.findOwnerIndex(role.getOwners(), owner.peer());
-    return index >= 0
-        && owner.health() == OwnerSelection.Health.LIVE
-        && (owner.incarnation() != role.getConfiguration().getIncarnations(index)
-            || role.views.get(index).phase == RolePhase.ROLE_SUSPENDED
-            || !owner.peer().equals(role.getOwners().get(index)));
+  private Health classifyOwner(int index) {
+    boolean isSelf = index == role.getOwnerIndex();
+    PeerHealth health = role.views.get(index).health;
+    if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
+      return Health.LEAVING;
+    }
+    if (detector.hasFailed(role, index)) {
+      return Health.FAILED;
+    }
+    boolean cannotRejoin = isRenamed(index) && isExcluded(role.getOwners().get(index));
+    return cannotRejoin || (isSelf ? context.availability().isDraining() : health.isDraining())
+        ? Health.DRAINING
+        : Health.LIVE;
   }
 
-  private Plan buildPlan(List<OwnerSelection.Candidate> owners, long... shards) {
+  private boolean isSurplus(int index) {
+    return index == role.getOwnerIndex()
+        ? capacity.getSurplusShard() == role.getShard()
+        : role.views.get(index).isSurplus;
+  }
+
+  private long getIncarnation(int index) {
+    return index == role.getOwnerIndex()
+        ? context.lineage().getIncarnation()
+        : role.views.get(index).incarnation;
+  }
+
+  private boolean isRenamed(Candidate peer) {
+    return peer.isOwner()
+        && peer.isLive()
+        && isRenamed(Configurations.findOwnerIndex(role.getOwners(), peer.peer()));
+  }
+
+  /** Returns whether an answering owner is suspended, or has a new incarnation or address. */
+  private boolean isRenamed(int index) {
+    Role.OwnerView view = role.views.get(index);
+    Peer named = role.getOwners().get(index);
+    return !view.isFailed()
+        && (getIncarnation(index) != role.getConfiguration().getIncarnations(index)
+            || view.phase == RolePhase.ROLE_SUSPENDED
+            || !context.addresses().resolveAddress(named).equals(named));
+  }
+
+  private Plan buildPlan(List<Candidate> owners, boolean isRepair, long... shards) {
+    List<Peer> newOwners =
+        ImmutableList.copyOf(
+            Iterables.transform(
+                Iterables.filter(owners, owner -> !owner.isOwner()), Candidate::peer));
+    // Such a plan may drop a running owner or raise the quorum, so no other owner may be dead.
+    boolean needsAll =
+        owners.size() != role.views.size()
+            || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
         role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();
-    for (OwnerSelection.Candidate owner : owners) {
+    for (Candidate owner : owners) {
       route.addOwners(owner.peer().encode());
       configuration.addIncarnations(owner.incarnation());
-      // A configuration never shrinks back, so it grows only with owners that show they are live.
-      boolean isGrowth =
-          owners.size() > role.views.size() && owner.health() == OwnerSelection.Health.LIVE;
       // Every incarnation that is new to the configuration shows that it runs and has a copy.
       boolean isNew = !role.getConfiguration().getIncarnationsList().contains(owner.incarnation());
-      if (isNew || isRenamed(owner) || isGrowth) {
+      if (isNew || isRenamed(owner) || (needsAll && owner.isLive())) {
         mustCopy.add(owner.peer().publicKey());
-      } else if (owner.health() == OwnerSelection.Health.FAILED) {
+      } else if (owner.health() == Health.FAILED) {
         skipped.add(owner.peer().publicKey());
       }
     }
@@ -229,7 +310,7 @@ final class HandoffPlanner {
     for (long shard : shards) {
       successors.addConfigurations(configuration.setRoute(route.setShard(shard)).build());
     }
-    return new Plan(successors.build(), mustCopy, skipped);
+    return new Plan(successors.build(), mustCopy, skipped, newOwners, isRepair);
   }
 
   private boolean isExcluded(Peer peer) {

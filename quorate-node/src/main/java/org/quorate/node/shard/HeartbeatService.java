@@ -3,12 +3,15 @@ package org.quorate.node.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Booleans;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -22,36 +25,42 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 
 /**
- * Exchanges phases and write marks with co-owners, detects their failure, spreads handoffs to those
- * who missed them, and retires roles whose successors are active.
+ * Exchanges phases and write marks with co-owners, feeds the {@link FailureDetector}, spreads
+ * handoffs to those who missed them, and retires roles whose successors are active.
  */
 final class HeartbeatService {
-  /** An owner that leaves this many probes unanswered, one per tick, has failed. */
-  static final int MAX_UNANSWERED_PROBE_COUNT = 8;
+  /** Marks are exchanged this often while they change, to narrow the undetectable rollback. */
+  private static final int BUSY_INTERVAL_TICKS = 2;
 
-  private static final long IDLE_INTERVAL_MILLIS = 4_000;
+  /** An idle node takes its co-owners in turn. The first that misses it tells the others. */
+  private static final int IDLE_TURN_TICKS = 4;
 
-  /** Marks are exchanged more often while they change, to narrow the undetectable rollback. */
-  private static final long BUSY_INTERVAL_MILLIS = 1_000;
+  private static final int MAX_IDLE_INTERVAL_TICKS = 28;
 
-  private static final long MAX_SILENCE_MILLIS = IDLE_INTERVAL_MILLIS + 1_200;
-  private static final int FAILED_OWNER_PROBE_TICKS = 4;
+  /** A change of state is sent for this long, in case a heartbeat is lost. */
+  private static final int REPEAT_TICKS = 4;
+
   private static final int LOOKUP_TICKS = 10;
 
   private final ShardContext context;
   private final RoleTable roles;
   private final RoleResumer resumer;
+  private final FailureDetector detector;
+  private final Capacity capacity;
   private final CoalescedTask announcement;
 
   /** For each successor of a sealed role, the indexes of the owners known to be active. */
   private final Map<RoleId, BitSet> activeSuccessorOwners = new HashMap<>();
 
-  private long tickCount;
-  private long broadcastMillis = Long.MIN_VALUE / 2;
+  private long broadcastTick;
   private long broadcastSequence;
-  private boolean wasDraining;
+  private int broadcastState;
+  private long busyUntilTick;
 
-  HeartbeatService(ShardContext context, RoleResumer resumer) {
+  HeartbeatService(
+      ShardContext context, RoleResumer resumer, FailureDetector detector, Capacity capacity) {
+    this.detector = detector;
+    this.capacity = capacity;
     this.context = context;
     this.roles = context.roles();
     this.resumer = resumer;
@@ -59,7 +68,7 @@ final class HeartbeatService {
         new CoalescedTask(
             context.peer().environment().scheduler(),
             0,
-            () -> sendHeartbeats(/* isBroadcast= */ true, /* isTick= */ false));
+            () -> sendHeartbeats(/* isBroadcast= */ true, ImmutableList.of()));
   }
 
   /** Tells the co-owners soon, after a role has changed. */
@@ -68,23 +77,30 @@ final class HeartbeatService {
   }
 
   void handleTick() {
-    tickCount++;
-    boolean isBusy = context.store().getSyncedSequence() != broadcastSequence;
-    boolean isBroadcast =
-        context.getMonotonicMillis() - broadcastMillis
-                >= (isBusy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS)
-            || wasDraining != context.availability().isDraining();
-    sendHeartbeats(isBroadcast, /* isTick= */ true);
+    List<PeerHealth> probed = detector.pollProbes();
+    long tick = detector.getTick();
+    int state = computeStateHash();
+    boolean hasChanged = state != broadcastState;
+    if (hasChanged || context.store().getSyncedSequence() != broadcastSequence) {
+      broadcastState = state;
+      broadcastSequence = context.store().getSyncedSequence();
+      busyUntilTick = tick + REPEAT_TICKS;
+    }
+    sendHeartbeats(
+        hasChanged || (tick <= busyUntilTick && tick - broadcastTick >= BUSY_INTERVAL_TICKS),
+        probed);
     for (Role role : roles.getRoles()) {
       retireIfObsolete(role);
-      if (tickCount % LOOKUP_TICKS == 0 && !role.state.getRetired()) {
+      if (tick % LOOKUP_TICKS == 0 && !role.state.getRetired()) {
         lookUpLostOwners(role);
       }
     }
   }
 
   void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
-    Heartbeat.Builder reply = Heartbeat.newBuilder().setIsReply(true);
+    Heartbeat.Builder reply =
+        Heartbeat.newBuilder().setIsReply(true).setProbeTick(heartbeat.getProbeTick());
+    PeerHealth health = null;
     for (Heartbeat.Entry entry : heartbeat.getEntriesList()) {
       Role role = roles.findRole(entry.getRole());
       int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), sender);
@@ -95,8 +111,9 @@ final class HeartbeatService {
         }
         reply.addEntries(answer);
       }
-      if (role != null && index >= 0) {
-        updateView(role, index, sender, heartbeat, entry);
+      if (role != null && index >= 0 && acceptSender(role, index, sender, heartbeat)) {
+        health = role.views.get(index).health;
+        updateView(role, index, heartbeat, entry);
       }
       sendMissedHandoff(sender, heartbeat, entry, role);
       if (role != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
@@ -107,8 +124,11 @@ final class HeartbeatService {
       }
       recordSuccessorPhase(sender, heartbeat, entry);
     }
+    if (health != null) {
+      health.recordHeartbeat(heartbeat, detector.getTick());
+    }
     if (heartbeat.getReplyRequested()) {
-      context.peer().send(sender, finishHeartbeat(reply));
+      sendHeartbeat(sender, reply);
     }
   }
 
@@ -117,20 +137,14 @@ final class HeartbeatService {
     roles.findOverlappingRoles(route.getShard()).forEach(this::retireIfObsolete);
   }
 
-  private void sendHeartbeats(boolean isBroadcast, boolean isTick) {
-    if (isBroadcast) {
-      broadcastMillis = context.getMonotonicMillis();
-      broadcastSequence = context.store().getSyncedSequence();
-      wasDraining = context.availability().isDraining();
-    }
+  private void sendHeartbeats(boolean isBroadcast, List<PeerHealth> probed) {
     Map<Peer, Heartbeat.Builder> heartbeats = new LinkedHashMap<>();
     for (Role role : roles.getRoles()) {
       for (int index = 0; index < role.views.size(); index++) {
-        if (index == role.getOwnerIndex()) {
-          continue;
-        }
-        boolean isProbe = isProbeDue(role, role.views.get(index), isTick);
-        if (isProbe || isBroadcast) {
+        PeerHealth health = role.views.get(index).health;
+        boolean isProbe = probed.contains(health);
+        if (index != role.getOwnerIndex()
+            && (isProbe || isBroadcast || health.heartbeatDueTick <= detector.getTick())) {
           addEntry(heartbeats, role.getOwners().get(index), role.id, isProbe);
         }
       }
@@ -146,28 +160,41 @@ final class HeartbeatService {
         }
       }
     }
-    heartbeats.forEach(
-        (owner, heartbeat) -> context.peer().send(owner, finishHeartbeat(heartbeat)));
+    scheduleHeartbeats(isBroadcast);
+    heartbeats.forEach(this::sendHeartbeat);
   }
 
-  private boolean isProbeDue(Role role, Role.OwnerView view, boolean isTick) {
-    if (view.isFailed()) {
-      return isTick && tickCount % FAILED_OWNER_PROBE_TICKS == 0;
+  private void scheduleHeartbeats(boolean isBroadcast) {
+    long tick = detector.getTick();
+    int peerCount = detector.getPeers().size();
+    int intervalTicks = Math.min(peerCount * IDLE_TURN_TICKS, MAX_IDLE_INTERVAL_TICKS);
+    int turn = 0;
+    for (PeerHealth health : detector.getPeers()) {
+      if (isBroadcast) {
+        int offsetTicks =
+            tick + BUSY_INTERVAL_TICKS <= busyUntilTick ? 0 : turn++ * intervalTicks / peerCount;
+        health.heartbeatDueTick = tick + BUSY_INTERVAL_TICKS + offsetTicks;
+      } else if (health.heartbeatDueTick <= tick) {
+        health.heartbeatDueTick = tick + intervalTicks;
+      }
     }
-    boolean isProbeDue =
-        !role.holdsState()
-            || !view.isActivated()
-            || context.getMonotonicMillis() - view.heardMillis > getMaxSilenceMillis(view);
-    if (isProbeDue && isTick) {
-      view.unansweredProbeCount++;
+    if (isBroadcast) {
+      broadcastTick = tick;
     }
-    return isProbeDue;
   }
 
-  /** Overload lengthens the measured round trips, which restores the limit of an idle owner. */
-  private long getMaxSilenceMillis(Role.OwnerView view) {
-    long busyMillis = BUSY_INTERVAL_MILLIS + 2 * context.peer().getSlowRoundTripMillis();
-    return view.isBusy ? Math.min(busyMillis, MAX_SILENCE_MILLIS) : MAX_SILENCE_MILLIS;
+  /** Covers what the co-owners have to learn at once, apart from the phases of roles. */
+  private int computeStateHash() {
+    int hash =
+        Objects.hash(
+            context.availability().isDraining(),
+            context.availability().isDiskFailing(),
+            detector.isSelfOverloaded(),
+            capacity.getSurplusShard());
+    for (PeerHealth health : detector.getPeers()) {
+      hash = 31 * hash + Booleans.countTrue(health.isDoubted(), health.isSuspected());
+    }
+    return hash;
   }
 
   private void addEntry(
@@ -180,7 +207,7 @@ final class HeartbeatService {
             context.addresses().resolveAddress(owner), unused -> Heartbeat.newBuilder());
     heartbeat.addEntries(createEntry(id, heartbeat));
     if (isProbe) {
-      heartbeat.setReplyRequested(true);
+      heartbeat.setReplyRequested(true).setProbeTick(detector.getTick());
     }
   }
 
@@ -189,20 +216,33 @@ final class HeartbeatService {
     if (role == null || !role.getOwners().get(role.getOwnerIndex()).equals(roles.getSelf())) {
       heartbeat.setMovedTo(roles.getSelf().encode());
     }
-    return Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getPhase(id));
+    Heartbeat.Entry.Builder entry =
+        Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getPhase(id));
+    if (role != null) {
+      FailureDetector.describeOwners(
+          role, entry.setSurplus(capacity.getSurplusShard() == id.getShard()));
+    }
+    return entry;
   }
 
-  private Message.Builder finishHeartbeat(Heartbeat.Builder heartbeat) {
-    return Message.newBuilder()
-        .setHeartbeat(
-            heartbeat
-                .setMark(context.lineage().getCurrentMark())
-                .setDraining(context.availability().isDraining())
-                .setLeaving(context.availability().isLeaving()));
+  private void sendHeartbeat(Peer recipient, Heartbeat.Builder heartbeat) {
+    PeerHealth health = detector.findPeer(recipient);
+    heartbeat
+        .setMark(context.lineage().getCurrentMark())
+        .setDraining(context.availability().isDraining())
+        .setLeaving(context.availability().isLeaving())
+        .setDiskFailing(context.availability().isDiskFailing())
+        .setOverloaded(detector.isSelfOverloaded())
+        .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
+        .setNextTickCount(
+            health == null
+                ? IDLE_TURN_TICKS
+                : (int) Math.max(0, health.heartbeatDueTick - detector.getTick()));
+    context.peer().send(recipient, Message.newBuilder().setHeartbeat(heartbeat));
   }
 
-  private void updateView(
-      Role role, int index, Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry) {
+  /** Records the address of {@code sender}, unless another process with its key is answering. */
+  private boolean acceptSender(Role role, int index, Peer sender, Heartbeat heartbeat) {
     Role.OwnerView view = role.views.get(index);
     Peer current = context.addresses().resolveAddress(role.getOwners().get(index));
     Peer claimed =
@@ -213,11 +253,17 @@ final class HeartbeatService {
     long incarnation = heartbeat.getMark().getIncarnation();
     if (!claimed.equals(current)) {
       // Two copies of one data directory may be running. The one that is answering keeps its role.
-      if (incarnation != view.incarnation && view.isActivated() && view.unansweredProbeCount < 3) {
-        return;
+      if (incarnation != view.incarnation && view.isActivated() && !view.health.isDoubted()) {
+        return false;
       }
       context.addresses().recordAddress(role.getOwners().get(index), claimed);
     }
+    return true;
+  }
+
+  private void updateView(Role role, int index, Heartbeat heartbeat, Heartbeat.Entry entry) {
+    Role.OwnerView view = role.views.get(index);
+    long incarnation = heartbeat.getMark().getIncarnation();
     // Phases only advance within an incarnation, so an earlier one comes from a delayed datagram.
     if (incarnation != view.incarnation || entry.getPhaseValue() > view.phase.getNumber()) {
       view.phase = entry.getPhase() == RolePhase.UNRECOGNIZED ? view.phase : entry.getPhase();
@@ -225,17 +271,13 @@ final class HeartbeatService {
       view.phase = RolePhase.ROLE_SUSPENDED;
     }
     view.incarnation = incarnation;
-    view.isDraining = heartbeat.getDraining();
-    view.isLeaving = heartbeat.getLeaving();
-    view.heardMillis = context.getMonotonicMillis();
-    view.unansweredProbeCount = 0;
-    view.isBusy = heartbeat.getMark().getSequence() != view.heardSequence;
-    view.heardSequence = heartbeat.getMark().getSequence();
+    view.isSurplus = entry.getSurplus();
+    FailureDetector.recordOpinion(role, view, entry);
     if (isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
       roles.recordWitnessedMark(role, index, heartbeat.getMark());
     }
     if (heartbeat.getIsReply() && entry.hasWitnessed()) {
-      view.repliedMillis = view.heardMillis;
+      view.repliedMillis = context.getMonotonicMillis();
       resumer.handleWitness(role, entry.getWitnessed());
     }
   }

@@ -25,24 +25,22 @@ public final class Role {
   static final class OwnerView {
     RolePhase phase = RolePhase.ROLE_ABSENT;
     long incarnation;
-    boolean isDraining;
-    boolean isLeaving;
-    long heardMillis;
 
-    /** The write sequence number in the owner's last heartbeat. */
-    long heardSequence;
+    /** Shared by all roles, once the {@link FailureDetector} has seen this one. */
+    PeerHealth health = new PeerHealth(0);
 
-    /** True if the owner's last heartbeat showed new writes, so that the next is due sooner. */
-    boolean isBusy;
+    /** One bit for each owner that this owner suspects. */
+    int suspectedOwners;
+
+    /** True if the owner has more than its share, and would give up this shard. */
+    boolean isSurplus;
 
     /** When the owner last replied with its witnessed mark; negative infinity if never. */
     long repliedMillis = Long.MIN_VALUE / 2;
 
-    /** Counted in probes, not in time, so that a pause of this node marks no owner as failed. */
-    int unansweredProbeCount;
-
+    /** Returns whether this node has given up on the owner; others may still reach it. */
     boolean isFailed() {
-      return unansweredProbeCount > HeartbeatService.MAX_UNANSWERED_PROBE_COUNT;
+      return health.isSuspected();
     }
 
     boolean isActivated() {
@@ -102,7 +100,7 @@ public final class Role {
     for (int index = 0; index < ownerCount; index++) {
       OwnerView view = new OwnerView();
       view.incarnation = state.getConfiguration().getIncarnations(index);
-      view.heardMillis = nowMillis;
+
       views.add(view);
       if (marks.getMarksCount() == index) {
         marks.addMarks(WriteMark.getDefaultInstance());

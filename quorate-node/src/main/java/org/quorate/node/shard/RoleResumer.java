@@ -137,7 +137,7 @@ final class RoleResumer {
     context.roles().setActing(role, true);
   }
 
-  /** Returns whether {@code role} may resume, and a majority has answered but is not running. */
+  /** Returns whether {@code role} may resume, and a majority has answered but cannot vote. */
   private boolean isNeeded(Role role) {
     return !role.isActing
         && !role.isFenced()
@@ -147,7 +147,8 @@ final class RoleResumer {
         && !context.roles().getForks().isDiscarded(role.getShard())
         && !isOutlived(role)
         && 1 + countReplies(role, view -> true) >= role.getQuorumSize()
-        && countReplies(role, Role.OwnerView::isActivated) < role.getQuorumSize();
+        && countReplies(role, view -> view.isActivated() && !view.health.isDiskFailing())
+            < role.getQuorumSize();
   }
 
   /** Returns how long peers that have not answered get to contradict {@code role}. */

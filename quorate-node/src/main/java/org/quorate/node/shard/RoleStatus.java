@@ -2,6 +2,7 @@ package org.quorate.node.shard;
 
 import com.google.common.collect.Iterables;
 import java.util.Map;
+import org.quorate.node.dht.PeerDirectory;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
@@ -13,7 +14,10 @@ import org.quorate.protocol.wire.StatusReply;
 record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, HandoffDriver> drivers) {
   void describeRoles(StatusReply.Builder status) {
     Peer self = context.roles().getSelf();
-    for (PeerInfo neighbor : context.directory().getClosestEligiblePeers(self.computePosition())) {
+    for (PeerInfo neighbor :
+        context
+            .directory()
+            .getClosestEligiblePeers(self.computePosition(), PeerDirectory.LOOKUP_SIZE)) {
       if (!context.isSelf(Peer.decode(neighbor.getPeer()))) {
         status.addNeighbors(neighbor.getPeer());
       }
@@ -24,6 +28,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
           StatusReply.Role.newBuilder()
               .setConfiguration(role.getConfiguration())
               .setPhase(role.getPhase())
+              .setUnwritable(!context.availability().isWritable())
               .setReplaceable(isReplaceable(role))
               .addAllFences(role.state.getFencesList())
               .setActiveOwnerCount(role.countActivatedOwners());
@@ -43,7 +48,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       addClosureWarning(role, status);
       HandoffDriver driver = drivers.get(role.id);
       if (driver != null) {
-        HandoffPlanner.Size size = driver.estimateSize();
+        SplitRule.Size size = driver.estimateSize();
         description
             .setAtTarget(driver.isAtTarget())
             .setRecordCount(size.recordCount())
@@ -57,6 +62,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
           "This store was copied or restored, so it does not vote. If the whole network was moved"
               + " or restored, stop the node and run \"quorate recover --data-directory DIR\".");
     }
+
     if (context.availability().isDiskStalled()) {
       status.addWarnings("The disk is full or failing, so this node does not vote.");
     }
@@ -84,7 +90,10 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
   private boolean isReplaceable(Role role) {
     return (role.state.hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())
         && Iterables.any(
-            context.directory().getClosestEligiblePeers(Shards.computePoint(role.getShard())),
+            context
+                .directory()
+                .getClosestEligiblePeers(
+                    Shards.computePoint(role.getShard()), Shards.OWNER_COUNT + 1),
             info ->
                 Configurations.findOwnerIndex(role.getOwners(), Peer.decode(info.getPeer())) < 0);
   }

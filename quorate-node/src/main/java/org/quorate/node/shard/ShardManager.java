@@ -3,6 +3,7 @@ package org.quorate.node.shard;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +18,16 @@ import org.quorate.protocol.wire.StatusReply;
 
 /** Shard management of one node: wires its parts together and routes their messages. */
 public final class ShardManager {
-  private static final long TICK_MILLIS = 500;
+
   private static final int MAX_RUNNING_HANDOFF_COUNT = 4;
 
-  private record ActiveRole(HandoffDriver driver, Reconciler reconciler) {}
+  private record ActiveRole(Role role, HandoffDriver driver, Reconciler reconciler) {}
 
   private final ShardContext context;
   private final RoleResumer resumer;
   private final EpochProber prober;
+  private final FailureDetector detector;
+  private final Capacity capacity;
   private final HeartbeatService heartbeats;
   private final RetentionClock retention;
   private final SuccessorAcceptor acceptor;
@@ -34,14 +37,15 @@ public final class ShardManager {
   private final RevivalService revivals;
   private final Map<RoleId, ActiveRole> activeRoles = new LinkedHashMap<>();
   private final List<Runnable> drainCallbacks = new ArrayList<>();
-  private boolean wasDraining;
 
   /** Creates an idle manager. */
   public ShardManager(ShardContext context) {
     this.context = context;
     resumer = new RoleResumer(context);
     prober = new EpochProber(context);
-    heartbeats = new HeartbeatService(context, resumer);
+    detector = new FailureDetector(context);
+    capacity = new Capacity(context);
+    heartbeats = new HeartbeatService(context, resumer, detector, capacity);
     retention = new RetentionClock(context);
     acceptor = new SuccessorAcceptor(context, retention);
     copyServer = new CopyServer(context);
@@ -131,7 +135,13 @@ public final class ShardManager {
           role.id,
           id ->
               new ActiveRole(
-                  new HandoffDriver(context, role, retention), new Reconciler(context, role)));
+                  role,
+                  new HandoffDriver(
+                      context,
+                      role,
+                      retention,
+                      new HandoffPlanner(context, role, detector, capacity)),
+                  new Reconciler(context, role)));
     }
     if (role.getPhase() == RolePhase.ROLE_RETIRED) {
       collector.retainRecords(role);
@@ -144,28 +154,35 @@ public final class ShardManager {
   }
 
   private void handleTick() {
-    context.peer().schedule(TICK_MILLIS, this::handleTick);
-    if (wasDraining != context.availability().isDraining()) {
-      wasDraining = !wasDraining;
-      context.directory().setDraining(wasDraining);
-    }
+    context.peer().schedule(FailureDetector.TICK_MILLIS, this::handleTick);
+    context.availability().handleTick();
+    context.directory().setDraining(!context.availability().acceptsShards());
+    context.directory().setSpareFraction(capacity.measureSpareFraction());
     heartbeats.handleTick();
     retention.handleTick();
     resumer.handleTick();
     prober.handleTick();
     copies.handleTick();
-    int runningCount =
-        Iterables.size(
-            Iterables.filter(activeRoles.values(), active -> active.driver().isRunning()));
-    for (ActiveRole active : new ArrayList<>(activeRoles.values())) {
-      if (!active.driver().isRunning()) {
-        active.driver().handleTick(runningCount < MAX_RUNNING_HANDOFF_COUNT);
-        runningCount += active.driver().isRunning() ? 1 : 0;
-      }
-    }
+    driveHandoffs();
     if (!drainCallbacks.isEmpty() && context.roles().getRoles().isEmpty()) {
       drainCallbacks.forEach(context.store()::sync);
       drainCallbacks.clear();
+    }
+  }
+
+  /** The shards that are nearest to losing their quorum go first, and one turn is kept for them. */
+  private void driveHandoffs() {
+    List<ActiveRole> ordered = new ArrayList<>(activeRoles.values());
+    ordered.sort(
+        Comparator.comparingInt(active -> FailureDetector.countSpareOwners(active.role())));
+    int freeCount =
+        context.peer().environment().load().scaleBudget(MAX_RUNNING_HANDOFF_COUNT)
+            + 1
+            - Iterables.size(Iterables.filter(ordered, active -> active.driver().isRunning()));
+    for (ActiveRole active : ordered) {
+      boolean wasRunning = active.driver().isRunning();
+      active.driver().handleTick(freeCount > 0, freeCount > 1);
+      freeCount -= !wasRunning && active.driver().isRunning() ? 1 : 0;
     }
   }
 }

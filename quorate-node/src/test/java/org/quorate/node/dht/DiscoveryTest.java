@@ -95,7 +95,9 @@ class DiscoveryTest {
     node.side = 1;
     overlay.stopNode(founder);
     overlay.runFor(1_800_000);
-    assertThat(node.getDht().getClosestEligiblePeers(0)).containsExactly(node.getDht().getSelf());
+    assertThat(node.getDht().getClosestEligiblePeers(0, PeerDirectory.LOOKUP_SIZE))
+        .map(FakeOverlay::omitUptime)
+        .containsExactly(FakeOverlay.omitUptime(node.getDht().getSelf()));
 
     node.side = 0;
     overlay.runFor(20_000);
@@ -115,9 +117,10 @@ class DiscoveryTest {
     overlay.runFor(10_000);
 
     Dht observer = overlay.liveNodes.get(0).getDht();
-    assertThat(observer.getClosestEligiblePeers(moved.position))
-        .startsWith(moved.getDht().getSelf())
-        .doesNotContain(stopped.getDht().getSelf());
+    assertThat(observer.getClosestEligiblePeers(moved.position, PeerDirectory.LOOKUP_SIZE))
+        .map(FakeOverlay::omitUptime)
+        .startsWith(FakeOverlay.omitUptime(moved.getDht().getSelf()))
+        .doesNotContain(FakeOverlay.omitUptime(stopped.getDht().getSelf()));
     Peer found = overlay.awaitResult(callback -> observer.findPeer(stopped.peer, callback));
     assertThat(found).isEqualTo(moved.peer);
     assertThat(moved.getDht().getWarnings()).isEmpty();
@@ -170,7 +173,7 @@ class DiscoveryTest {
     overlay.runFor(15_000);
 
     assertThat(node.getDht().getWarnings()).isEmpty();
-    assertThat(founder.getDht().getClosestEligiblePeers(0)).hasSize(2);
+    assertThat(founder.getDht().getClosestEligiblePeers(0, PeerDirectory.LOOKUP_SIZE)).hasSize(2);
   }
 
   @Test
@@ -180,10 +183,14 @@ class DiscoveryTest {
     FakeNode node = overlay.liveNodes.get(5);
 
     founder.getDht().reportFailure(node.peer);
-    assertThat(founder.getDht().getClosestEligiblePeers(0)).doesNotContain(node.getDht().getSelf());
+    assertThat(founder.getDht().getClosestEligiblePeers(0, PeerDirectory.LOOKUP_SIZE))
+        .map(FakeOverlay::omitUptime)
+        .doesNotContain(FakeOverlay.omitUptime(node.getDht().getSelf()));
 
     overlay.runFor(45_000);
-    assertThat(founder.getDht().getClosestEligiblePeers(0)).contains(node.getDht().getSelf());
+    assertThat(founder.getDht().getClosestEligiblePeers(0, PeerDirectory.LOOKUP_SIZE))
+        .map(FakeOverlay::omitUptime)
+        .contains(FakeOverlay.omitUptime(node.getDht().getSelf()));
   }
 
   @Test

@@ -15,7 +15,8 @@ class EligibilityTest {
     overlay.eligibilityMillis = 60_000;
     FakeNode founder = overlay.startNetwork(60, 1_000);
     overlay.runFor(20_000);
-    assertThat(overlay.getExpectedPeers(0)).containsExactly(founder.getDht().getSelf());
+    assertThat(overlay.getExpectedPeers(0))
+        .containsExactly(FakeOverlay.omitUptime(founder.getDht().getSelf()));
     assertThat(overlay.countExactLookups(50)).isEqualTo(50);
 
     overlay.runFor(63_000 - overlay.getNowMillis());
@@ -57,7 +58,7 @@ class EligibilityTest {
     node.behindNat = false;
     overlay.runFor(130_000);
     assertThat(node.getDht().getWarnings()).isEmpty();
-    assertThat(founder.getDht().getClosestEligiblePeers(0)).hasSize(6);
+    assertThat(founder.getDht().getClosestEligiblePeers(0, PeerDirectory.LOOKUP_SIZE)).hasSize(6);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.quorate.node.dht;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
@@ -178,8 +179,17 @@ final class FakeOverlay {
 
   List<PeerInfo> getExpectedPeers(long position) {
     return findClosestNodes(position, PeerDirectory.LOOKUP_SIZE).stream()
-        .map(node -> node.getDht().getSelf())
+        .map(node -> omitUptime(node.getDht().getSelf()))
         .toList();
+  }
+
+  /** The uptime in a description depends on when it was made. */
+  static PeerInfo omitUptime(PeerInfo info) {
+    return info.toBuilder().clearUptimeSeconds().build();
+  }
+
+  private boolean isExact(List<PeerInfo> peers, long position) {
+    return Lists.transform(peers, FakeOverlay::omitUptime).equals(getExpectedPeers(position));
   }
 
   /** Returns how many of {@code lookupCount} concurrent random lookups return the true result. */
@@ -192,9 +202,10 @@ final class FakeOverlay {
           .getDht()
           .findClosestEligiblePeers(
               position,
+              List.of(),
               peers -> {
                 latenciesMillis.add(nowMillis - startMillis);
-                matches.add(peers.equals(getExpectedPeers(position)));
+                matches.add(isExact(peers, position));
               });
     }
     while (matches.size() < lookupCount && nowMillis < startMillis + 60_000) {
@@ -213,9 +224,9 @@ final class FakeOverlay {
     return liveNodes.stream()
         .filter(
             node ->
-                node.getDht()
-                    .getClosestEligiblePeers(node.position)
-                    .equals(getExpectedPeers(node.position)))
+                isExact(
+                    node.getDht().getClosestEligiblePeers(node.position, PeerDirectory.LOOKUP_SIZE),
+                    node.position))
         .count();
   }
 

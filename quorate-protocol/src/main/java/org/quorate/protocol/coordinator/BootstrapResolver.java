@@ -81,7 +81,7 @@ final class BootstrapResolver implements RouteResolver {
   }
 
   /** Asks for the network time anew if {@code networkMillis}, from an owner, contradicts it. */
-  void verifyClock(long networkMillis, long roundTripMillis) {
+  private void verifyClock(long networkMillis, long roundTripMillis) {
     if (!isVerifyingClock && clock.isContradicted(networkMillis, roundTripMillis)) {
       isVerifyingClock = true;
       requester.sendRequest(

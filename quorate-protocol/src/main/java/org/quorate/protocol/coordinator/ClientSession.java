@@ -106,10 +106,6 @@ public final class ClientSession implements MessageHandler {
 
   @Override
   public void handleMessage(Peer sender, Message message) {
-    if (message.hasRejectedAtMillis()) {
-      resolver.verifyClock(message.getRejectedAtMillis(), 0);
-    } else {
-      context.requester().dispatchReply(sender, message);
-    }
+    context.requester().dispatchReply(sender, message);
   }
 }

@@ -97,12 +97,6 @@ public final class SimulatedClient extends SimulatedPeer {
     cluster.getQueue().scheduleMicros(0, this::crash);
   }
 
-  /** Suspends the client as a sleeping device does: its monotonic clock stops. */
-  public void sleepFor(Duration duration) {
-    logEvent("sleeps for " + duration);
-    getProcess().sleepFor(duration.toMillis());
-  }
-
   /** Moves the running client to a new address, as when a phone changes networks. */
   public void changeAddress() {
     logEvent("changes its address");

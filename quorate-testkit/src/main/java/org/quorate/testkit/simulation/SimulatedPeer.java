@@ -65,6 +65,12 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
     getProcess().pause();
   }
 
+  /** Suspends the client as a sleeping device does: its monotonic clock stops. */
+  public final void sleepFor(Duration duration) {
+    logEvent("sleeps for " + duration);
+    getProcess().sleepFor(duration.toMillis());
+  }
+
   /** Continues a paused process. */
   public final void resume() {
     if (isPaused()) {

@@ -182,14 +182,44 @@ class MembershipScenarioTest extends Scenario {
   }
 
   @Test
-  void keepsSevenOwnersWhenNodesCrashOrDrain() {
+  void shrinksToThreeOwnersAsNodesStopAndGrowsBack() {
     startCluster(7);
-    nodeA.crash();
-    nodeB.crash();
-    nodeC.drain(/* leaving= */ false);
-    runSeconds(120);
+    TransferLoad load = new TransferLoad(this, 4);
+    load.startWriters(1);
+    List<SimulatedNode> laptops = cluster.getNodes().subList(3, 7);
 
-    assertThat(getRoute().getOwnersCount()).isEqualTo(7);
+    for (SimulatedNode laptop : laptops) {
+      laptop.crash();
+      runSeconds(25);
+      load.awaitCommits(1);
+    }
+    assertThat(getRoute().getOwnersCount()).isEqualTo(3);
+
+    laptops.forEach(SimulatedNode::start);
+    cluster.waitUntilSettled();
+    assertThat(cluster.getOwners(KEY)).hasSize(7);
+    load.stopAndVerify();
+  }
+
+  @Test
+  void keepsSevenOwnersWhileNodesOnlyDrain() {
+    startCluster(7);
+
+    nodeA.drain(/* leaving= */ false);
+    nodeB.drain(/* leaving= */ false);
+    runSeconds(300);
+
+    assertThat(cluster.getOwners(KEY)).hasSize(7);
+  }
+
+  @Test
+  void keepsThreeOwnersWhenOneCrashes() {
+    startCluster(3);
+
+    nodeA.crash();
+    runSeconds(300);
+
+    assertThat(getRoute().getOwnersCount()).isEqualTo(3);
     assertCommitted(startCommit(createCheckedPut("9")));
     verifyRecord(2, "9");
   }

@@ -12,6 +12,7 @@ import static org.quorate.testkit.scenario.Messages.READ_REPLY;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getCount;
@@ -132,7 +133,10 @@ class RestartScenarioTest extends Scenario {
     long witnessedSequence = getSequence(awaitMessage(marks));
     runSeconds(1);
 
-    MessageRule witnesses = dropMessages(HEARTBEAT.and(matchRecipients(nodeA)));
+    MessageRule witnesses =
+        dropMessages(
+            matchMessage(message -> message.getHeartbeat().getIsReply())
+                .and(matchRecipients(nodeA)));
     nodeA.rollBackDisk(backup);
     nodeA.start();
     awaitMessage(marks.and(mark -> getSequence(mark) > witnessedSequence));

@@ -136,6 +136,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   void settlesOrphanKnownOnlyToOwnerThatWasReplacedWhileStopped() {
     startShardedCluster(createSettings());
     List<Envelope> grants = watchMessages(matchVote(Vote.Kind.GRANTED));
+    dropMessages(VOTES.and(matchSenders(nodeA)));
     startOrphanOnOneOwner();
     waitUntil(() -> !grants.isEmpty());
     nodeA.crash();

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.quorate.protocol.wire.Repair;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.SimulatedPeer;
 
 /** Wrong clocks of most or all nodes, and wrong timestamps of clients (R1 and R10). */
 class WrongClockScenarioTest extends ShardedScenario {
@@ -87,10 +89,19 @@ class WrongClockScenarioTest extends ShardedScenario {
   @ValueSource(booleans = {false, true})
   void commitsAcrossShardsWhenOneHasTimestampsFromWrongClocks(boolean restarts) {
     startShardedCluster(createSettings());
-    setNodeClocks(Duration.ofDays(10), restarts);
-    assertCommitted(startCommit(createBlindPut("9")));
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(
+        ImmutableList.<SimulatedPeer>builder().addAll(keyOwners).add(client).build());
+    keyOwners.forEach(owner -> owner.setClockOffset(Duration.ofDays(10)));
+    runSeconds(30);
+    client.readSnapshot(List.of(KEY));
+    runSeconds(5);
+    assertCommitted(
+        startCommit(client, createIdInShard(client, getRoute().getShard()), createBlindPut("9")));
 
     setNodeClocks(Duration.ZERO, restarts);
+    removeNetworkFaults();
+    runSeconds(90);
 
     assertCommitted(
         startCommit(TransactionRequest.newBuilder().put(KEY, "8").put(otherKey, "12").build()));

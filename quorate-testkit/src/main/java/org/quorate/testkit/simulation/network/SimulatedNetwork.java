@@ -24,12 +24,15 @@ public final class SimulatedNetwork {
   private final EventQueue queue;
   private final Random random;
 
-  /** Indexed by the IP address minus the first one; null for an address that was given up. */
+  /**
+   * Indexed by IP address plus port, minus the first ones; null for an address that was given up.
+   */
   private final List<@Nullable SimulatedHost> hostsByAddress = new ArrayList<>();
 
   private final List<BiPredicate<SimulatedHost, SimulatedHost>> partitions = new ArrayList<>();
   private final List<MessageRule> rules = new CopyOnWriteArrayList<>();
   private final List<MessageObserver> observers = new CopyOnWriteArrayList<>();
+  private final List<LinkModel> impairments = new ArrayList<>();
   private LinkModel linkModel;
   private double duplicationProbability;
   private int hostCount;
@@ -55,12 +58,22 @@ public final class SimulatedNetwork {
     hostsByAddress.add(host);
   }
 
+  /** Moves {@code host} to an unused port of the IP address of {@code housemate}. */
+  public void shareAddress(SimulatedHost host, SimulatedHost housemate) {
+    changeAddress(host);
+    InetSocketAddress shared = housemate.getAddress();
+    int portOffset = hostsByAddress.indexOf(host) - hostsByAddress.indexOf(housemate);
+    host.setAddress(new InetSocketAddress(shared.getAddress(), shared.getPort() + portOffset));
+  }
+
   /** Returns the host at {@code address}, or null. */
   public @Nullable SimulatedHost findHost(InetSocketAddress address) {
-    if (address.getPort() != LISTEN_PORT || !(address.getAddress() instanceof Inet4Address ip)) {
+    if (address.getPort() >= FIRST_EPHEMERAL_PORT
+        || !(address.getAddress() instanceof Inet4Address ip)) {
       return null;
     }
-    int index = Ints.fromByteArray(ip.getAddress()) - FIRST_IP_ADDRESS;
+    int index =
+        Ints.fromByteArray(ip.getAddress()) - FIRST_IP_ADDRESS + address.getPort() - LISTEN_PORT;
     return index >= 0 && index < hostsByAddress.size() ? hostsByAddress.get(index) : null;
   }
 
@@ -78,6 +91,12 @@ public final class SimulatedNetwork {
   public Partition blockLinks(BiPredicate<SimulatedHost, SimulatedHost> isBlocked) {
     partitions.add(isBlocked);
     return () -> partitions.remove(isBlocked);
+  }
+
+  /** Adds the delay and loss of {@code impairment} to those of the links, until it is healed. */
+  public Partition impairLinks(LinkModel impairment) {
+    impairments.add(impairment);
+    return () -> impairments.remove(impairment);
   }
 
   /** Ends all partitions. */
@@ -119,7 +138,12 @@ public final class SimulatedNetwork {
   }
 
   long sampleDelayMicros(SimulatedHost sender, SimulatedHost recipient) {
-    return linkModel.sampleDelayMicros(sender, recipient, random);
+    long delayMicros = linkModel.sampleDelayMicros(sender, recipient, random);
+    for (int index = 0; index < impairments.size() && delayMicros != LinkModel.LOST; index++) {
+      long extraMicros = impairments.get(index).sampleDelayMicros(sender, recipient, random);
+      delayMicros = extraMicros == LinkModel.LOST ? LinkModel.LOST : delayMicros + extraMicros;
+    }
+    return delayMicros;
   }
 
   int sampleCopyCount() {

@@ -75,7 +75,7 @@ final class FaultInjector implements MessageObserver {
     cluster.getRunningNodes().stream().filter(this::hasStaleInvite).forEach(SimulatedNode::restart);
   }
 
-  /** Supplies the nodes that the largest configuration needs, since it never shrinks by itself. */
+  /** Supplies up to 3 nodes, since no configuration shrinks below that by itself. */
   private void addReplacementNodes() {
     int ownerCount =
         context.budget.getNeededConfigurations().stream()
@@ -84,7 +84,7 @@ final class FaultInjector implements MessageObserver {
                     configuration.getAwaitsOwners() ? 3 : configuration.getRoute().getOwnersCount())
             .max()
             .orElseThrow();
-    cluster.addNodes(Math.max(0, ownerCount - cluster.countRunningIdentities()));
+    cluster.addNodes(Math.max(0, Math.min(ownerCount, 3) - cluster.countRunningIdentities()));
   }
 
   /** Returns whether a stopped fault still has an effect that only time ends. */
@@ -166,6 +166,7 @@ final class FaultInjector implements MessageObserver {
       case FULL_DISK -> applyNow(() -> transientFaults.fillDisks(victim));
       case SLOW_DISK -> applyNow(() -> transientFaults.slowDisks(victim));
       case SLOW_CPU -> applyNow(() -> transientFaults.slowCpus(victim));
+      case GRAY_FAILURE -> applyNow(() -> transientFaults.injectGrayFailure(victim));
       case DRAIN -> applyNow(() -> transientFaults.drainNode(victim));
       case JOIN -> transientFaults.addNodes();
       case LEAVE -> permanentFaults.leaveNetwork(victim);

@@ -18,6 +18,7 @@ enum FaultKind {
   CLOCK_JUMP,
   FULL_DISK,
   SLOW_DISK,
+  GRAY_FAILURE,
   SLOW_CPU,
   JOIN,
   DRAIN,

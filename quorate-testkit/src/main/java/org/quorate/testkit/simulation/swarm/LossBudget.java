@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Heartbeat;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -41,9 +42,15 @@ final class LossBudget implements MessageObserver {
    * @param members the owners, and those of every proposed successor
    * @param readyMillis when each incarnation last reported a finished copy of the shard. No other
    *     incarnation can be new in a proposal, so one that is lost while it copies is not counted.
+   * @param suspectedMillis when each owner was last reported to be of no use
+   * @param proposedOwnerCounts the sizes of the proposed successors
    */
   private record Group(
-      Configuration configuration, Set<Member> members, Map<Member, Long> readyMillis) {}
+      Configuration configuration,
+      Set<Member> members,
+      Map<Member, Long> readyMillis,
+      Map<Member, Long> suspectedMillis,
+      Set<Integer> proposedOwnerCounts) {}
 
   /** How long a plan of successors may be in use without a message, as during a pause. */
   private static final long PLAN_LIFETIME_MILLIS = 45_000;
@@ -67,6 +74,7 @@ final class LossBudget implements MessageObserver {
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
     switch (message.getBodyCase()) {
       case STAGE_REQUEST -> addGroup(message.getStageRequest().getSource());
+      case HEARTBEAT -> recordSuspicions(sender, message.getHeartbeat());
       case STAGE_REPLY -> recordStageReply(sender, message.getStageReply());
       case SUCCESSOR_REQUEST -> {
         SuccessorRequest request = message.getSuccessorRequest();
@@ -173,8 +181,7 @@ final class LossBudget implements MessageObserver {
   }
 
   private boolean keepsMajority(Group group, @Nullable SimulatedNode victim, int shrinkCount) {
-    int ownerCount =
-        Math.max(1, group.configuration().getRoute().getOwnersCount() - 2 * shrinkCount);
+    int ownerCount = computeLowestOwnerCount(group, shrinkCount);
     Set<ByteString> lostKeys = new HashSet<>();
     // A clone that has staged may replace the owner with its key, although that owner is intact.
     for (Member member : listCandidates(group)) {
@@ -183,6 +190,40 @@ final class LossBudget implements MessageObserver {
       }
     }
     return 2 * lostKeys.size() < ownerCount;
+  }
+
+  /** A shrink that drops an intact owner, because it is cut off, leaves room for fewer losses. */
+  private int computeLowestOwnerCount(Group group, int shrinkCount) {
+    long oldestMillis = cluster.getQueue().getMillis() - PLAN_LIFETIME_MILLIS;
+    int ownerCount = group.configuration().getRoute().getOwnersCount();
+    boolean mayShrink =
+        ownerCount > 3
+            && group.suspectedMillis().entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getValue() >= oldestMillis && hasIntactState(entry.getKey(), null));
+    return group.proposedOwnerCounts().stream()
+        .reduce(Math.max(1, ownerCount - 2 * shrinkCount - (mayShrink ? 2 : 0)), Math::min);
+  }
+
+  private void recordSuspicions(SimulatedHost sender, Heartbeat heartbeat) {
+    for (Heartbeat.Entry entry : heartbeat.getEntriesList()) {
+      Group group =
+          entry.getSuspectedOwners() != 0 || heartbeat.getDiskFailing()
+              ? neededGroups.get(entry.getRole())
+              : null;
+      if (group == null) {
+        continue;
+      }
+      List<Member> owners = listOwners(group.configuration());
+      for (int index = 0; index < owners.size(); index++) {
+        Member owner = owners.get(index);
+        if ((entry.getSuspectedOwners() & (1 << index)) != 0
+            || (heartbeat.getDiskFailing() && owner.publicKey().equals(sender.getPublicKey()))) {
+          group.suspectedMillis().put(owner, cluster.getQueue().getMillis());
+        }
+      }
+    }
   }
 
   private Set<Member> listCandidates(Group group) {
@@ -205,7 +246,12 @@ final class LossBudget implements MessageObserver {
     return neededGroups.computeIfAbsent(
         getRoleId(configuration.getRoute()),
         unused ->
-            new Group(configuration, new HashSet<>(listOwners(configuration)), new HashMap<>()));
+            new Group(
+                configuration,
+                new HashSet<>(listOwners(configuration)),
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashSet<>()));
   }
 
   private void recordStageReply(SimulatedHost sender, StageReply reply) {
@@ -223,6 +269,7 @@ final class LossBudget implements MessageObserver {
     Group group = neededGroups.get(role);
     if (group != null) {
       group.members().addAll(candidates);
+      group.proposedOwnerCounts().add(candidates.size());
     }
   }
 

@@ -96,6 +96,9 @@ public final class RandomRun {
       progress.retryOldIds(Duration.ofMillis(2 * plan.retentionMillis()));
     }
     progress.checkCommits();
+    if (plan.faults().contains(FaultKind.GRAY_FAILURE)) {
+      GrayFailureCheck.checkProgress(cluster, progress, counters);
+    }
     observers.checkFinalState();
     progress.auditRecords();
   }

@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
 import java.util.List;
+import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -94,6 +95,11 @@ final class TransientFaults {
       cluster.logEvent(node + " has a CPU slowdown of " + node.getHost().getCpuSlowdown());
       context.scheduleRepair(() -> node.getHost().setCpuSlowdown(1));
     }
+  }
+
+  void injectGrayFailure(SimulatedNode victim) {
+    GrayFailure failure = choices.drawElement(List.of(GrayFailure.values()));
+    context.scheduleRepair(failure.injectInto(cluster, victim));
   }
 
   boolean addNodes() {

@@ -1,0 +1,72 @@
+package org.quorate.node.dht;
+
+import org.quorate.protocol.runtime.Scheduler;
+
+/**
+ * Measures how long this node has been of use without a break, which predicts how long it stays.
+ */
+final class Uptime {
+  /** After a longer gap between two ticks, on either clock, the co-owners have given up. */
+  private static final long SLEEP_MILLIS = 10_000;
+
+  /** A node that hears from no peer for this long, which is several exchanges, is offline. */
+  private static final long OFFLINE_MILLIS = 45_000;
+
+  private static final int MAX_DELAY_FACTOR = 16;
+
+  private final Scheduler scheduler;
+  private final long eligibilityMillis;
+  private long startMillis;
+  private long tickMillis;
+  private long tickWallMillis;
+  private long messageMillis = Long.MAX_VALUE;
+  private int delayFactor = 1;
+
+  Uptime(Scheduler scheduler, long eligibilityMillis) {
+    this.scheduler = scheduler;
+    this.eligibilityMillis = eligibilityMillis;
+    startMillis = scheduler.getMonotonicMillis();
+    tickMillis = startMillis;
+    tickWallMillis = scheduler.getWallClockMillis();
+  }
+
+  /** Restarts the count if the device has slept since the last call. */
+  void handleTick() {
+    long nowMillis = scheduler.getMonotonicMillis();
+    long wallMillis = scheduler.getWallClockMillis();
+    if (Math.max(nowMillis - tickMillis, wallMillis - tickWallMillis) > SLEEP_MILLIS) {
+      startMillis = nowMillis;
+    }
+    tickMillis = nowMillis;
+    tickWallMillis = wallMillis;
+    if (getMillis() / (2 * MAX_DELAY_FACTOR) > eligibilityMillis + 1_000) {
+      delayFactor = 1;
+    }
+  }
+
+  /** Restarts the count if this message from a peer ends a time offline. */
+  void recordMessage() {
+    long nowMillis = scheduler.getMonotonicMillis();
+    if (nowMillis - OFFLINE_MILLIS > messageMillis) {
+      startMillis = nowMillis;
+    }
+    messageMillis = nowMillis;
+  }
+
+  /** Restarts the count, and doubles the eligibility delay of a node that keeps losing contact. */
+  void recordLostContact() {
+    if (isSufficient()) {
+      delayFactor = Math.min(2 * delayFactor, MAX_DELAY_FACTOR);
+    }
+    startMillis = scheduler.getMonotonicMillis();
+  }
+
+  long getMillis() {
+    return scheduler.getMonotonicMillis() - startMillis;
+  }
+
+  /** Returns whether the eligibility delay has passed. */
+  boolean isSufficient() {
+    return getMillis() / delayFactor >= eligibilityMillis;
+  }
+}

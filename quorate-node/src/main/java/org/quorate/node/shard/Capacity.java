@@ -1,0 +1,96 @@
+package org.quorate.node.shard;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.PeerInfo;
+
+/**
+ * Relates shards and their owners to the size of the network. A <em>load</em> is a part of the key
+ * space as a multiple of what the mean node owns.
+ */
+final class Capacity {
+  /** A node takes a shard up to this load. */
+  private static final double MAX_ACCEPTED_LOAD = 1.44;
+
+  /** Above this load, a node gives up its most distant shard if another node can take it. */
+  private static final double MAX_KEPT_LOAD = 1.5;
+
+  /** Shards this small fit into the room that is left below {@link #MAX_ACCEPTED_LOAD}. */
+  private static final double MIN_SPLIT_NODE_COUNT = 2.5;
+
+  /** Room is judged by the highest node count of this period, so a flapping peer moves no shard. */
+  private static final long PEAK_MILLIS = 300_000;
+
+  private final ShardContext context;
+  private final long ownPosition;
+  private long surplusShard;
+  private int peakNodeCount = 1;
+  private long peakMillis;
+
+  Capacity(ShardContext context) {
+    this.context = context;
+    this.ownPosition = context.roles().getSelf().computePosition();
+  }
+
+  /**
+   * Returns whether {@code shard} is too large for a network of {@code nodeCount} nodes. Local
+   * density plays no part, because churn makes every prefix dense at some time and shards never
+   * merge. The threshold varies by shard over a factor of 2, so the shard count grows smoothly.
+   */
+  static boolean isOversized(long shard, int nodeCount) {
+    int depth = Shards.getDepth(shard);
+    double nodesPerShard = Math.scalb((double) nodeCount, -depth);
+    if (depth <= 1) {
+      return nodesPerShard > Shards.OWNER_COUNT;
+    }
+    // Reversing the prefix spreads the shards that split first evenly over the key space.
+    double fraction = Math.scalb((double) (Long.reverse(shard) >>> 1), 1 - Long.SIZE);
+    return nodesPerShard > MIN_SPLIT_NODE_COUNT * StrictMath.pow(2, fraction);
+  }
+
+  /** Returns whether {@code peer} has room for {@code shard}. */
+  boolean hasRoom(PeerInfo peer, long shard) {
+    return getCountedFraction(shard) <= peer.getSpareFraction();
+  }
+
+  /** Returns the shard that this node would give up, or 0. */
+  long getSurplusShard() {
+    return surplusShard;
+  }
+
+  /**
+   * Returns the part of the key space that this node has room for, and chooses the surplus shard.
+   */
+  float measureSpareFraction() {
+    Set<Long> shards = new HashSet<>();
+    double fraction = 0;
+    for (Role role : context.roles().getRoles()) {
+      double counted = getCountedFraction(role.getShard());
+      if (counted > 0 && !role.state.hasSuccessors() && shards.add(role.getShard())) {
+        fraction += counted;
+      }
+    }
+    int nodeCount = Math.max(context.directory().getNodeCount(), 1);
+    if (nodeCount >= peakNodeCount || context.getMonotonicMillis() - peakMillis > PEAK_MILLIS) {
+      peakNodeCount = nodeCount;
+      peakMillis = context.getMonotonicMillis();
+    }
+    surplusShard =
+        fraction * nodeCount / Shards.OWNER_COUNT <= MAX_KEPT_LOAD
+            ? 0
+            : Collections.max(
+                shards,
+                Comparator.comparingLong(shard -> Shards.computePoint(shard) ^ ownPosition));
+    return (float) Math.max(0, MAX_ACCEPTED_LOAD * Shards.OWNER_COUNT / peakNodeCount - fraction);
+  }
+
+  /** A shard that is about to split counts for nothing, because its children will move. */
+  private double getCountedFraction(long shard) {
+    return isOversized(shard, context.directory().getNodeCount())
+        ? 0
+        : Math.scalb(1.0, -Shards.getDepth(shard));
+  }
+}
