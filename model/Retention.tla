@@ -15,12 +15,13 @@ DeleteWatermarkEpoch == 3
 VARIABLES
   receiptRows,    \* by replica of the decision shard
   serving,        \* its replicas that are active and not sealed
-  recordRows,     \* by replica of the record's shard, which stays in epoch 1
+  recordRows,     \* by owner of the record's shard, as replicas of epoch 1
+  recordsClosed,  \* whether that shard has installed its own lock watermark
   receiptGrants, recordGrants,
   outcome,        \* by attempt: "undecided", "committed" or "abandoned"
   unheld          \* attempts announced as abandoned because an owner did not hold them
 
-vars == <<receiptRows, serving, recordRows, receiptGrants, recordGrants, outcome, unheld>>
+vars == <<receiptRows, serving, recordRows, recordsClosed, receiptGrants, recordGrants, outcome, unheld>>
 
 EmptyReceiptRow == [writer |-> 0, locks |-> {}]
 Committed == {a \in Attempts : outcome[a] = "committed"}
@@ -33,6 +34,7 @@ Init ==
   /\ recordGrants = [a \in Attempts |-> {}]
   /\ outcome = [a \in Attempts |-> "undecided"]
   /\ unheld = {}
+  /\ recordsClosed = FALSE
 
 RecordGrant(grants, a, r) == IF outcome[a] = "undecided" THEN [grants EXCEPT ![a] = AddReply(@, r)] ELSE grants
 
@@ -45,8 +47,9 @@ LockReceipt(a, r) ==
   /\ receiptGrants' = RecordGrant(receiptGrants, a, r)
   /\ UNCHANGED <<serving, recordRows, recordGrants, outcome, unheld>>
 
-(* A record's owners know nothing of the decision shard's watermarks. *)
+(* A record's owners know only their own shard's watermark. *)
 LockRecord(a, r) ==
+  /\ ~recordsClosed \/ Weakening = "RecordLockBelowWatermark"
   /\ recordRows[r].version = a - 1
   /\ recordRows' = [recordRows EXCEPT ![r].locked = TRUE]
   /\ recordGrants' = RecordGrant(recordGrants, a, r)
@@ -89,11 +92,23 @@ AnnounceUnheld(a, r) ==
   /\ unheld' = unheld \cup {a}
   /\ UNCHANGED <<receiptRows, serving, recordRows, receiptGrants, recordGrants, outcome>>
 
-(* What one owner checks before it proposes the delete watermark. *)
-IsSettled(row) ==
-  /\ row.locks = {} \/ Weakening = "DeleteUnsettled"
-  /\ \/ HasQuorum({r \in ReplicasOf(1) : recordRows[r].version >= row.writer})
-     \/ Weakening = "DeleteUnapplied"
+(* The handoff in which the record's shard installs its lock watermark. *)
+CloseRecords ==
+  LET MergeRecords(q) ==
+        LET sources == {recordRows[<<1, o>>] : o \in q}
+            version == Max({s.version : s \in sources})
+        IN [version |-> version, locked |-> \E s \in sources : s.locked /\ s.version = version]
+  IN /\ ~recordsClosed /\ recordsClosed' = TRUE
+     /\ \/ recordRows' \in [ReplicasOf(1) -> {MergeRecords(q) : q \in Majorities}]
+        \/ Weakening = "CloseRecordsWithoutMerge" /\ UNCHANGED recordRows
+     /\ UNCHANGED <<receiptRows, serving, receiptGrants, recordGrants, outcome, unheld>>
+
+(* What one owner collects before it proposes the delete watermark. *)
+IsSettled ==
+  /\ HasQuorum({r \in ReplicasOf(LockWatermarkEpoch) : receiptRows[r].locks = {}})
+  /\ recordsClosed
+  /\ \/ HasQuorum({r \in ReplicasOf(1) : ~recordRows[r].locked})
+     \/ Weakening = "DeleteUnapplied" /\ \E r \in ReplicasOf(1) : ~recordRows[r].locked
 
 MergeRows(sources) ==
   LET writer == Max({s.writer : s \in sources})
@@ -101,18 +116,20 @@ MergeRows(sources) ==
      ELSE [writer |-> writer, locks |-> IF writer = 0 THEN UNION {s.locks : s \in sources} ELSE {}]
 
 AdvanceWatermark ==
-  /\ GetEpoch(serving) = LockWatermarkEpoch => \E r \in ReplicasOf(LockWatermarkEpoch) : IsSettled(receiptRows[r])
+  /\ GetEpoch(serving) = LockWatermarkEpoch => IsSettled
   /\ \E result \in GetHandoffResults(receiptRows, serving, MergeRows, EmptyReceiptRow) :
        receiptRows' = result.rows /\ serving' = result.serving
   /\ UNCHANGED <<recordRows, receiptGrants, recordGrants, outcome, unheld>>
 
-Next ==
+TakeOtherStep ==
   \/ AdvanceWatermark
   \/ \E r \in ReplicasOf(1) : SettleExpiredLock(r)
   \/ \E a \in Attempts :
        \/ Decide(a, "committed") \/ Decide(a, "abandoned")
        \/ \E r \in serving : LockReceipt(a, r) \/ SettleReceipt(a, r) \/ AnnounceUnheld(a, r)
        \/ \E r \in ReplicasOf(1) : LockRecord(a, r) \/ SettleRecord(a, r)
+
+Next == CloseRecords \/ (TakeOtherStep /\ UNCHANGED recordsClosed)
 
 UnheldNeverCommits == unheld \cap Committed = {}
 

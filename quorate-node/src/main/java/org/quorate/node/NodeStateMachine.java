@@ -17,6 +17,7 @@ import org.quorate.node.shard.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
+import org.quorate.node.state.StoreDamage;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.PeerContext;
@@ -64,9 +65,10 @@ public final class NodeStateMachine implements MessageHandler {
             environment.load());
     requester = new Requester(forwarding);
     store = new NodeStore(storage, environment::getMonotonicMillis);
+    StoreDamage damage = StoreDamage.takeReports(store);
     StartLineage lineage =
         new StartLineage(
-            store, environment.createId(), !store.clearLostRanges() && settings.storeAuthentic());
+            store, environment.createId(), !damage.hasLostVotes() && settings.storeAuthentic());
     routes = new RouteCache();
     NetworkClock clock = new NetworkClock(environment.scheduler());
     dht =
@@ -82,6 +84,7 @@ public final class NodeStateMachine implements MessageHandler {
             this::ownsPosition);
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
     roles = new RoleTable(peer, store, lineage, settings.self());
+    roles.recordLostRegions(damage.lostRegions());
     rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);
     timestamps =
@@ -118,7 +121,9 @@ public final class NodeStateMachine implements MessageHandler {
 
   /** Lets a moved or restored store resume its roles, on an operator's word. Does not sync. */
   public static void adoptStore(Storage storage) {
-    StartLineage.adoptStarts(new NodeStore(storage, () -> 0));
+    NodeStore store = new NodeStore(storage, () -> 0);
+    StartLineage.adoptStarts(store);
+    RoleTable.acceptLostRegions(store);
   }
 
   /** Starts the node. It sends and answers nothing until the start itself is durable (R7). */

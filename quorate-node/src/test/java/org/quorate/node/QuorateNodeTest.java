@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -174,6 +175,40 @@ class QuorateNodeTest {
     // Only the two refilled nodes remain.
     nodes.get(2).close();
     verifyRecord(refilled);
+  }
+
+  @Test
+  void twoOwnersOfThreeRepairDamagedPagesFromEachOther() throws Exception {
+    List<QuorateNode> others = joinNetwork("second", "third");
+    Map<String, String> values =
+        Map.of("founder", "first ".repeat(500), "second", "other ".repeat(500));
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      values.forEach(client::putValue);
+    }
+    for (String name : values.keySet()) {
+      waitForStatus(
+          founder,
+          status ->
+              TestFiles.readAllFiles(root.resolve(name + "/store/rows.db"))
+                  .contains(values.get(name)));
+    }
+    founder.close();
+    others.get(0).close();
+
+    List<QuorateNode> repaired = new ArrayList<>();
+    for (String name : values.keySet()) {
+      TestFiles.flipBitsOfText(root.resolve(name + "/store/rows.db"), values.get(name));
+      repaired.add(startNode(configureNode(name)));
+      assertThat(root.resolve(name + "/store/damaged-pages")).exists();
+    }
+    for (QuorateNode node : repaired) {
+      waitForOwnership(node, 3);
+    }
+    others.get(1).close();
+
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      values.forEach((key, value) -> assertThat(client.getValue(key)).isEqualTo(value));
+    }
   }
 
   @Test

@@ -114,7 +114,7 @@ final class AttemptTracker {
   }
 
   private void recoverAttempt(OpenAttempt attempt) {
-    Role role = context.roles().findActiveRole(attempt.position);
+    Role role = context.roles().findVotingRole(attempt.receiptKey, attempt.position);
     if (role == null) {
       // The holders of its locks ask the new owners.
       forgetAttempt(attempt);

@@ -143,7 +143,7 @@ final class BackupCoordinator {
 
   /** Accepts and announces {@code decision} once per epoch. Does nothing if it is null. */
   void acceptAtBallotZero(OpenAttempt attempt, @Nullable Decision decision) {
-    Role role = context.roles().findActiveRole(attempt.position);
+    Role role = context.roles().findVotingRole(attempt.receiptKey, attempt.position);
     if (decision == null
         || role == null
         || attempt.announcedEpoch == role.getId().getEpoch()

@@ -176,7 +176,10 @@ final class DecisionOwner {
       Peer sender, Message message, ByteString transactionId, long attemptId, long epoch) {
     ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
     Role role =
-        context.gate().admitRequest(sender, message, context.rows().getPosition(receiptKey), epoch);
+        context
+            .gate()
+            .admitRequest(
+                sender, message, receiptKey, context.rows().getPosition(receiptKey), epoch);
     if (role == null) {
       return null;
     }

@@ -96,7 +96,8 @@ final class LockService {
     List<Vote> votes = new ArrayList<>(request.getEntriesCount());
     for (LockRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
-      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+      Role role =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
       if (role == null) {
         continue;
       }
@@ -124,7 +125,8 @@ final class LockService {
     List<Vote> votes = new ArrayList<>();
     for (LockRequest.Entry entry : message.getLockRequest().getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
-      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+      Role role =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
       if (role != null) {
         votes.add(
             Vote.newBuilder()

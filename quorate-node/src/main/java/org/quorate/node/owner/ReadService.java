@@ -77,7 +77,8 @@ final class ReadService {
     int replyBytes = 0;
     for (ReadRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
-      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+      Role role =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
       ReadReply.Entry answer =
           role == null
               ? null

@@ -57,6 +57,13 @@ public final class RequestGate {
         });
   }
 
+  /** Like the other overload; this node does not answer for an outcome that it has yet to copy. */
+  @Nullable Role admitRequest(
+      Peer sender, Message message, ByteString key, long position, long senderEpoch) {
+    Role role = admitRequest(sender, message, position, senderEpoch);
+    return role == null || role.lacksKey(key) ? null : role;
+  }
+
   /** Returns the role in which this node answers for {@code position}, or null if there is none. */
   @Nullable Role admitRequest(Peer sender, Message message, long position, long senderEpoch) {
     Role role = roles.findActiveRole(position);

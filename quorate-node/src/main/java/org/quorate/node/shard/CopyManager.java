@@ -37,12 +37,14 @@ final class CopyManager {
 
   private final ShardContext context;
   private final ForkGuard forks;
+  private final OutcomeBackfill backfill;
   private final Runnable onCopyDropped;
   private final Map<CopyId, ShardCopy> copies = new LinkedHashMap<>();
   private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
 
   CopyManager(ShardContext context, Runnable onCopyDropped) {
     this.context = context;
+    this.backfill = new OutcomeBackfill(context);
     this.forks = context.roles().getForks();
     this.onCopyDropped = onCopyDropped;
   }
@@ -78,7 +80,7 @@ final class CopyManager {
         || (hasCapacity(own)
             && !forks.isDiscarded(id.shard())
             && discardEarlierGenerations(request))) {
-      reply.setReady(startCopy(id, request.getSource()).pollReadiness());
+      reply.setReady(startCopy(id, request).pollReadiness());
     }
     context.peer().sendReply(sender, message, Message.newBuilder().setStageReply(reply));
   }
@@ -127,7 +129,10 @@ final class CopyManager {
       return;
     }
     Configuration source = role.state.getOrigin().getPredecessor();
-    ShardCopy copy = startCopy(new CopyId(source.getRoute(), role.getShard()), source);
+    ShardCopy copy =
+        startCopy(
+            new CopyId(source.getRoute(), role.getShard()),
+            StageRequest.newBuilder().setSource(source).build());
     if (!copy.isJoining()) {
       copy.startJoin(role);
     }
@@ -137,6 +142,7 @@ final class CopyManager {
     closeForkedCopies();
     forks.releaseShards(context.rows()::isEmpty);
     context.roles().getRoles().forEach(this::startJoinIfDue);
+    backfill.handleTick();
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
       ShardCopy copy = entry.getValue();
       copy.handleTick();
@@ -203,10 +209,16 @@ final class CopyManager {
                 < MAX_FIRST_COPY_COUNT);
   }
 
-  private ShardCopy startCopy(CopyId id, Configuration source) {
+  private ShardCopy startCopy(CopyId id, StageRequest request) {
     ShardCopy copy = copies.get(id);
     if (copy == null || copy.isClosed()) {
-      copy = new ShardCopy(context, source, id.shard(), pagePermits);
+      copy =
+          ShardCopy.createJoinCopy(
+              context,
+              request.getSource(),
+              id.shard(),
+              OutcomeBackfill.selectDeferredOutcomes(context, request),
+              pagePermits);
       copies.put(id, copy);
       copy.start();
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import java.util.Map;
 import org.quorate.node.state.ChangeLog;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -13,6 +14,7 @@ import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RangeReply;
 import org.quorate.protocol.wire.RangeRequest;
+import org.quorate.protocol.wire.RoleState;
 
 /** Serves this node's rows to peers that copy or reconcile a shard. */
 final class CopyServer {
@@ -92,7 +94,7 @@ final class CopyServer {
             .setCursor(log.renewCursor())
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
-      reply.setRoleState(role.state);
+      reply.setRoleState(describeState(role));
     }
     DeltaPages.addChangedRows(context.rows(), request, reply);
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
@@ -102,6 +104,19 @@ final class CopyServer {
     } else {
       send.run();
     }
+  }
+
+  /** Returns the state of {@code role}, with all rows that it may lack as its lost regions. */
+  private RoleState.Builder describeState(Role role) {
+    RoleState.Builder state = role.state.toBuilder();
+    if (state.hasDeferredOutcomes()) {
+      state.addLostRegions(state.getDeferredOutcomes());
+    }
+    long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
+    if (!state.getActivated() || !context.lineage().isTrusted(incarnation)) {
+      state.addLostRegions(Region.coverShard(role.getShard()).encode());
+    }
+    return state;
   }
 
   private boolean isRepeat(Message request) {

@@ -220,7 +220,10 @@ final class HeartbeatService {
         Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getPhase(id));
     if (role != null) {
       FailureDetector.describeOwners(
-          role, entry.setSurplus(capacity.getSurplusShard() == id.getShard()));
+          role,
+          entry
+              .setLacksOutcomes(role.missingOutcomes != null)
+              .setSurplus(capacity.getSurplusShard() == id.getShard()));
     }
     return entry;
   }
@@ -309,7 +312,7 @@ final class HeartbeatService {
         BitSet active = activeSuccessorOwners.computeIfAbsent(entry.getRole(), id -> new BitSet());
         if (entry.getPhase() == RolePhase.ROLE_RETIRED) {
           active.set(0, owners.size());
-        } else if (index >= 0 && isActivatedPhase(entry.getPhase())) {
+        } else if (index >= 0 && isActivatedPhase(entry.getPhase()) && !entry.getLacksOutcomes()) {
           active.set(index);
         } else if (entry.getPhase() == RolePhase.ROLE_ABSENT && heartbeat.getIsReply()) {
           context
@@ -345,7 +348,7 @@ final class HeartbeatService {
     RoleId id = Configurations.getRoleId(successor);
     BitSet active = activeSuccessorOwners.computeIfAbsent(id, unused -> new BitSet());
     Role own = roles.findRole(id);
-    if (own != null && own.holdsState()) {
+    if (own != null && own.holdsWholeState()) {
       active.set(own.getOwnerIndex());
     }
     return active.cardinality() >= Shards.getQuorumSize(successor.getIncarnationsCount())

@@ -1,5 +1,7 @@
 package org.quorate.node.shard;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
@@ -10,6 +12,7 @@ import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.RowRegion;
 
 /** Merges the records, locks and registers that one peer holds, for a resumption or a revival. */
 final class RecoveryPull {
@@ -18,6 +21,9 @@ final class RecoveryPull {
   private final RoleId role;
   private final Consumer<@Nullable RoleState> onEnd;
   private Timer timer = Timer.NONE;
+
+  /** What the source has lacked at any page, although it may be repaired before the last. */
+  private final Set<RowRegion> lostRegions = new LinkedHashSet<>();
 
   /** Creates a pull that passes the source's role state to {@code onEnd}, or null if it fails. */
   RecoveryPull(
@@ -71,10 +77,15 @@ final class RecoveryPull {
     DeltaReply reply = message.getDeltaReply();
     reply.getRowsList().forEach(context.rows()::mergeRow);
     context.readMarks().raiseFloor(reply.getReadTimestamp());
+    lostRegions.addAll(reply.getRoleState().getLostRegionsList());
     if (reply.hasNextStart()) {
       requestPendingRows(DeltaPages.createNextRequest(request, reply));
     } else {
-      onEnd.accept(reply.getRoleState());
+      onEnd.accept(
+          reply.getRoleState().toBuilder()
+              .clearLostRegions()
+              .addAllLostRegions(lostRegions)
+              .build());
     }
   }
 }

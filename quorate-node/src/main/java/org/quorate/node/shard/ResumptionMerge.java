@@ -1,11 +1,15 @@
 package org.quorate.node.shard;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.RowRegion;
 
 /**
  * Merges the state of each answering co-owner into a suspended role (R7). If this store has lost a
@@ -17,6 +21,7 @@ final class ResumptionMerge {
   private final Runnable onMerged;
   private final BitSet mergedOwners = new BitSet();
   private final Map<Integer, RecoveryPull> pullsByOwnerIndex = new TreeMap<>();
+  private final List<RoleState> mergedStates = new ArrayList<>();
 
   ResumptionMerge(ShardContext context, Role role, Runnable onMerged) {
     this.context = context;
@@ -37,6 +42,28 @@ final class ResumptionMerge {
       pull.start();
     }
     return mergedOwners.get(ownerIndex);
+  }
+
+  /**
+   * Returns whether each region that this store has lost is merged from a majority of owners that
+   * have it intact. Such a majority includes another voter of each commit that this node voted on.
+   */
+  boolean hasRepairedLostRegions() {
+    for (RowRegion encoded : role.state.getLostRegionsList()) {
+      Region lost = Region.decode(encoded);
+      long intactCount =
+          mergedStates.stream()
+              .filter(
+                  state ->
+                      state.getLostRegionsList().stream()
+                          .map(Region::decode)
+                          .noneMatch(lost::overlaps))
+              .count();
+      if (intactCount < role.getQuorumSize()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void close() {
@@ -66,6 +93,7 @@ final class ResumptionMerge {
                   .build());
     }
     mergedOwners.set(ownerIndex);
+    mergedStates.add(source);
     onMerged.run();
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -80,6 +81,9 @@ public final class Role {
   /** When this role was last fenced, or last served a revival. */
   long fencedMillis;
 
+  /** The deferred outcomes of {@link #state}; null once their copy is durable. */
+  @Nullable Region missingOutcomes;
+
   private long requestCount;
 
   Role(RoleState state, WitnessedMarks witnessed, int ownerIndex, long nowMillis) {
@@ -87,6 +91,8 @@ public final class Role {
     this.route = ShardRoute.decode(state.getConfiguration().getRoute());
     this.id = Configurations.getRoleId(state.getConfiguration());
     this.isActivated = state.getActivated();
+    this.missingOutcomes =
+        state.hasDeferredOutcomes() ? Region.decode(state.getDeferredOutcomes()) : null;
     this.createdMillis = nowMillis;
     this.fencedMillis = nowMillis;
     int ownerCount = route.owners().size();
@@ -160,6 +166,16 @@ public final class Role {
   /** Returns whether this node's rows include the state of this configuration. */
   public boolean holdsState() {
     return isActing && isActivated && !state.getRetired();
+  }
+
+  /** Like {@link #holdsState}, with the old outcomes too, as a source of a copy needs them. */
+  boolean holdsWholeState() {
+    return holdsState() && missingOutcomes == null;
+  }
+
+  /** Returns whether {@code key} names an outcome that this owner has yet to copy. */
+  public boolean lacksKey(ByteString key) {
+    return missingOutcomes != null && missingOutcomes.hasPeriodOf(key);
   }
 
   /** Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). */

@@ -120,6 +120,7 @@ final class RoleResumer {
       }
     }
     if (!isMerged
+        || !attempt.merge().hasRepairedLostRegions()
         || context.getMonotonicMillis() - attempt.startMillis() < computeWaitMillis(role)) {
       return;
     }
@@ -131,6 +132,7 @@ final class RoleResumer {
     LOGGER.info("Resuming {}, which has too few running owners", role);
     endAttempt(role.id);
     context.readMarks().restoreMarks();
+    context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
     if (!role.state.hasSuccessors()) {
       context.roles().updateState(role, role.state.toBuilder().setResumed(true));
     }

@@ -29,6 +29,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               .setConfiguration(role.getConfiguration())
               .setPhase(role.getPhase())
               .setUnwritable(!context.availability().isWritable())
+              .setLacksOutcomes(role.missingOutcomes != null)
               .setReplaceable(isReplaceable(role))
               .addAllFences(role.state.getFencesList())
               .setActiveOwnerCount(role.countActivatedOwners());
@@ -46,6 +47,14 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + " the shard has no quorum, run it again.");
       }
       addClosureWarning(role, status);
+      if (role.state.getLostRegionsCount() > 0) {
+        status.addWarnings(
+            "Damage to the store has removed rows of "
+                + role
+                + ", so this node does not vote there until a majority of the"
+                + " owners has supplied them. If none can, stop the node and accept their loss with"
+                + " \"quorate recover --data-directory DIR\".");
+      }
       HandoffDriver driver = drivers.get(role.id);
       if (driver != null) {
         SplitRule.Size size = driver.estimateSize();

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.PeerContext;
@@ -41,6 +42,9 @@ public final class RoleTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleTable.class);
 
   static final long FIRST_EPOCH = 1;
+
+  /** A role with more lost regions counts its whole shard as lost. */
+  private static final int MAX_LOST_REGION_COUNT = 256;
 
   private final PeerContext context;
   private final NodeStore store;
@@ -90,6 +94,31 @@ public final class RoleTable {
         store, RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build());
   }
 
+  /** Lets the stored roles resume without the rows that they have lost, on an operator's word. */
+  public static void acceptLostRegions(NodeStore store) {
+    for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
+      writeState(store, state.toBuilder().clearLostRegions().build());
+    }
+  }
+
+  /** Records in each stored role which of {@code lostRegions} are in its shard. */
+  public void recordLostRegions(List<Region> lostRegions) {
+    for (Role role : roles) {
+      Region shard = Region.coverShard(role.getShard());
+      RoleState.Builder state = role.state.toBuilder();
+      lostRegions.stream()
+          .filter(shard::overlaps)
+          .map(Region::encode)
+          .forEach(state::addLostRegions);
+      if (state.getLostRegionsCount() > MAX_LOST_REGION_COUNT) {
+        state.clearLostRegions().addLostRegions(shard.encode());
+      }
+      if (role.state.getActivated() && state.getLostRegionsCount() > 0) {
+        updateState(role, state);
+      }
+    }
+  }
+
   /** Adds a listener that is told when a role is created or changes its phase. */
   public void addListener(Consumer<Role> listener) {
     listeners.add(listener);
@@ -127,6 +156,12 @@ public final class RoleTable {
       }
     }
     return null;
+  }
+
+  /** Like {@link #findActiveRole}, but null if the role has yet to copy the outcome {@code key}. */
+  public @Nullable Role findVotingRole(ByteString key, long position) {
+    Role role = findActiveRole(position);
+    return role == null || role.lacksKey(key) ? null : role;
   }
 
   /** Returns the role of the highest epoch, in any phase, that covers {@code position}, or null. */
@@ -239,8 +274,12 @@ public final class RoleTable {
   }
 
   /** Makes a joining role active, once what it has merged is durable. */
-  void activateRole(Role role) {
-    updateState(role, role.state.toBuilder().setActivated(true));
+  void activateRole(Role role, @Nullable Region deferredOutcomes) {
+    RoleState.Builder state = role.state.toBuilder().setActivated(true);
+    role.missingOutcomes = deferredOutcomes;
+    updateState(
+        role,
+        deferredOutcomes == null ? state : state.setDeferredOutcomes(deferredOutcomes.encode()));
     store.sync(
         () -> {
           role.isActivated = true;
@@ -249,6 +288,17 @@ public final class RoleTable {
             LOGGER.info("Active in {} with {} owners", role, role.getOwners().size());
             notifyListeners(role);
           }
+        });
+  }
+
+  /** Lets {@code role} vote on its deferred outcomes, once their copy is durable. */
+  void finishBackfill(Role role) {
+    updateState(role, role.state.toBuilder().clearDeferredOutcomes());
+    store.sync(
+        () -> {
+          role.missingOutcomes = null;
+          context.countEvent("outcome_backfills");
+          LOGGER.info("Copied the old outcomes of {}", role);
         });
   }
 

@@ -2,6 +2,7 @@ package org.quorate.node.shard;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +14,17 @@ import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Row;
 
 /**
  * Copies a shard from the owners of one configuration: first in the background, and then, once the
  * handoff is chosen, up to their sealed state. The role becomes active with a sealed majority, or
- * with one owner that is or was active in the new epoch.
+ * with one owner that is or was active in the new epoch. A second copy, under the same rule, brings
+ * the outcomes that the first has deferred.
  */
 final class ShardCopy {
 
@@ -38,6 +42,9 @@ final class ShardCopy {
   private final Map<Integer, SourceCopy> fallbacksByOwnerIndex = new TreeMap<>();
 
   private final Semaphore pagePermits;
+  private final List<Region> regions;
+  private @Nullable Region deferredOutcomes;
+  private boolean isBackfill;
 
   /** A node with no copy first fetches each of these ranges from just one source. */
   private @Nullable PendingRanges firstCopy;
@@ -50,8 +57,13 @@ final class ShardCopy {
   private @Nullable Handoff handoff;
   private boolean isClosed;
 
-  /** Creates a copy of {@code shard} from the owners of {@code source}. */
-  ShardCopy(ShardContext context, Configuration source, long shard, Semaphore pagePermits) {
+  private ShardCopy(
+      ShardContext context,
+      Configuration source,
+      long shard,
+      List<Region> regions,
+      Semaphore pagePermits) {
+    this.regions = regions;
     this.pagePermits = pagePermits;
     this.context = context;
     this.sourceRole = Configurations.getRoleId(source);
@@ -64,8 +76,58 @@ final class ShardCopy {
       }
     }
     if (!holdsSourceState() && sources.size() > 1) {
-      firstCopy =
-          new PendingRanges(ImmutableList.of(Region.coverShard(shard)), this::wakeWaitingSources);
+      firstCopy = new PendingRanges(regions, this::wakeWaitingSources);
+    }
+  }
+
+  /**
+   * Creates a copy of {@code shard}, except for {@code deferredOutcomes}, from the owners of {@code
+   * source}.
+   */
+  static ShardCopy createJoinCopy(
+      ShardContext context,
+      Configuration source,
+      long shard,
+      @Nullable Region deferredOutcomes,
+      Semaphore pagePermits) {
+    Region whole = Region.coverShard(shard);
+    List<Region> regions =
+        deferredOutcomes == null
+            ? ImmutableList.of(whole)
+            : ImmutableList.of(
+                whole.withPeriods(Region.RECORD_PERIOD, deferredOutcomes.startPeriod()),
+                whole.withPeriods(deferredOutcomes.endPeriod(), Region.PERIOD_LIMIT));
+    ShardCopy copy = new ShardCopy(context, source, shard, regions, pagePermits);
+    copy.deferredOutcomes = deferredOutcomes;
+    return copy;
+  }
+
+  /** Starts the copy of the deferred outcomes of {@code role}, with one page for each source. */
+  static ShardCopy startBackfill(ShardContext context, Role role) {
+    ShardCopy copy =
+        new ShardCopy(
+            context,
+            role.state.getOrigin().getPredecessor(),
+            role.getShard(),
+            ImmutableList.of(Region.decode(role.state.getDeferredOutcomes())),
+            new Semaphore(0));
+    copy.isBackfill = true;
+    copy.start();
+    copy.startJoin(role);
+    return copy;
+  }
+
+  List<Region> getRegions() {
+    return regions;
+  }
+
+  /** Merges a page of a delta. An active owner takes only the rows that it has deferred. */
+  void mergeDelta(DeltaReply reply) {
+    for (Row row : reply.getRowsList()) {
+      ByteString key = row.getRecord().getKey();
+      if (!context.isDeletedReceipt(key) && (!isBackfill || regions.get(0).hasPeriodOf(key))) {
+        context.rows().mergeRow(row);
+      }
     }
   }
 
@@ -131,7 +193,7 @@ final class ShardCopy {
     if (role == null || isClosed) {
       return;
     }
-    if (role.getPhase() != RolePhase.ROLE_JOINING) {
+    if (!awaitsCopy(role)) {
       close();
       return;
     }
@@ -168,7 +230,7 @@ final class ShardCopy {
   }
 
   void handleProgress() {
-    if (joiningRole == null || isClosed || joiningRole.getPhase() != RolePhase.ROLE_JOINING) {
+    if (joiningRole == null || isClosed || !awaitsCopy(joiningRole)) {
       return;
     }
     // This node counts as a source, so its own role is sealed even if it was created late.
@@ -177,8 +239,16 @@ final class ShardCopy {
     if (hasMajority || Iterables.any(fallbacksByOwnerIndex.values(), SourceCopy::isMerged)) {
       context.peer().countEvent(hasMajority ? "merges_from_majority" : "merges_from_active_owner");
       close();
-      context.roles().activateRole(joiningRole);
+      if (isBackfill) {
+        context.roles().finishBackfill(joiningRole);
+      } else {
+        context.roles().activateRole(joiningRole, deferredOutcomes);
+      }
     }
+  }
+
+  private boolean awaitsCopy(Role role) {
+    return isBackfill ? role.holdsState() : role.getPhase() == RolePhase.ROLE_JOINING;
   }
 
   private void wakeWaitingSources() {
@@ -197,6 +267,6 @@ final class ShardCopy {
 
   private boolean holdsSourceState() {
     Role own = context.roles().findRole(sourceRole);
-    return own != null && own.holdsState();
+    return own != null && own.holdsWholeState();
   }
 }

@@ -13,7 +13,6 @@ import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
-import org.quorate.protocol.wire.Row;
 
 /**
  * Keeps this node's rows of a shard up with one peer's: a full comparison, then the peer's changes
@@ -122,7 +121,7 @@ final class SourceCopy {
 
   private void compareAll() {
     pullRanges(
-        new PendingRanges(ImmutableList.of(Region.coverShard(shard))),
+        new PendingRanges(parent.getRegions()),
         pull -> {
           cursor = pull.getCursor();
           waitForNextDelta(/* isFinalDue= */ parent.getHandoff() != null);
@@ -190,11 +189,7 @@ final class SourceCopy {
       return;
     }
     DeltaReply reply = message.getDeltaReply();
-    for (Row row : reply.getRowsList()) {
-      if (!context.isDeletedReceipt(row.getRecord().getKey())) {
-        context.rows().mergeRow(row);
-      }
-    }
+    parent.mergeDelta(reply);
     ChangeCursor firstPageCursor = next == null ? reply.getCursor() : next;
     if (reply.hasNextStart()) {
       requestDelta(DeltaPages.createNextRequest(request, reply), firstPageCursor);

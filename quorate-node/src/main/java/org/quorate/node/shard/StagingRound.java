@@ -115,6 +115,12 @@ final class StagingRound {
           StageRequest.newBuilder()
               .setSource(role.getConfiguration())
               .setShard(successor.getRoute().getShard());
+      // Until the new owners have the old outcomes, the others alone are the quorum of old IDs.
+      if (isEssential
+          && countCopies(successor, other -> !other.isEssential)
+              >= Shards.getQuorumSize(successor.getIncarnationsCount())) {
+        OutcomeBackfill.offerDeferral(context, request);
+      }
       timer =
           context.call(
               peer,

@@ -27,7 +27,8 @@ final class SuccessorAcceptor {
       }
       return;
     }
-    if (context.store().isBacklogged()) {
+    // A later epoch lets predecessors delete their copies, so a whole majority has to choose it.
+    if (role.missingOutcomes != null || context.store().isBacklogged()) {
       return;
     }
     boolean isGranted = request.getBallot() >= role.state.getPromisedBallot();

@@ -61,6 +61,10 @@ public final class NodeStore {
       return !storageKey.isEmpty() && storageKey.byteAt(0) == prefix;
     }
 
+    ByteString getEndKey() {
+      return ByteString.copyFrom(new byte[] {(byte) (prefix + 1)});
+    }
+
     /** Returns the storage key made of two numbers. */
     public ByteString createKey(long first, long second) {
       return createKey(first, ByteString.copyFrom(Longs.toByteArray(second)));
@@ -122,7 +126,7 @@ public final class NodeStore {
     List<T> messages = new ArrayList<>();
     storage.scan(
         ByteString.copyFrom(new byte[] {table.prefix}),
-        ByteString.copyFrom(new byte[] {(byte) (table.prefix + 1)}),
+        table.getEndKey(),
         (key, value) -> messages.add(parseValue(parser, value)));
     return messages;
   }
@@ -172,17 +176,6 @@ public final class NodeStore {
 
   public void delete(ByteString key) {
     storage.delete(key);
-  }
-
-  /** Deletes the reports of keys lost to damage, and returns whether there was one. */
-  public boolean clearLostRanges() {
-    List<ByteString> keys = new ArrayList<>();
-    storage.scan(
-        Storage.LOST_RANGE_PREFIX,
-        Storage.LOST_RANGE_PREFIX.concat(ByteString.fromHex("ffff")),
-        (key, end) -> keys.add(key));
-    keys.forEach(storage::delete);
-    return !keys.isEmpty();
   }
 
   /** Raises the write sequence number, and runs {@code callback} once all writes are durable. */

@@ -3,6 +3,7 @@ package org.quorate.node.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.RowRegion;
 
@@ -77,6 +78,12 @@ public record Region(int startPeriod, int endPeriod, long start, long end) {
   /** Returns the same positions in the periods of the IDs up to the time {@code idMillis}. */
   public Region withOutcomesUpTo(long idMillis) {
     return withPeriods(computePeriod(0), computePeriod(idMillis) + 1);
+  }
+
+  /** Returns whether the period of the record or receipt {@code key} is one of this region's. */
+  public boolean hasPeriodOf(ByteString key) {
+    int period = RecordCodec.getPeriod(key);
+    return startPeriod <= period && period < endPeriod;
   }
 
   /** Returns whether a row can be in both regions. */

@@ -132,6 +132,23 @@ public final class SimulatedNode extends SimulatedPeer {
     getStorage().failReadsWhen(condition);
   }
 
+  /**
+   * Stops the node with a store that has lost {@code storageKey} to a damaged page, and reports it.
+   */
+  public void loseStoredKey(ByteString storageKey) {
+    crash();
+    logEvent("loses a stored row");
+    intactIncarnations.clear();
+    storePreparation =
+        storePreparation.andThen(
+            store -> {
+              store.delete(storageKey);
+              store.put(
+                  Storage.LOST_RANGE_PREFIX.concat(storageKey),
+                  storageKey.concat(ByteString.copyFrom(new byte[1])));
+            });
+  }
+
   /** Hands off every shard and then stops; {@code leaving} lets a configuration shrink. */
   public void drain(boolean leaving) {
     logEvent(leaving ? "starts to leave" : "starts to drain");

@@ -72,7 +72,7 @@ class RetentionScenarioTest extends ShardedScenario {
   @Test
   void idBetweenWatermarksCannotLock() {
     startCluster(3, createExpiringSettings());
-    // The sweep cannot verify the first commit, so the second watermark stays behind.
+    // The sweep gets no reply, so the second watermark stays behind.
     MessageRule verification =
         dropMessages(matchMessage(message -> message.hasSettlementRequest()));
     SimulatedClient client = addClient();
@@ -82,8 +82,10 @@ class RetentionScenarioTest extends ShardedScenario {
     assertThat(isBelowLockWatermark(id)).isTrue();
     assertThat(isDeleted(id)).isFalse();
 
+    List<Envelope> grants = watchMessages(matchVote(Vote.Kind.GRANTED));
     assertThat(startCommit(client, id, createCheckedPut("9")).awaitResult())
         .isInstanceOf(TransactionResult.Expired.class);
+    assertThat(grants).isEmpty();
 
     verifyRecord(1, "10");
   }

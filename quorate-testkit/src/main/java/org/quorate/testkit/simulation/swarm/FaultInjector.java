@@ -175,6 +175,7 @@ final class FaultInjector implements MessageObserver {
       case WIPE -> permanentFaults.wipeDisk(victim);
       case CLONE -> permanentFaults.cloneNode(victim);
       case MINORITY_ROLLBACK -> !permanentFaults.hasClones() && rollbacks.rollBackNodes();
+      case ROW_DAMAGE -> permanentFaults.damageRows(victim);
       case CORRUPTION -> applyLater(() -> permanentFaults.corruptDisk(victim));
       case FILE_RESTORE -> applyLater(() -> permanentFaults.restoreFilesLater(victim));
       case BLOCK_ROLLBACK -> applyLater(() -> permanentFaults.rollBackDiskLater(victim));

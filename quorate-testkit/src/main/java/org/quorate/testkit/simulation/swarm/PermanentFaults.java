@@ -1,7 +1,9 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.node.state.NodeStore;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -82,6 +84,20 @@ final class PermanentFaults {
           }
           return fails;
         });
+  }
+
+  /** Removes a few records and outcomes, as a damaged page does. */
+  boolean damageRows(SimulatedNode victim) {
+    List<ByteString> storageKeys =
+        victim.getStorage().getVisibleEntries().keySet().stream()
+            .filter(
+                key ->
+                    NodeStore.Table.RECORDS.containsKey(key)
+                        || NodeStore.Table.OUTCOMES.containsKey(key))
+            .filter(key -> choices.drawChance(0.25))
+            .toList();
+    return !storageKeys.isEmpty()
+        && replaceDisk(victim, () -> storageKeys.forEach(victim::loseStoredKey));
   }
 
   void restoreFilesLater(SimulatedNode victim) {

@@ -1,0 +1,262 @@
+package org.quorate.testkit.scenario;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.COMMIT_PROTOCOL;
+import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
+import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
+import static org.quorate.testkit.scenario.Messages.READ_REPLY;
+import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.scenario.NodeState.getPhase;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.RecordCodec;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+
+/** What a repair moves, rows lost to damage, and outcomes that fill in after an activation. */
+class RepairScenarioTest extends Scenario {
+  private static final String OTHER_KEY = "stock/saw";
+
+  /** An old transaction that has committed. */
+  private TransactionId oldId;
+
+  @Test
+  void restartMovesOnlyChangedRecords() {
+    startCluster(3);
+    installRecords(
+        IntStream.range(0, 20_000)
+            .mapToObj(
+                index ->
+                    Record.newBuilder()
+                        .setKey(copyFromUtf8("item/" + index))
+                        .setVersion(1)
+                        .setValue(copyFromUtf8("free"))
+                        .build())
+            .toList());
+    nodeC.crash();
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(2);
+    List<Envelope> messages = watchMessages(RANGE_REPLY.or(matchMessage(Message::hasRangeRequest)));
+
+    restartThroughHandoff(nodeC);
+
+    assertThat(getStoredRecord(nodeC, KEY).getVersion()).isEqualTo(2);
+    assertThat(
+            messages.stream()
+                .flatMap(sent -> sent.message().getRangeReply().getRecordsList().stream()))
+        .noneMatch(record -> record.getKey().startsWith(copyFromUtf8("item/")));
+    assertThat(messages.stream().mapToInt(sent -> sent.message().getSerializedSize()).sum())
+        .isLessThan(10_000);
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void twoOwnersOfThreeRepairDifferentDamagedRecords() {
+    startCluster(3);
+    writeRecords(Map.of(OTHER_KEY, "4"));
+
+    loseRecord(nodeA, KEY);
+    loseRecord(nodeB, OTHER_KEY);
+    cluster.waitUntilSettled();
+
+    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isOne();
+    assertThat(getStoredRecord(nodeB, OTHER_KEY).getVersion()).isOne();
+    verifyRecords(Map.of(KEY, createValue(1, "10"), OTHER_KEY, createValue(1, "4")));
+  }
+
+  @Test
+  void damagedOwnerWaitsForTheOtherVoter() {
+    commitWithoutNodeC();
+
+    nodeB.crash();
+    loseRecord(nodeA, KEY);
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertUnreadable(cluster.addClient());
+    assertThat(nodeA.getStatus().getWarningsList()).anyMatch(text -> text.contains("Damage"));
+    nodeB.start();
+    cluster.waitUntilSettled();
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void recordDamagedAtBothVotersIsNotReplacedByOlderVersion() {
+    commitWithoutNodeC();
+
+    loseRecord(nodeA, KEY);
+    loseRecord(nodeB, KEY);
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertUnreadable(cluster.addClient());
+  }
+
+  @Test
+  void ownerThatHasLostLocksDoesNotResume() {
+    startCluster(3);
+
+    nodeB.crash();
+    nodeA.loseStoredKey(RecordCodec.createLockKey(1, copyFromUtf8(KEY)));
+    nodeA.start();
+    runSeconds(30);
+
+    assertUnreadable(cluster.addClient());
+    nodeB.start();
+    cluster.waitUntilSettled();
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void newOwnerServesRecordsButNoOldIdBeforeItsBackfill() {
+    SimulatedNode newOwner = replaceNodeCWithoutBackfill();
+    nodeB.crash();
+
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(2);
+    List<Envelope> answers = watchMessages(READ_REPLY.or(VOTES).and(matchSenders(newOwner)));
+    assertThat(resolveOutcome(oldId)).isIn(Outcome.COMMITTED, Outcome.UNKNOWN);
+    String receiptKey = getReceiptKey(oldId).toString(ISO_8859_1);
+    assertThat(answers)
+        .noneMatch(
+            answer -> answer.message().toByteString().toString(ISO_8859_1).contains(receiptKey));
+
+    removeNetworkFaults();
+    waitUntil(() -> getCount(newOwner, "outcome_backfills") == 1);
+    assertThat(
+            newOwner.getStorage().getVisibleEntries().keySet().stream()
+                .filter(NodeStore.Table.OUTCOMES::containsKey)
+                .count())
+        .isEqualTo(10_002);
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void predecessorKeepsOldOutcomesUntilMajorityHasThem() {
+    startAgedCluster();
+    long epoch = getRoute().getEpoch();
+    dropMessages(Messages.FINAL_MERGE.and(matchSenders(nodeB)));
+    SimulatedNode newOwner = addOwnerWithoutBackfill();
+    runSeconds(30);
+
+    assertThat(getPhase(nodeB, epoch + 1)).isEqualTo(RolePhase.ROLE_JOINING);
+    assertThat(getPhase(nodeB, epoch)).isEqualTo(RolePhase.ROLE_SEALED);
+    nodeA.crash();
+    removeNetworkFaults();
+    waitUntil(() -> getCount(newOwner, "outcome_backfills") == 1);
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void ownerWithoutOldOutcomesChoosesNoSuccessorAndServesNoCopy() {
+    SimulatedNode newOwner = replaceNodeCWithoutBackfill();
+    List<Envelope> replies =
+        watchMessages(
+            matchSenders(newOwner)
+                .and(
+                    matchMessage(
+                        message ->
+                            message.hasSuccessorReply()
+                                || (message.hasRangeReply()
+                                    && !message.getRangeReply().getRefused()))));
+    long epoch = getRoute().getEpoch();
+
+    cluster.addNode();
+    nodeB.drain(/* leaving= */ false);
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA);
+
+    assertThat(replies).isEmpty();
+  }
+
+  private void commitWithoutNodeC() {
+    startCluster(3);
+    dropMessages(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC)));
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(5);
+    assertThat(getStoredRecord(nodeC, KEY).getVersion()).isOne();
+  }
+
+  private static void loseRecord(SimulatedNode node, String key) {
+    node.loseStoredKey(RecordCodec.createStorageKey(copyFromUtf8(key)));
+    node.start();
+  }
+
+  private SimulatedNode replaceNodeCWithoutBackfill() {
+    startAgedCluster();
+    SimulatedNode newOwner = addOwnerWithoutBackfill();
+    waitUntil(() -> !nodeC.isRunning());
+    return newOwner;
+  }
+
+  private SimulatedNode addOwnerWithoutBackfill() {
+    long epoch = getRoute().getEpoch();
+    SimulatedNode newOwner = cluster.addNode();
+    dropMessages(
+        matchSenders(newOwner)
+            .and(
+                matchMessage(
+                    message ->
+                        message.getRangeRequest().getProbesList().stream()
+                            .anyMatch(
+                                probe ->
+                                    Region.decode(probe.getRegion())
+                                        .hasPeriodOf(getReceiptKey(oldId))))));
+    nodeC.drain(/* leaving= */ false);
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, newOwner);
+    return newOwner;
+  }
+
+  /** Starts three owners with 10,000 outcomes that are a day old. */
+  private void startAgedCluster() {
+    startCluster(3);
+    long millis =
+        getCreationMillis(addClient().createTransactionId()) - Duration.ofDays(1).toMillis();
+    Random random = new Random(1);
+    List<Record> outcomes = new ArrayList<>();
+    for (int index = 1; index <= 10_000; index++) {
+      oldId = TransactionId.create(millis, random);
+      outcomes.add(
+          Record.newBuilder()
+              .setKey(getReceiptKey(oldId))
+              .setVersion(1)
+              .setTimestamp(millis * 1_000)
+              .setWriter(index)
+              .setValue(ByteString.EMPTY)
+              .build());
+    }
+    installRecords(outcomes);
+  }
+
+  private void installRecords(List<Record> records) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      records.forEach(
+          record ->
+              node.getStorage()
+                  .installEntry(
+                      RecordCodec.createStorageKey(record.getKey()),
+                      RecordCodec.encodeValue(record)));
+      node.reloadDigests();
+    }
+  }
+}
