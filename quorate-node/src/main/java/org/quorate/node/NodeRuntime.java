@@ -198,7 +198,7 @@ final class NodeRuntime implements Closeable {
       throw new IOException(
           "the file named identity in "
               + directory.getPath()
-              + " is damaged; delete it to give the node a new identity");
+              + " is damaged; restore it, or start with an empty data directory");
     }
     return Identity.fromBytes(BaseEncoding.base16().decode(text));
   }

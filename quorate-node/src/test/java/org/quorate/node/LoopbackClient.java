@@ -73,8 +73,13 @@ final class LoopbackClient implements AutoCloseable {
     return reply.getStatusReply();
   }
 
-  void sendMessage(Peer peer, Message.Builder message) {
+  /** Sends {@code message}, and waits until the transport has delivered it if it is large. */
+  void sendMessage(Peer peer, Message.Builder message) throws InterruptedException {
     loop.execute(() -> session.getContext().send(peer, message));
+    while (loop.submit(() -> session.getContext().environment().network().getPendingBytes()).join()
+        > 0) {
+      Thread.sleep(1);
+    }
   }
 
   @Override

@@ -1,9 +1,12 @@
 package org.quorate.node;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,11 +22,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
+import org.quorate.node.storage.FaultyEngine;
 import org.quorate.node.storage.TestFiles;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -236,6 +242,44 @@ class QuorateNodeTest {
     waitForStatus(
         founder,
         status -> !TestFiles.readAllFiles(root.resolve("founder/store")).contains("confidential"));
+  }
+
+  @Test
+  void refusesToStartWithDamagedOrDeletedIdentity() throws IOException {
+    founder.close();
+    Path identity = root.resolve("founder/identity");
+
+    Files.writeString(identity, "AB".repeat(32));
+    assertThatThrownBy(() -> startNode(configureNode("founder")))
+        .hasMessageContaining("file named identity");
+    Files.delete(identity);
+    assertThatThrownBy(() -> startNode(configureNode("founder")))
+        .hasMessageContaining("file named identity");
+  }
+
+  @Test
+  void nodeWithStalledCheckpointStopsTakingRepairs() throws Exception {
+    founder.close();
+    FaultyEngine engine = new FaultyEngine();
+    QuorateNode node = startNode(configureNode("founder").setStorageEngine(engine));
+    verifyRecord(node);
+
+    engine.fullFileName = "rows.db";
+    Record.Builder record =
+        Record.newBuilder().setVersion(1).setValue(ByteString.copyFrom(new byte[250_000]));
+    try (LoopbackClient client = new LoopbackClient(invite)) {
+      for (int index = 0;
+          !node.getStatus().containsCounters("messages_dropped_disk_backlog");
+          index++) {
+        assertThat(index).as("the repairs of 250 kB that were sent").isLessThan(600);
+        Repair.Builder repair =
+            Repair.newBuilder().addRecords(record.setKey(copyFromUtf8("large " + index)));
+        client.sendMessage(node.getPeer(), Message.newBuilder().setRepair(repair));
+      }
+    }
+
+    engine.fullFileName = "";
+    verifyRecord(node);
   }
 
   @Test

@@ -384,7 +384,10 @@ public final class RoleTable {
   private Role addRole(RoleState state) {
     Configuration configuration = state.getConfiguration();
     int index = Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self);
-    checkState(index >= 0, "the store has a role of another identity than %s", self);
+    checkState(
+        index >= 0,
+        "the store has a role of another identity than %s, so the file named identity was damaged or deleted; restore it, or start with an empty data directory",
+        self);
     WitnessedMarks witnessed =
         store.getMessage(
             createKey(NodeStore.Table.WITNESSES, Configurations.getRoleId(configuration)),

@@ -70,6 +70,19 @@ public final class PinnedRows {
     this.cipher = new PinnedRowCipher(environment.random());
     writtenBound = store.getNumber(BOUND_KEY);
     highestRecordTimestamp = writtenBound;
+    if (writtenBound == 0) {
+      // The store is empty, or a damaged page has held the bound.
+      store.scanTable(
+          NodeStore.Table.RECORDS,
+          0,
+          Shards.POSITION_LIMIT,
+          (key, value) -> {
+            highestRecordTimestamp =
+                Math.max(
+                    highestRecordTimestamp, RecordCodec.decodeRecord(key, value).getTimestamp());
+            return true;
+          });
+    }
     sweep.scheduleIf(true);
   }
 

@@ -8,9 +8,9 @@ import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.coordinator.TransactionBody;
 
 /** Real SQLite and real syncs, with a full file or blocked syncs on demand. */
-final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
+public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
   /** "redo.log", or the database that cannot grow: SQLite then fails with SQLITE_FULL. */
-  volatile String fullFileName = "";
+  public volatile String fullFileName = "";
 
   /** Each sync of the redo log takes one permit. */
   volatile Semaphore logCommitPermits = new Semaphore(Integer.MAX_VALUE);

@@ -156,6 +156,14 @@ class RowStoreTest {
         .containsExactly(createRecord(KEY, 1, "value"));
   }
 
+  @Test
+  void timestampBoundSurvivesLossOfMetadata() {
+    rows.mergeRecord(createRecord(KEY, 5, "value"));
+    storage.delete(NodeStore.createMetadataKey("commit-bound"));
+
+    assertThat(openRows().getPinnedRows().getHighestRecordTimestamp()).isEqualTo(5);
+  }
+
   private void verifyRegion(Region region) {
     List<StoredRecord> expected =
         scanRegion(EVERYTHING.withPeriods(region.startPeriod(), region.endPeriod()));
