@@ -1,30 +1,32 @@
 package org.quorate.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
 import org.quorate.client.QuorateClient;
+import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.RecordLineWriter;
-import org.quorate.protocol.files.DurableFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "export",
-    description = "Write a transaction-consistent snapshot of every record as JSON Lines.",
+    description = "Write a transaction-consistent snapshot of the records as JSON Lines.",
     footer = {
-      "%nTransactions continue meanwhile. FILE is replaced only by a complete export, whose last",
+      "%nTransactions continue meanwhile. FILE is replaced only by a finished export, whose last",
       "line counts its records. --timeout limits each step, not the whole export.",
       "%nExample:",
-      "  quorate export --invite network/invite backup.jsonl"
+      "  quorate export --invite network/invite backup.jsonl",
+      "  quorate export --invite network/invite --since backup.jsonl changes.jsonl"
     })
 final class ExportCommand extends ClientCommand {
   private static final int OUTPUT_CHECK_INTERVAL = 1_024;
@@ -35,71 +37,91 @@ final class ExportCommand extends ClientCommand {
       description = "Created owner-only. Default: standard output.")
   private Path file;
 
+  @Option(
+      names = "--prefix",
+      paramLabel = "P",
+      description = "Only the keys that start with P. Default: the prefix of --since, or all keys.")
+  private @Nullable String prefix;
+
+  @Option(
+      names = "--since",
+      paramLabel = "EXPORT_FILE",
+      description = "Only the records that were written or deleted since that export.")
+  private @Nullable Path sinceFile;
+
+  @Option(
+      names = "--allow-partial",
+      description = "Leave out, and name, the shards that stay unavailable for --timeout.")
+  private boolean allowsPartial;
+
   private long recordCount;
 
   @Override
   public Integer call() throws IOException {
+    ExportSummary since = sinceFile == null ? null : readEarlierExport(sinceFile);
+    ExportOptions options =
+        new ExportOptions(
+            Objects.requireNonNullElse(prefix, since == null ? "" : since.prefix()),
+            since,
+            allowsPartial);
     return runWithClient(
         client -> {
-          if (file.toString().equals("-")) {
-            writeExport(client, getOutput());
-          } else {
-            writeFile(client);
-            printResult(
-                () -> "{\"record_count\":" + recordCount + "}",
-                () -> "exported " + recordCount + " records");
-          }
+          ExportSummary summary =
+              file.toString().equals("-")
+                  ? writeExport(client, options, getOutput())
+                  : writeFile(client, options);
+          TextForms.describeMissingShards(summary).ifPresent(this::printError);
           return ExitCodes.SUCCESS;
         });
   }
 
-  /** A mistyped FILE may be an invite or a node's file, of which there may be no other copy. */
-  private void checkReplaceable() throws IOException {
-    if (!Files.exists(file)) {
-      return;
-    }
+  private ExportSummary readEarlierExport(Path earlierFile) throws IOException {
+    ExportSummary earlier = ExportFile.readSummary(earlierFile);
     checkArgument(
-        Files.isRegularFile(file),
-        "%s is not a regular file; omit FILE to write to standard output",
-        file);
-    try (InputStream input = ImportFile.openFile(file)) {
-      checkArgument(
-          RecordLineWriter.isEmptyOrExport(input),
-          "%s exists and is not an export, so it is not replaced; choose another FILE",
-          file);
-    }
+        earlier.timestamp() > 0,
+        "%s is of release 0.1.0 and has no timestamp; make one full export first",
+        earlierFile);
+    checkArgument(
+        !Files.exists(file) || !Files.isSameFile(file, earlierFile),
+        "the changes since %s would replace that export; choose another FILE",
+        earlierFile);
+    return earlier;
   }
 
-  private void writeFile(QuorateClient client) throws IOException {
-    checkReplaceable();
-    Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-    Path directory = target.resolveSibling(".").normalize();
-    checkArgument(Files.isDirectory(directory), "directory %s does not exist", directory);
-    checkArgument(Files.isWritable(directory), "directory %s is not writable", directory);
-    Path temporaryFile = Files.createTempFile(directory, "export", ".partial");
-    temporaryFile.toFile().deleteOnExit();
-    try {
-      try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile())) {
-        writeExport(client, new OutputStreamWriter(output, UTF_8));
-        output.getFD().sync();
+  private ExportSummary writeFile(QuorateClient client, ExportOptions options) throws IOException {
+    ExportSummary summary;
+    try (ExportFile export = new ExportFile(file)) {
+      try (Writer output = export.openWriter()) {
+        summary = writeExport(client, options, output);
       }
-      DurableFiles.moveFile(temporaryFile, target);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
+      Path previous = export.preserveTarget(summary);
+      if (previous != null) {
+        printError(
+            "the previous export has shards that this one lacks, and is kept as " + previous);
+      }
+      export.replaceTarget();
     }
+    printResult(
+        () -> JsonForms.formatExport(summary),
+        () -> "exported " + summary.recordCount() + " records");
+    return summary;
   }
 
-  private void writeExport(QuorateClient client, Writer output) throws IOException {
-    RecordLineWriter lines = new RecordLineWriter(output);
-    client.exportRecords(
-        (key, record) -> {
-          lines.writeRecord(key, record);
-          if (++recordCount % OUTPUT_CHECK_INTERVAL == 0) {
-            checkOutput();
-          }
-        });
-    lines.writeTrailer();
+  private ExportSummary writeExport(QuorateClient client, ExportOptions options, Writer output)
+      throws IOException {
+    RecordLineWriter lines = new RecordLineWriter(output, options);
+    ExportSummary summary =
+        client.exportRecords(
+            options,
+            (key, record) -> {
+              lines.writeRecord(key, record);
+              if (++recordCount % OUTPUT_CHECK_INTERVAL == 0) {
+                checkOutput();
+              }
+            });
+    lines.writeTrailer(summary);
     checkOutput();
+    return summary;
   }
 
   private void checkOutput() {

@@ -102,12 +102,21 @@ final class ImportCommand extends ClientCommand {
     }
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
+    input
+        .getSummaries()
+        .forEach(summary -> TextForms.describeMissingShards(summary).ifPresent(this::printError));
+    PrefixDeletionFilter deletionFilter = new PrefixDeletionFilter(client);
     try (ShutdownHook unused = new ShutdownHook(this::reportStop)) {
       input.readRecords(
           records ->
               client.importRecords(
                   records, getMode(), this::reportProgress, this::reportSkippedKey),
-          this::reportRepeatedKey);
+          this::reportRepeatedKey,
+          (prefix, hashedKey) -> {
+            boolean hasRecord = deletionFilter.hasRecord(prefix, hashedKey);
+            totalCount -= hasRecord ? 0 : 1;
+            return hasRecord;
+          });
     } catch (RuntimeException exception) {
       reportStop();
       throw exception;
@@ -125,7 +134,12 @@ final class ImportCommand extends ClientCommand {
     if (counts.skippedCount() > 0) {
       printError("the skipped keys have other values or are deleted; --overwrite replaces them");
     }
-    if (!keepsClosed) {
+    if (input.hasOnlySelections()) {
+      if (!client.getNetworkStatus().findClosedConfigurations().isEmpty()) {
+        printError(
+            "this is not a full export, so closed shards stay closed; run 'quorate recover --open' once they are loaded");
+      }
+    } else if (!keepsClosed) {
       ShardOpening.openShards(client, getErrors()::println);
     }
     return ExitCodes.SUCCESS;

@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -10,14 +9,19 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.RecordLineReader;
 
@@ -32,6 +36,8 @@ final class ImportFile {
 
   private final Path path;
   private final long recordCount;
+  private boolean hasOnlySelections;
+  private final List<ExportSummary> summaries = new ArrayList<>();
 
   /** The line that applies, for each key that may be repeated. */
   private final Map<HashCode, Line> selectedLines = new HashMap<>();
@@ -44,7 +50,12 @@ final class ImportFile {
   ImportFile(Path path) throws IOException {
     this.path = path;
     LongStream.Builder builder = LongStream.builder();
-    readLines(lines -> lines.forEachRemaining(record -> builder.add(hashKey(record).asLong())));
+    readLines(
+        lines -> {
+          lines.forEachRemaining(record -> builder.add(hashKey(record.getKey()).asLong()));
+          summaries.addAll(lines.getSummaries());
+          hasOnlySelections = lines.hasOnlySelections();
+        });
     long[] hashes = builder.build().sorted().toArray();
     recordCount = hashes.length;
     long[] repeatedHashes =
@@ -71,14 +82,26 @@ final class ImportFile {
     return recordCount;
   }
 
+  /** See {@link RecordLineReader#hasOnlySelections}. */
+  boolean hasOnlySelections() {
+    return hasOnlySelections;
+  }
+
+  /** Returns the exports in the file. */
+  List<ExportSummary> getSummaries() {
+    return summaries;
+  }
+
   /**
    * Passes one record for each key to {@code consumer}.
    *
    * @param repeatedKeyListener gets the key and the line number of each other record
+   * @param deletionFilter tells, for an export's prefix and a hashed key, whether to apply it
    */
   void readRecords(
       Consumer<Iterator<Map.Entry<String, VersionedValue>>> consumer,
-      ObjLongConsumer<String> repeatedKeyListener)
+      ObjLongConsumer<String> repeatedKeyListener,
+      BiPredicate<String, String> deletionFilter)
       throws IOException {
     readLines(
         lines ->
@@ -86,9 +109,11 @@ final class ImportFile {
                 Streams.stream(lines)
                     .filter(
                         record -> {
-                          Line selected = selectedLines.get(hashKey(record));
+                          Line selected = selectedLines.get(hashKey(record.getKey()));
                           if (selected == null || selected.number() == lines.getLineNumber()) {
-                            return true;
+                            return lines.getPrefix().isEmpty()
+                                || !HashedKeys.isHashedKey(record.getKey())
+                                || deletionFilter.test(lines.getPrefix(), record.getKey());
                           }
                           repeatedKeyListener.accept(record.getKey(), lines.getLineNumber());
                           return false;
@@ -99,7 +124,7 @@ final class ImportFile {
   private void selectLines(RecordLineReader lines, long[] repeatedHashes) {
     while (lines.hasNext()) {
       Map.Entry<String, VersionedValue> record = requireNonNull(lines.next());
-      HashCode hash = hashKey(record);
+      HashCode hash = hashKey(record.getKey());
       if (Arrays.binarySearch(repeatedHashes, hash.asLong()) >= 0) {
         Line line = new Line(lines.getLineNumber(), record.getValue().getVersion());
         selectedLines.merge(hash, line, Line::selectLine);
@@ -113,7 +138,8 @@ final class ImportFile {
     }
   }
 
-  private static HashCode hashKey(Map.Entry<String, VersionedValue> record) {
-    return Hashing.sha256().hashString(record.getKey(), UTF_8);
+  /** Returns the same hash for a key and for its hashed key. */
+  static HashCode hashKey(String key) {
+    return Hashing.murmur3_128().hashUnencodedChars(HashedKeys.hashKey(key));
   }
 }

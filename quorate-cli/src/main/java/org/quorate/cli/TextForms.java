@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.status.NetworkStatus;
@@ -40,6 +42,14 @@ final class TextForms {
         (key, record) ->
             lines.add(escapeText(key) + "\t" + record.getVersion() + "\t" + formatValue(record)));
     return lines.toString();
+  }
+
+  static Optional<String> describeMissingShards(ExportSummary summary) {
+    return summary.missingShards().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the export is partial; missing shards: "
+                + escapeText(String.join(", ", summary.missingShards())));
   }
 
   static String formatLocation(ShardRoute route) {

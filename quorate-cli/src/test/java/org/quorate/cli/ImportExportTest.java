@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 
@@ -37,7 +40,8 @@ class ImportExportTest {
           "{\"key\":\"k%s\",\"version\":%s,\"value\":\"é\\n%s\"}".formatted(index, index, index));
     }
     lines.add("{\"key\":\"binary\",\"version\":2,\"value_base64\":\"/wA=\"}");
-    lines.add("{\"key\":\"deleted\",\"version\":9,\"value\":null}");
+    lines.add(
+        "{\"key_hash\":\"" + HashedKeys.formatHash("deleted") + "\",\"version\":9,\"value\":null}");
     lines.add("{\"key\":\"empty\",\"version\":1,\"value\":\"\"}");
     lines.add("{\"key\":\"large\",\"version\":3,\"value\":\"" + "x".repeat(256 * 1024) + "\"}");
     String source = startNetwork();
@@ -50,9 +54,12 @@ class ImportExportTest {
     assertThat(runCommand("import", target, backup).output()).contains("3004 written");
     assertThat(runCommand("import", target, backup).output()).contains("0 written, 3004 unchanged");
 
-    lines.add("{\"quorate_export\":\"start\",\"format_version\":1}");
-    lines.add("{\"quorate_export\":\"end\",\"record_count\":3004}");
-    assertThat(runCommand("export", target).output().lines().sorted())
+    assertThat(
+            runCommand("export", target)
+                .output()
+                .lines()
+                .filter(line -> line.startsWith("{\"key"))
+                .sorted())
         .isEqualTo(lines.stream().sorted().toList());
   }
 
@@ -107,6 +114,49 @@ class ImportExportTest {
     assertThat(result.errors()).contains("#] 5 of 5 records\n", "line 4 of repeated key \"d\"");
     assertThat(runCommand("get", invite, "a", "b", "c", "d").output())
         .isEqualToNormalizingWhitespace(expectedRecords);
+  }
+
+  @Test
+  void migratesPrefixWithIncrementThatHidesDeletedKeys() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String full = directory.resolve("full.jsonl").toString();
+    Path changes = directory.resolve("changes.jsonl");
+    List<String> keys = List.of("email/ada", "email/ben", "email/eve", "other");
+    keys.forEach(key -> runCommand("put", source, key, "old"));
+    runCommand("put", target, "other", "own");
+    assertThat(runCommand("export", source, "--prefix=email/", full).output())
+        .contains("3 records");
+    runCommand("put", source, "email/ben", "new");
+    runCommand("delete", source, "email/eve");
+    runCommand("delete", source, "other");
+
+    assertThat(runCommand("export", source, "--since", full, changes.toString()).exitCode())
+        .isZero();
+    runCommand("import", target, full);
+    runCommand("import", target, "--overwrite-older", changes.toString());
+
+    assertThat(changes).content(UTF_8).doesNotContain("email/ada", "email/eve");
+    assertThat(runCommand("get", target, keys.toArray(String[]::new)).output())
+        .isEqualToNormalizingWhitespace(
+            "email/ada 1 old email/ben 2 new email/eve 2 (absent) other 1 own");
+    assertThat(runCommand("export", source, "--since", full, full).errors())
+        .contains("would replace");
+    assertThat(runCommand("export", source, "--since", full, "--prefix=e").errors())
+        .contains("only the prefix");
+    assertThat(runCommand("export", target, "--since", full).errors()).contains("is of network");
+  }
+
+  @Test
+  void keepsExportThatPartialOneReplaces() throws IOException {
+    Path backup = directory.resolve("backup.jsonl");
+    runCommand("export", startNetwork(), backup.toString());
+
+    try (ExportFile export = new ExportFile(backup)) {
+      assertThat(export.preserveTarget(new ExportSummary("", 1, "", List.of(), 0))).isNull();
+      assertThat(export.preserveTarget(new ExportSummary("", 1, "", List.of("01"), 0)))
+          .hasSameTextualContentAs(backup);
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -92,7 +93,11 @@ class StoreFixtureTest {
     assertThat(client.getSnapshot(EXPECTED_RECORDS.keySet())).isEqualTo(EXPECTED_RECORDS);
     Map<String, VersionedValue> exported = new HashMap<>();
     client.exportRecords(exported::put);
-    assertThat(exported).isEqualTo(EXPECTED_RECORDS);
+    assertThat(exported).hasSameSizeAs(EXPECTED_RECORDS);
+    EXPECTED_RECORDS.forEach(
+        (key, record) ->
+            assertThat(exported)
+                .containsEntry(record.isPresent() ? key : HashedKeys.hashKey(key), record));
 
     // Unlike resolveOutcome, peekOutcome cannot supply an aborted receipt that the store has lost.
     assertThat(client.peekOutcome(readId("aborted"))).isEqualTo(Outcome.ABORTED);

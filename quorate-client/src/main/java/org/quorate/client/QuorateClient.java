@@ -23,6 +23,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
@@ -409,8 +412,8 @@ public final class QuorateClient implements AutoCloseable {
 
   /**
    * Passes every record of one snapshot of the whole store to {@code consumer}, on the calling
-   * thread and in no particular order. Deleted records are included. The snapshot has the
-   * guarantees of {@link #getSnapshot(Collection)}, and transactions continue meanwhile. The
+   * thread and in no particular order. Deleted records have {@link HashedKeys}. The snapshot has
+   * the guarantees of {@link #getSnapshot(Collection)}, and transactions continue meanwhile. The
    * timeout limits each step, not the whole call or {@code consumer}, whose exception ends the
    * export.
    *
@@ -419,8 +422,20 @@ public final class QuorateClient implements AutoCloseable {
    *     of the nodes that owned it at the start has stopped or restarted
    */
   public long exportRecords(BiConsumer<String, VersionedValue> consumer) {
+    return exportRecords(ExportOptions.DEFAULT, consumer).recordCount();
+  }
+
+  /**
+   * Like {@link #exportRecords(BiConsumer)}, for the records that {@code exportOptions} selects. A
+   * partial export leaves out the shards that stay unavailable for the timeout.
+   *
+   * @throws IllegalArgumentException if the earlier export is of another network or prefix
+   */
+  public ExportSummary exportRecords(
+      ExportOptions exportOptions, BiConsumer<String, VersionedValue> consumer) {
     connection.checkCallable();
-    return new RecordExporter(connection).exportRecords(getTimeoutMillis(), consumer);
+    return new RecordExporter(connection, exportOptions)
+        .exportRecords(getTimeoutMillis(), consumer);
   }
 
   /** Imports {@code records} with {@link ImportMode#CREATE}, which replaces no stored record. */

@@ -1,6 +1,10 @@
 package org.quorate.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -8,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.Invite;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.coordinator.ClientSession;
@@ -24,11 +31,31 @@ final class RecordExporter {
   /** Ends the export and its operation. Used on the loop. */
   private Runnable canceller = () -> {};
 
-  RecordExporter(Connection connection) {
+  private final ExportOptions options;
+  private long timestamp;
+  private List<String> missingShards = ImmutableList.of();
+
+  RecordExporter(Connection connection, ExportOptions options) {
+    this.options = options;
     this.connection = connection;
   }
 
-  long exportRecords(long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
+  ExportSummary exportRecords(long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
+    Invite invite = connection.getInvite();
+    String network = invite.getNetworkId() + "/" + Long.toUnsignedString(invite.getGeneration());
+    ExportSummary since = options.since();
+    if (since != null) {
+      checkArgument(
+          since.network().equals(network),
+          "the earlier export is of network %s, and this is %s; make a full export",
+          since.network(),
+          network);
+      checkArgument(
+          options.prefix().startsWith(since.prefix()),
+          "the earlier export has only the prefix \"%s\", which does not cover the prefix \"%s\"",
+          since.prefix(),
+          options.prefix());
+    }
     CompletableFuture<Optional<String>> problem =
         connection.startOperation(
             Optional.of("the client was closed during the export"),
@@ -50,7 +77,7 @@ final class RecordExporter {
     if (failure.isPresent()) {
       throw new UnavailableException(failure.get());
     }
-    return recordCount;
+    return new ExportSummary(network, timestamp, options.prefix(), missingShards, recordCount);
   }
 
   private void startExport(
@@ -59,6 +86,7 @@ final class RecordExporter {
         new StoreExport(
             session,
             timeoutMillis,
+            options,
             new StoreExport.Listener() {
               @Override
               public void handlePage(Map<String, VersionedValue> records, Runnable onConsumed) {
@@ -66,7 +94,9 @@ final class RecordExporter {
               }
 
               @Override
-              public void handleCompletion() {
+              public void handleCompletion(long pinnedTimestamp, List<String> omittedShards) {
+                timestamp = pinnedTimestamp;
+                missingShards = omittedShards;
                 callback.accept(Optional.empty());
               }
 

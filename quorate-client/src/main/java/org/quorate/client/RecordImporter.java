@@ -25,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -165,8 +166,11 @@ final class RecordImporter {
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
-        && records.hasNext()
-        && !window.containsKey(requireNonNull(records.peek()).getKey())) {
+        && records.hasNext()) {
+      String hashedKey = HashedKeys.hashKey(requireNonNull(records.peek()).getKey());
+      if (window.containsKey(hashedKey)) {
+        break;
+      }
       Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
       Limits.checkImportedRecord(record.getKey(), record.getValue());
       byte[] bytes = record.getValue().getBytes();
@@ -176,7 +180,7 @@ final class RecordImporter {
               record.getValue().getVersion(),
               bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes));
       byteCount += item.getSize();
-      window.put(item.key(), item);
+      window.put(hashedKey, item);
     }
     return window.values();
   }

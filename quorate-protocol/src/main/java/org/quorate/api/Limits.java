@@ -30,6 +30,7 @@ public final class Limits {
    */
   public static void checkImportedRecord(String key, VersionedValue record) {
     checkKey(key);
+    checkHashedKeyUse(key, !record.isPresent());
     checkRequestedVersion("version", record.getVersion());
     checkArgument(
         record.getSize() <= MAX_VALUE_BYTES,
@@ -47,13 +48,18 @@ public final class Limits {
         MAX_IMPORTED_VERSION);
   }
 
+  static void checkHashedKeyUse(String key, boolean isDeletion) {
+    checkArgument(
+        isDeletion || !HashedKeys.isHashedKey(key), "a key hash names only a deleted record");
+  }
+
   /**
    * Returns the UTF-8 length of {@code key}.
    *
    * @throws IllegalArgumentException if {@code key} is empty, too long or not valid Unicode
    */
   public static int checkKey(String key) {
-    int length = Utf8.encodedLength(key);
+    int length = HashedKeys.isHashedKey(key) ? key.length() : Utf8.encodedLength(key);
     checkArgument(length > 0, "key is empty");
     checkArgument(
         length <= MAX_KEY_BYTES, "key has %s bytes; the limit is %s", length, MAX_KEY_BYTES);

@@ -86,6 +86,7 @@ public final class TransactionRequest {
 
     /** Applies {@code write} to {@code key}. */
     public Builder write(String key, Write write) {
+      Limits.checkHashedKeyUse(key, write instanceof Write.Delete);
       addKey(key);
       checkArgument(!writes.containsKey(key), "key \"%s\" has more than one write", key);
       if (write instanceof Write.Put put) {

@@ -1,6 +1,8 @@
 package org.quorate.protocol;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -13,12 +15,31 @@ public final class Keys {
   /** The length of an encoded transaction ID. */
   public static final int TRANSACTION_ID_BYTES = 16;
 
+  /** Precedes the hex digits of a hashed key in the API. */
+  public static final String HASHED_KEY_PREFIX = "\uDCFE";
+
+  private static final BaseEncoding HEX = BaseEncoding.base16().lowerCase();
   private static final byte RECEIPT_MARKER = (byte) 0xff;
   private static final byte HASHED_KEY_MARKER = (byte) 0xfe;
   private static final int KEY_HASH_BYTES = 16;
   private static final int HASHED_KEY_BYTES = 1 + Long.BYTES + KEY_HASH_BYTES;
 
   private Keys() {}
+
+  /** Returns the wire form of {@code key}, which may be a hashed key. */
+  public static ByteString encodeKey(String key) {
+    return key.startsWith(HASHED_KEY_PREFIX) && HEX.canDecode(key.substring(1))
+        ? ByteString.copyFrom(
+            Bytes.concat(new byte[] {HASHED_KEY_MARKER}, HEX.decode(key.substring(1))))
+        : ByteString.copyFromUtf8(key);
+  }
+
+  /** The inverse of {@link #encodeKey}. */
+  public static String decodeKey(ByteString key) {
+    return isHashedKey(key)
+        ? HASHED_KEY_PREFIX + HEX.encode(key.substring(1).toByteArray())
+        : key.toStringUtf8();
+  }
 
   /** Returns the position that decides which shard holds {@code key}. */
   public static long computePosition(ByteString key) {

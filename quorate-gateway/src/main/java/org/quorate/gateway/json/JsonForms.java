@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
@@ -152,6 +154,15 @@ public final class JsonForms {
     writeActivity(json, status.computeActivity());
   }
 
+  /** Returns {@code {"record_count", "missing_shards"}}. */
+  public static String formatExport(ExportSummary summary) {
+    return formatObject(
+        json -> {
+          json.writeNumberField("record_count", summary.recordCount());
+          writeStrings(json, "missing_shards", summary.missingShards());
+        });
+  }
+
   /** Returns the counts of an import, and the keys that it has left out. */
   public static String formatImport(
       ImportCounts counts,
@@ -201,7 +212,11 @@ public final class JsonForms {
 
   static void writeRecord(JsonGenerator json, String key, VersionedValue record)
       throws IOException {
-    json.writeStringField("key", key);
+    if (HashedKeys.isHashedKey(key)) {
+      json.writeStringField("key_hash", HashedKeys.formatHash(key));
+    } else {
+      json.writeStringField("key", key);
+    }
     json.writeNumberField("version", record.getVersion());
     byte[] bytes = record.getBytes();
     if (bytes == null) {

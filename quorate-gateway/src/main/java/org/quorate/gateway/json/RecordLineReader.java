@@ -15,9 +15,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 
@@ -34,7 +38,12 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   static final String TRAILER_MARKER = "end";
   static final String COUNT_FIELD = "record_count";
   static final String FORMAT_FIELD = "format_version";
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  private static final String ETCD_ADVICE =
+      "this is etcd's JSON, whose keys and values are base64; convert it with jq -c '(.kvs // [.])[] | {key_base64: .key, value_base64: (.value // \"\")}'";
+  private static final String CONSUL_ADVICE =
+      "this is Consul's JSON, whose values are base64; convert it with jq -c '{key, value_base64: .value}'";
 
   /** The largest record fits even if every byte is a 6-byte escape. */
   private static final int MAX_LINE_BYTES = 2 * 1024 * 1024;
@@ -51,6 +60,10 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   private long headerLineNumber;
 
   private long exportedCount;
+  private boolean isIncrement;
+  private boolean hasFullExport;
+  private String prefix = "";
+  private final List<ExportSummary> summaries = new ArrayList<>();
 
   /** Reads from {@code input}, which this class never closes. */
   public RecordLineReader(InputStream input) {
@@ -60,6 +73,21 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   /** Returns the number of the latest line that was read, from 1. */
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns the key prefix of the export that the latest record is in; empty if there is none. */
+  public String getPrefix() {
+    return prefix;
+  }
+
+  /** Returns the exports that have ended so far. One of format version 1 has the timestamp 0. */
+  public List<ExportSummary> getSummaries() {
+    return summaries;
+  }
+
+  /** Returns whether there were exports so far, and each had only a part of its store. */
+  public boolean hasOnlySelections() {
+    return !summaries.isEmpty() && !hasFullExport;
   }
 
   @Override
@@ -121,29 +149,36 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       fields.tokens.readObject(fields::readField);
       checkArgument(parser.nextToken() == null, "unexpected content after the object");
       if (fields.marker != null && fields.key == null && !fields.hasValue) {
-        handleMarker(fields.marker, fields.recordCount);
+        handleMarker(fields.marker, fields);
         return null;
       }
       return fields.createRecord();
     }
   }
 
-  private void handleMarker(String marker, long recordCount) {
+  private void handleMarker(String marker, Fields fields) {
     if (marker.equals(HEADER_MARKER)) {
       checkExportEnded();
       headerLineNumber = lineNumber;
       exportedCount = 0;
+      prefix = fields.prefix;
+      isIncrement = fields.since != 0;
       return;
     }
     checkArgument(
         marker.equals(TRAILER_MARKER), "field \"%s\": expected start or end", MARKER_FIELD);
     checkArgument(headerLineNumber != 0, "the end of an export whose first line is missing");
     checkArgument(
-        recordCount == exportedCount,
+        fields.recordCount == exportedCount,
         "the export has %s records, but its last line counts %s",
         exportedCount,
-        recordCount);
+        fields.recordCount);
+    hasFullExport |= prefix.isEmpty() && !isIncrement && fields.missingShards.isEmpty();
+    summaries.add(
+        new ExportSummary(
+            fields.network, fields.timestamp, prefix, fields.missingShards, exportedCount));
     headerLineNumber = 0;
+    prefix = "";
   }
 
   private void checkExportEnded() {
@@ -168,6 +203,12 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     private @Nullable ByteString value;
     private @Nullable String marker;
     private long recordCount;
+    private String prefix = "";
+    private String network = "";
+    private long timestamp;
+    private long since;
+    private final List<String> missingShards = new ArrayList<>();
+    private @Nullable String markerFieldName;
 
     Fields(JsonTokens tokens) {
       this.tokens = tokens;
@@ -176,7 +217,13 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     void readField(String name) throws IOException {
       try {
         switch (name) {
-          case "key" -> key = tokens.readString("a string");
+          case "key" -> setKey(tokens.readString("a string"));
+          case "key_hash" -> setKey(HashedKeys.parseHash(tokens.readString("a string")));
+          case "key_base64" -> {
+            ByteString bytes = readBase64();
+            checkArgument(bytes.isValidUtf8(), "the decoded key is not UTF-8");
+            setKey(bytes.toStringUtf8());
+          }
           case "version" -> {
             version = tokens.readInteger();
             checkArgument(version > 0, "expected at least 1, got %s", version);
@@ -186,22 +233,11 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
                   tokens.isNull()
                       ? null
                       : ByteString.copyFromUtf8(tokens.readString("a string or null")));
-          case "value_base64" ->
-              setValue(
-                  ByteString.copyFrom(
-                      Base64.getDecoder().decode(tokens.readString("a base64 string"))));
-          case MARKER_FIELD -> marker = tokens.readString("a string");
-          case COUNT_FIELD -> recordCount = tokens.readInteger();
-          case FORMAT_FIELD -> {
-            long formatVersion = tokens.readInteger();
-            checkArgument(
-                formatVersion == FORMAT_VERSION,
-                "the export has format version %s; this release reads version %s",
-                formatVersion,
-                FORMAT_VERSION);
-          }
-          default ->
-              throw JsonTokens.createUnknownFieldError("key, version, value or value_base64");
+          case "value_base64" -> setValue(readBase64());
+          case "header", "kvs", "create_revision", "mod_revision", "lease" ->
+              throw new IllegalArgumentException(ETCD_ADVICE);
+          case "flags" -> throw new IllegalArgumentException(CONSUL_ADVICE);
+          default -> readMarkerField(name);
         }
       } catch (IllegalArgumentException exception) {
         throw new IllegalArgumentException(
@@ -210,10 +246,45 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       }
     }
 
+    private void readMarkerField(String name) throws IOException {
+      markerFieldName = name;
+      switch (name) {
+        case MARKER_FIELD -> marker = tokens.readString("a string");
+        case COUNT_FIELD -> recordCount = tokens.readInteger();
+        case "prefix" -> prefix = tokens.readString("a string");
+        case "since" -> since = tokens.readInteger();
+        case "network" -> network = tokens.readString("a string");
+        case "timestamp" -> timestamp = tokens.readInteger();
+        case "missing_shards" -> tokens.readStrings("shard", missingShards::add);
+        case FORMAT_FIELD -> {
+          long formatVersion = tokens.readInteger();
+          checkArgument(
+              formatVersion >= 1 && formatVersion <= FORMAT_VERSION,
+              "the export has format version %s; this release reads versions 1 to %s",
+              formatVersion,
+              FORMAT_VERSION);
+        }
+        default ->
+            throw JsonTokens.createUnknownFieldError(
+                "key and value for plain text, key_base64 and value_base64 for base64, or version");
+      }
+    }
+
+    private ByteString readBase64() throws IOException {
+      return ByteString.copyFrom(Base64.getDecoder().decode(tokens.readString("a base64 string")));
+    }
+
+    private void setKey(String text) {
+      checkArgument(key == null, "expected only one of key, key_base64 and key_hash");
+      key = text;
+    }
+
     Map.Entry<String, VersionedValue> createRecord() {
       if (key == null) {
         throw new IllegalArgumentException("missing field \"key\"");
       }
+      checkArgument(
+          markerFieldName == null, "a record cannot have the field \"%s\"", markerFieldName);
       checkArgument(hasValue, "missing field \"value\" or \"value_base64\"");
       VersionedValue record = new VersionedValue(version, value);
       Limits.checkImportedRecord(key, record);

@@ -8,20 +8,27 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.Arrays;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
 
 /** Writes an export as JSON Lines: a header, a line for each record, and a trailer. */
 public final class RecordLineWriter {
   private final Writer output;
-  private long recordCount;
 
   /** Writes the header to {@code output}, which this class never closes. */
-  public RecordLineWriter(Writer output) throws IOException {
+  public RecordLineWriter(Writer output, ExportOptions options) throws IOException {
     this.output = output;
     writeLine(
         json -> {
           json.writeStringField(RecordLineReader.MARKER_FIELD, RecordLineReader.HEADER_MARKER);
           json.writeNumberField(RecordLineReader.FORMAT_FIELD, RecordLineReader.FORMAT_VERSION);
+          if (!options.prefix().isEmpty()) {
+            json.writeStringField("prefix", options.prefix());
+          }
+          if (options.since() != null) {
+            json.writeNumberField("since", options.since().timestamp());
+          }
         });
     output.flush();
   }
@@ -37,18 +44,20 @@ public final class RecordLineWriter {
   public void writeRecord(String key, VersionedValue record) {
     try {
       writeLine(json -> JsonForms.writeRecord(json, key, record));
-      recordCount++;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception.getMessage(), exception);
     }
   }
 
-  /** Writes the trailer, which marks the export as complete, and flushes the output. */
-  public void writeTrailer() throws IOException {
+  /** Writes the trailer, which marks the export as finished, and flushes the output. */
+  public void writeTrailer(ExportSummary summary) throws IOException {
     writeLine(
         json -> {
           json.writeStringField(RecordLineReader.MARKER_FIELD, RecordLineReader.TRAILER_MARKER);
-          json.writeNumberField(RecordLineReader.COUNT_FIELD, recordCount);
+          json.writeNumberField(RecordLineReader.COUNT_FIELD, summary.recordCount());
+          json.writeStringField("network", summary.network());
+          json.writeNumberField("timestamp", summary.timestamp());
+          JsonForms.writeStrings(json, "missing_shards", summary.missingShards());
         });
     output.flush();
   }

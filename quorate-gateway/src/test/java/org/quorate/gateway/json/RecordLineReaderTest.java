@@ -16,6 +16,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.VersionedValue;
 
 class RecordLineReaderTest {
@@ -27,6 +30,12 @@ class RecordLineReaderTest {
 
     assertThat(readRecords(("\uFEFF" + VALID_LINE + "\r\n \r\n" + VALID_LINE).getBytes(UTF_8)))
         .containsExactly(record, record);
+  }
+
+  @Test
+  void decodesBase64KeyAndValue() {
+    assertThat(readRecords("{\"key_base64\":\"YQ==\",\"value_base64\":\"MQ==\"}".getBytes(UTF_8)))
+        .isEqualTo(readRecords(VALID_LINE.getBytes(UTF_8)));
   }
 
   @ParameterizedTest
@@ -46,7 +55,13 @@ class RecordLineReaderTest {
           {"key":"a","value":"é"}                        | invalid UTF-8
           [                                              | expected an object, got an array
           {"quorate_export":"end","record_count":1}      | first line is missing
-          {"quorate_export":"start","format_version":2,"new":0} | has format version 2; this release reads version 1
+          {"quorate_export":"start","format_version":3,"new":0} | has format version 3; this release reads versions 1 to 2
+          {"key":"YQ==","create_revision":2,"value":"MQ=="} | whose keys and values are base64
+          {"header":{},"kvs":[]}                         | whose keys and values are base64
+          {"key":"a","flags":0,"value":"MQ=="}           | whose values are base64
+          {"key_base64":"/w==","value":"1"}              | the decoded key is not UTF-8
+          {"key_hash":"00","value":null}                 | 48 lowercase hex digits
+          {"key":"a","value":"1","timestamp":1}          | cannot have the field "timestamp"
           """)
   void namesLineAndCauseOfInvalidInput(String line, String cause) {
     assertThatThrownBy(() -> readRecords((VALID_LINE + "\n" + line).getBytes(ISO_8859_1)))
@@ -66,10 +81,10 @@ class RecordLineReaderTest {
   @Test
   void refusesEveryTruncationOfExport() throws IOException {
     StringWriter text = new StringWriter();
-    RecordLineWriter writer = new RecordLineWriter(text);
-    writer.writeRecord("a", new VersionedValue(3, null));
+    RecordLineWriter writer = new RecordLineWriter(text, ExportOptions.DEFAULT);
+    writer.writeRecord(HashedKeys.hashKey("a"), new VersionedValue(3, null));
     writer.writeRecord("b", new VersionedValue(4, ByteString.copyFrom(new byte[] {-1})));
-    writer.writeTrailer();
+    writer.writeTrailer(new ExportSummary("network", 1, "", List.of(), 2));
     byte[] export = text.toString().strip().getBytes(UTF_8);
 
     assertThat(readRecords(export)).hasSize(2);
@@ -78,7 +93,7 @@ class RecordLineReaderTest {
       assertThatThrownBy(() -> readRecords(prefix)).isInstanceOf(IllegalArgumentException.class);
     }
     assertThatThrownBy(
-            () -> readRecords(text.toString().replaceFirst(".*\"a\".*", "").getBytes(UTF_8)))
+            () -> readRecords(text.toString().replaceFirst(".*\"b\".*", "").getBytes(UTF_8)))
         .hasMessageContaining("has 1 records, but its last line counts 2");
   }
 

@@ -84,7 +84,7 @@ public final class RecordCodec {
           : ByteString.copyFrom(new byte[1])
               .concat(record.toBuilder().clearKey().build().toByteString());
     }
-    boolean keepsText = !Keys.isHashedKey(key);
+    boolean keepsText = record.hasValue() && !Keys.isHashedKey(key);
     return (keepsText ? record : record.toBuilder().clearKey().build()).toByteString();
   }
 

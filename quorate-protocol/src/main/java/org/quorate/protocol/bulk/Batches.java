@@ -1,6 +1,5 @@
 package org.quorate.protocol.bulk;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,8 +29,7 @@ public final class Batches {
     items.forEachRemaining(
         item ->
             sorted.add(
-                new Positioned<>(
-                    Keys.computePosition(ByteString.copyFromUtf8(getKey.apply(item))), item)));
+                new Positioned<>(Keys.computePosition(Keys.encodeKey(getKey.apply(item))), item)));
     sorted.sort(Comparator.comparingLong(Positioned::position));
     List<List<T>> batches = new ArrayList<>();
     List<T> batch = new ArrayList<>();

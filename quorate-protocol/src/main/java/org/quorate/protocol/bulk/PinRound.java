@@ -2,6 +2,7 @@ package org.quorate.protocol.bulk;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,12 +32,14 @@ final class PinRound {
   private final ClientSession session;
   private final PeerContext context;
   private final PinRequest template;
+  private final Set<Long> omittedRanges;
   private final Listener listener;
   private final List<RangePin> pins = new ArrayList<>();
   private final Set<Long> unpinnedRanges = new LinkedHashSet<>();
   private boolean isClosed;
 
-  PinRound(ClientSession session, PinRequest template, Listener listener) {
+  PinRound(ClientSession session, PinRequest template, Set<Long> omittedRanges, Listener listener) {
+    this.omittedRanges = omittedRanges;
     this.session = session;
     this.context = session.getContext();
     this.template = template;
@@ -51,6 +54,10 @@ final class PinRound {
   /** Returns the pins that are complete or in progress. */
   List<RangePin> getPins() {
     return pins;
+  }
+
+  Set<Long> getUnpinnedRanges() {
+    return unpinnedRanges;
   }
 
   /** Returns the prefixes of a few ranges that have no majority yet. */
@@ -73,17 +80,34 @@ final class PinRound {
       return;
     }
     ShardRoute route = context.routes().findRoute(Shards.getStart(range));
-    if (route == null) {
-      retryAfterLookup(range);
-    } else if (Shards.containsShard(route.getShard(), range)) {
-      new PinCall(range, route).start();
-    } else {
+    if (shouldSplit(range, route)) {
+      List<Long> halves = Lists.newArrayList(2 * range, 2 * range + 1);
+      halves.removeIf(this::isOmitted);
       unpinnedRanges.remove(range);
-      unpinnedRanges.add(2 * range);
-      unpinnedRanges.add(2 * range + 1);
-      pinRange(2 * range);
-      pinRange(2 * range + 1);
+      unpinnedRanges.addAll(halves);
+      halves.forEach(this::pinRange);
+    } else if (route == null) {
+      retryAfterLookup(range);
+    } else {
+      new PinCall(range, route).start();
     }
+  }
+
+  /** A shard with no known route must not hide the other shards of {@code range}. */
+  private boolean shouldSplit(long range, @Nullable ShardRoute route) {
+    List<ShardRoute> routes =
+        route == null ? context.routes().getRoutes() : ImmutableList.of(route);
+    return Iterables.any(
+        Iterables.concat(omittedRanges, Lists.transform(routes, ShardRoute::getShard)),
+        shard -> shard != range && Shards.containsShard(range, shard));
+  }
+
+  /** Returns whether the omitted ranges cover {@code range}. */
+  boolean isOmitted(long range) {
+    return omittedRanges.contains(range)
+        || (Iterables.any(omittedRanges, omitted -> Shards.containsShard(range, omitted))
+            && isOmitted(2 * range)
+            && isOmitted(2 * range + 1));
   }
 
   private void retryAfterLookup(long range) {

@@ -1,17 +1,20 @@
 package org.quorate.protocol.bulk;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.coordinator.PeerContext;
@@ -34,8 +37,8 @@ public final class StoreExport {
     /** Passes a page. At most 8 pages are outstanding whose {@code onConsumed} has not run. */
     void handlePage(Map<String, VersionedValue> records, Runnable onConsumed);
 
-    /** Every page has been consumed. */
-    void handleCompletion();
+    /** Every page has been consumed. Only a partial export has {@code missingShards}. */
+    void handleCompletion(long timestamp, List<String> missingShards);
 
     /** The pages so far are not the whole store. */
     void handleFailure(String problem);
@@ -51,7 +54,9 @@ public final class StoreExport {
   private final ClientSession session;
   private final PeerContext context;
   private final long timeoutMillis;
+  private final ExportOptions options;
   private final Listener listener;
+  private final Set<Long> missingRanges = new TreeSet<>();
   private final Deque<Slice> slices = new ArrayDeque<>();
   private final Set<PageRead> reads = new LinkedHashSet<>();
   private final Map<Peer, Long> replyMillisByOwner = new HashMap<>();
@@ -68,7 +73,9 @@ public final class StoreExport {
    * Creates an export that fails if pinning, or the silence of a page's owners, lasts over {@code
    * timeoutMillis}.
    */
-  public StoreExport(ClientSession session, long timeoutMillis, Listener listener) {
+  public StoreExport(
+      ClientSession session, long timeoutMillis, ExportOptions options, Listener listener) {
+    this.options = options;
     this.session = session;
     this.context = session.getContext();
     this.timeoutMillis = timeoutMillis;
@@ -77,25 +84,36 @@ public final class StoreExport {
 
   /** Starts the export. */
   public void start() {
-    pinDeadline =
-        context.schedule(
-            timeoutMillis,
-            () ->
-                fail(
-                    (rounds.isEmpty()
-                            ? "no shard map"
-                            : "no quorum of the shards "
-                                + rounds.get(rounds.size() - 1).listUnpinnedPrefixes())
-                        + " within the timeout of "
-                        + timeoutMillis
-                        + " ms"));
     session.fetchAllRoutes(
         timeoutMillis,
         isFetched -> {
-          if (isFetched && !isClosed) {
-            startSteps(0, 2 * context.getSlowRoundTripMillis());
+          if (isClosed) {
+            return;
+          }
+          if (isFetched || (options.allowsPartial() && !context.routes().getRoutes().isEmpty())) {
+            startPinning();
+          } else {
+            fail("no shard map within the timeout of " + timeoutMillis + " ms");
           }
         });
+  }
+
+  private void startPinning() {
+    pinDeadline = context.schedule(timeoutMillis, this::handlePinTimeout);
+    startSteps(0, 2 * context.getSlowRoundTripMillis());
+  }
+
+  private void handlePinTimeout() {
+    PinRound round = rounds.get(rounds.size() - 1);
+    String problem =
+        "no quorum of the shards "
+            + round.listUnpinnedPrefixes()
+            + " within the timeout of "
+            + timeoutMillis
+            + " ms";
+    if (omitRanges(round.getUnpinnedRanges(), problem)) {
+      startPinning();
+    }
   }
 
   /** Ends the export without a callback, and releases its pins. Idempotent. */
@@ -133,6 +151,7 @@ public final class StoreExport {
         new PinRound(
             session,
             request,
+            missingRanges,
             new PinRound.Listener() {
               @Override
               public void handlePinned() {
@@ -186,9 +205,21 @@ public final class StoreExport {
       new SliceReader(slices.remove()).start();
     }
     if (activeSliceCount == 0) {
+      long timestamp = rounds.get(0).getPins().get(0).getRequest().getTimestamp();
       close();
-      listener.handleCompletion();
+      listener.handleCompletion(
+          timestamp,
+          ImmutableList.copyOf(Iterables.transform(missingRanges, Shards::formatPrefix)));
     }
+  }
+
+  /** Returns whether the export goes on without {@code ranges}; otherwise it has failed. */
+  private boolean omitRanges(Set<Long> ranges, String problem) {
+    missingRanges.addAll(ranges);
+    if (!options.allowsPartial() || rounds.get(0).isOmitted(Shards.ROOT)) {
+      fail(problem);
+    }
+    return !isClosed;
   }
 
   private void fail(String problem) {
@@ -222,17 +253,18 @@ public final class StoreExport {
     @Override
     public void handlePage(List<Record> records, long end) {
       reads.remove(read);
-      Map<String, VersionedValue> page = new LinkedHashMap<>();
-      for (Record record : records) {
-        page.put(record.getKey().toStringUtf8(), Records.toVersionedValue(record));
-      }
+      Map<String, VersionedValue> page = ExportFilter.selectRecords(records, options);
       session.getCoordinator().getWatches().observeRecords(page);
       listener.handlePage(page, () -> continueAt(end));
     }
 
     @Override
     public void handleFailure(String problem) {
-      fail(problem);
+      reads.remove(read);
+      if (omitRanges(ImmutableSet.of(slice.pin().getRequest().getRange()), problem)) {
+        slices.removeIf(other -> other.pin().equals(slice.pin()));
+        continueAt(slice.end());
+      }
     }
 
     private void continueAt(long position) {

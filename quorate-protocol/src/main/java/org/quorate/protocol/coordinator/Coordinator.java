@@ -283,14 +283,14 @@ public final class Coordinator {
   }
 
   static List<ByteString> encodeKeys(List<String> keys) {
-    return new ArrayList<>(Lists.transform(keys, ByteString::copyFromUtf8));
+    return new ArrayList<>(Lists.transform(keys, Keys::encodeKey));
   }
 
   static Map<String, VersionedValue> decodeRecords(
       List<String> keys, Map<ByteString, Record> records) {
     Map<String, VersionedValue> values = new LinkedHashMap<>();
     for (String key : keys) {
-      Record record = requireNonNull(records.get(ByteString.copyFromUtf8(key)));
+      Record record = requireNonNull(records.get(Keys.encodeKey(key)));
       values.put(key, Records.toVersionedValue(record));
     }
     return Collections.unmodifiableMap(values);

@@ -15,6 +15,7 @@ import org.quorate.api.RefusalKind;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.Write;
 import org.quorate.protocol.Escrow;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
@@ -38,13 +39,13 @@ final class RequestPlanner {
         .forEach(
             (key, write) -> {
               boolean isExpected = request.getExpectedVersions().containsKey(key);
-              ByteString encoded = ByteString.copyFromUtf8(key);
+              ByteString encoded = Keys.encodeKey(key);
               if (isGuarded(write) ? isExpected || doubtedKeys.contains(encoded) : !isExpected) {
                 keys.add(encoded);
               }
             });
     if (checksVersions) {
-      request.getExpectedVersions().keySet().forEach(key -> keys.add(ByteString.copyFromUtf8(key)));
+      request.getExpectedVersions().keySet().forEach(key -> keys.add(Keys.encodeKey(key)));
     }
     return keys;
   }
@@ -53,7 +54,7 @@ final class RequestPlanner {
   static @Nullable FailedCondition findVersionMismatch(
       TransactionRequest request, Map<ByteString, Record> records) {
     for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {
-      Record record = records.get(ByteString.copyFromUtf8(expected.getKey()));
+      Record record = records.get(Keys.encodeKey(expected.getKey()));
       if (record != null && record.getVersion() != expected.getValue()) {
         return new FailedCondition(
             RefusalKind.VERSION_MISMATCH,
@@ -87,7 +88,7 @@ final class RequestPlanner {
       }
     }
     for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
-      Record record = records.get(ByteString.copyFromUtf8(entry.getKey()));
+      Record record = records.get(Keys.encodeKey(entry.getKey()));
       Write write = entry.getValue();
       if (record != null
           && isGuarded(write)
@@ -116,11 +117,10 @@ final class RequestPlanner {
     }
     request
         .getExpectedVersions()
-        .forEach(
-            (key, version) -> checked.put(ByteString.copyFromUtf8(key), expectVersion(version)));
+        .forEach((key, version) -> checked.put(Keys.encodeKey(key), expectVersion(version)));
     Map<ByteString, Change> changes = new LinkedHashMap<>();
     for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
-      ByteString key = ByteString.copyFromUtf8(entry.getKey());
+      ByteString key = Keys.encodeKey(entry.getKey());
       Write write = entry.getValue();
       if (isGuarded(write) && !checked.containsKey(key)) {
         changes.put(key, createGuardedChange(write));

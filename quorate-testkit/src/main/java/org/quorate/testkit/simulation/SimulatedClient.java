@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -211,24 +215,40 @@ public final class SimulatedClient extends SimulatedPeer {
    */
   public PendingResult<ExportResult> startExport(
       Collection<String> knownKeys, LongSupplier pageDelayMillis) {
+    return startExport(knownKeys, pageDelayMillis, ExportOptions.DEFAULT, summary -> {});
+  }
+
+  /** Like the other overload, with {@code options}. Every written known key must be selected. */
+  public PendingResult<ExportResult> startExport(
+      Collection<String> knownKeys,
+      LongSupplier pageDelayMillis,
+      ExportOptions options,
+      Consumer<ExportSummary> onCompletion) {
     long startMicros = recorder.getMicros();
     Map<String, VersionedValue> records = new LinkedHashMap<>();
     PendingResult<ExportResult> result = new PendingResult<>(cluster.getQueue());
+    Map<String, String> keysByHash = new HashMap<>();
+    knownKeys.forEach(key -> keysByHash.put(HashedKeys.hashKey(key), key));
     StoreExport.Listener listener =
         new StoreExport.Listener() {
           @Override
           public void handlePage(Map<String, VersionedValue> page, Runnable onConsumed) {
             page.forEach(
                 (key, record) ->
-                    checkState(records.put(key, record) == null, "%s is exported twice", key));
+                    checkState(
+                        records.put(keysByHash.getOrDefault(key, key), record) == null,
+                        "%s is exported twice",
+                        key));
             session.getContext().schedule(pageDelayMillis.getAsLong(), onConsumed);
           }
 
           @Override
-          public void handleCompletion() {
+          public void handleCompletion(long timestamp, List<String> missingShards) {
             Map<String, VersionedValue> snapshot = new LinkedHashMap<>(records);
             knownKeys.forEach(key -> snapshot.putIfAbsent(key, new VersionedValue(0, null)));
             recorder.recordSnapshot(getHost().getIndex(), startMicros, snapshot);
+            onCompletion.accept(
+                new ExportSummary("", timestamp, options.prefix(), missingShards, records.size()));
             result.setResult(new ExportResult(records, null));
           }
 
@@ -239,7 +259,7 @@ public final class SimulatedClient extends SimulatedPeer {
             result.setResult(new ExportResult(records, problem));
           }
         };
-    execute(() -> new StoreExport(session, timeoutMillis, listener).start());
+    execute(() -> new StoreExport(session, timeoutMillis, options, listener).start());
     return result;
   }
 

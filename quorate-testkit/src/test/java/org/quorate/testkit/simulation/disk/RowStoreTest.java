@@ -119,7 +119,8 @@ class RowStoreTest {
         .getVisibleEntries()
         .forEach(
             (key, value) ->
-                assertThat(key.concat(value).toString(ISO_8859_1)).doesNotContain("confidential"));
+                assertThat(key.concat(value).toString(ISO_8859_1))
+                    .doesNotContain("confidential", "example"));
     assertThat(openRows().getRow(KEY).getRecord().getVersion()).isEqualTo(2);
     assertThat(rows.getPinnedRows().readPage(pin, 0, Shards.POSITION_LIMIT).rows())
         .extracting(Row::getRecord)

@@ -1,0 +1,47 @@
+package org.quorate.protocol.bulk;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Record;
+
+/** Applies {@link ExportOptions} to a page. */
+final class ExportFilter {
+  private ExportFilter() {}
+
+  /** Returns the selected records by key, and the deleted ones by hashed key. */
+  static Map<String, VersionedValue> selectRecords(List<Record> records, ExportOptions options) {
+    ExportSummary since = options.since();
+    boolean includesDeletions = options.prefix().isEmpty() || since != null;
+    Map<String, VersionedValue> selected = new LinkedHashMap<>();
+    for (Record record : records) {
+      VersionedValue value = Records.toVersionedValue(record);
+      String key =
+          Keys.decodeKey(value.isPresent() ? record.getKey() : Keys.hashKey(record.getKey()));
+      if ((value.isPresent() ? key.startsWith(options.prefix()) : includesDeletions)
+          && (since == null || !isCovered(record, since))) {
+        selected.put(key, value);
+      }
+    }
+    return selected;
+  }
+
+  private static boolean isCovered(Record record, ExportSummary earlier) {
+    return record.getTimestamp() <= earlier.timestamp()
+        && !Iterables.any(
+            earlier.missingShards(), shard -> formatPosition(record).startsWith(shard));
+  }
+
+  private static String formatPosition(Record record) {
+    long position = Keys.computePosition(record.getKey());
+    return Strings.padStart(Long.toBinaryString(position), Shards.POSITION_BITS, '0');
+  }
+}
