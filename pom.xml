@@ -349,11 +349,11 @@
         <module>quorate-android</module>
       </modules>
     </profile>
-    <!-- `mvn -Petcd verify` adds the load driver of the comparison with etcd. -->
+    <!-- `mvn -Ppeers verify` adds the load driver of the comparison with other stores. -->
     <profile>
-      <id>etcd</id>
+      <id>peers</id>
       <modules>
-        <module>benchmarks/etcd</module>
+        <module>benchmarks/peers</module>
       </modules>
     </profile>
   </profiles>

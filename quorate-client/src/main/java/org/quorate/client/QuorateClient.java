@@ -344,8 +344,8 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   /**
-   * Reads {@code keys} in one snapshot, which never shows part of a transaction and is not stale
-   * for any key. It may order two concurrent commits with no common record against real time.
+   * Reads {@code keys} in one snapshot, which never shows part of a transaction and is strictly
+   * serializable.
    *
    * @return an entry for each key, in the same order
    * @throws IllegalArgumentException if {@code keys} breaks one of the {@link Limits}
@@ -392,7 +392,8 @@ public final class QuorateClient implements AutoCloseable {
    * <p>Each snapshot has the guarantees of {@link #getSnapshot(Collection)}. No version in it is
    * lower than in the one before, and at least one is higher. Commits in quick succession may
    * appear as one change. The listener runs on a worker thread, one call at a time; if it is slow,
-   * it skips to the newest snapshot. An exception from it is logged.
+   * it skips to the newest snapshot. Whatever it throws is logged. {@link Watch#setStateListener}
+   * reports outages.
    *
    * @throws IllegalArgumentException if {@code keys} is empty or breaks one of the {@link Limits}
    * @throws IllegalStateException if the client has 4,096 open watches
