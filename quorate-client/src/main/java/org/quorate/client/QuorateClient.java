@@ -172,13 +172,23 @@ public final class QuorateClient implements AutoCloseable {
    */
   public TransactionId createTransactionId(Collection<String> keys) {
     connection.checkCallable();
+    return Connection.waitForResult(startIdCreation(checkKeys(keys)));
+  }
+
+  /** Starts {@link #createTransactionId(Collection)} and returns at once. The keys may be empty. */
+  public CompletableFuture<TransactionId> createTransactionIdAsync(Collection<String> keys) {
+    connection.checkCallable();
     ImmutableList<String> distinctKeys = checkKeys(keys);
-    return runOperation(
-        "no transaction ID",
-        (session, callback) ->
-            session
-                .getCoordinator()
-                .createTransactionId(distinctKeys, getClockWaitMillis(), callback));
+    return asyncCalls.startCall(() -> startIdCreation(distinctKeys));
+  }
+
+  private CompletableFuture<TransactionId> startIdCreation(List<String> keys) {
+    return connection
+        .<TransactionId>startOptionalOperation(
+            getTimeoutMillis(),
+            (session, callback) ->
+                session.getCoordinator().createTransactionId(keys, getClockWaitMillis(), callback))
+        .thenApply(id -> id.orElseThrow(() -> createUnavailableError("no transaction ID")));
   }
 
   /**

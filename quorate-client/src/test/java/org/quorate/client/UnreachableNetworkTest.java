@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,17 @@ class UnreachableNetworkTest {
     client.close();
     loop.close();
     silentSocket.close();
+  }
+
+  @Test
+  void createsIdWithoutBlocking() {
+    CountDownLatch loopRelease = new CountDownLatch(1);
+    loop.execute(() -> Uninterruptibles.awaitUninterruptibly(loopRelease));
+
+    CompletableFuture<TransactionId> id = client.createTransactionIdAsync(List.of("a"));
+    loopRelease.countDown();
+
+    assertThat(client.commit(id.join(), REQUEST)).isInstanceOf(TransactionResult.Refused.class);
   }
 
   @Test

@@ -44,6 +44,7 @@ final class BootstrapResolver implements RouteResolver {
   private final List<Long> queuedPositions = new ArrayList<>();
   private int waiterCount;
   private boolean isVerifyingClock;
+  private boolean hasOwnerReply;
 
   private record Lookup(long knownEpoch, List<Runnable> callbacks) {}
 
@@ -76,6 +77,11 @@ final class BootstrapResolver implements RouteResolver {
   @Override
   public void observeNetworkTime(Peer peer, long networkMillis, long roundTripMillis) {
     requester.rememberPeer(peer);
+    if (!hasOwnerReply) {
+      // The download goes to this owner, which spares the few nodes that every invite names.
+      hasOwnerReply = true;
+      new RouteListing(environment, requester).prefetchSmallMap(routes);
+    }
     verifyClock(networkMillis, roundTripMillis);
     clock.addSample(peer, networkMillis, roundTripMillis);
   }

@@ -1,10 +1,12 @@
 package org.quorate.protocol.coordinator;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteRequest;
@@ -12,6 +14,21 @@ import org.quorate.protocol.wire.RouteRequest;
 /** Downloads the whole shard map. */
 record RouteListing(Environment environment, RouteRequester requester) {
   private static final int MAX_LISTING_COUNT = 8;
+
+  /** A map of 2^8 routes has about 80 kB, the traffic of one or two transactions. */
+  private static final int MAX_PREFETCH_DEPTH = 8;
+
+  private static final long PREFETCH_TIMEOUT_MILLIS = 30_000;
+
+  /** Downloads the shard map in the background, if it is small and {@code routes} has gaps. */
+  void prefetchSmallMap(RouteCache routes) {
+    if (!routes.isComplete()
+        && Iterables.any(
+            routes.getRoutes(), route -> Shards.getDepth(route.getShard()) <= MAX_PREFETCH_DEPTH)) {
+      environment.counters().increment("route_prefetches");
+      fetchAllRoutes(environment.getMonotonicMillis() + PREFETCH_TIMEOUT_MILLIS, isFetched -> {});
+    }
+  }
 
   /** Downloads the first page of the shard map, and then the rest in parallel ranges. */
   void fetchAllRoutes(long deadlineMillis, Consumer<Boolean> callback) {

@@ -1,5 +1,6 @@
 package org.quorate.protocol.coordinator;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,6 +25,10 @@ import org.quorate.protocol.wire.RouteUpdate;
 /** Sends a client's route requests to any nodes that answer, and caches the routes they return. */
 final class RouteRequester {
   private static final int PEERS_PER_REQUEST = 2;
+
+  /** A new client asks this many nodes of its invite, and keeps using the first that answers. */
+  private static final int PEERS_PER_FIRST_REQUEST = 4;
+
   private static final int RECENT_PEER_COUNT = 8;
 
   /** How often a listing goes to the invite's nodes, which hold the map, before it tries others. */
@@ -37,6 +42,9 @@ final class RouteRequester {
   private final NetworkClock clock;
   private final BootstrapPeers bootstrapSource;
   private int bootstrapIndex = -1;
+
+  /** The node that completed the latest lookup first: it is near, and has the routes at hand. */
+  private @Nullable Peer fastestPeer;
 
   /** The nodes that answered last, newest first. Under churn they outlive the invite's. */
   private final Deque<Peer> recentPeers = new ArrayDeque<>();
@@ -130,10 +138,19 @@ final class RouteRequester {
       }
       Set<Peer> peers = new LinkedHashSet<>();
       boolean isLarge = message.getRouteRequest().hasListFrom();
-      if (!recentPeers.isEmpty() && (sendCount == 0 || !isLarge)) {
+      int peerCount = isLarge ? 1 + sendCount / 2 : PEERS_PER_REQUEST + sendCount;
+      if (sendCount == 0 && !isLarge) {
+        if (fastestPeer != null) {
+          peers.add(fastestPeer);
+        }
+        peers.addAll(
+            requester
+                .getShardLatencies()
+                .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
+        peerCount = peers.isEmpty() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
+      } else if (!recentPeers.isEmpty() && (sendCount == 0 || !isLarge)) {
         peers.add(Iterables.get(recentPeers, sendCount % recentPeers.size()));
       }
-      int peerCount = isLarge ? 1 + sendCount / 2 : PEERS_PER_REQUEST + sendCount;
       for (int index = peers.size(); index < Math.min(peerCount, 8); index++) {
         Peer peer =
             drawPeer(
@@ -164,6 +181,9 @@ final class RouteRequester {
         sampleClock(sender, update.getNetworkTimeMillis());
       }
       if (isAnswered.test(update)) {
+        if (!message.getRouteRequest().hasListFrom()) {
+          fastestPeer = sender;
+        }
         finish(true);
       }
     }

@@ -136,6 +136,19 @@ public final class RouteCache {
     return maxDepth;
   }
 
+  /** Returns whether every position has a route. */
+  public boolean isComplete() {
+    long position = 0;
+    while (position < Shards.POSITION_LIMIT) {
+      ShardRoute route = findRoute(position);
+      if (route == null) {
+        return false;
+      }
+      position = Shards.getEnd(route.getShard());
+    }
+    return true;
+  }
+
   /** Returns the number of cached routes. */
   public int countRoutes() {
     return routesByShard.size();

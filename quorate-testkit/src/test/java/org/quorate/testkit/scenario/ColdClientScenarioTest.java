@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionId;
@@ -46,7 +47,23 @@ final class ColdClientScenarioTest extends Scenario {
     List<Envelope> routeRequests =
         watchMessages(matchSender(client.getHost()).and(matchKind(BodyCase.ROUTE_REQUEST)));
     assertCommitted(startCommit(client, id, request.build()));
-    assertThat(routeRequests).isEmpty();
+    // The call does not wait for the download of the shard map.
+    assertThat(routeRequests)
+        .allMatch(envelope -> envelope.message().getRouteRequest().hasListFrom());
     verifyRecords(Maps.toMap(keys, key -> createValue(1, "1")));
+  }
+
+  @Test
+  void needsNoLookupAfterFirstCallInSmallNetwork() {
+    startCluster(40);
+    SimulatedClient client = cluster.addClient();
+    client.readSnapshot(List.of(KEY));
+    runSeconds(5);
+    List<Envelope> routeRequests =
+        watchMessages(matchSender(client.getHost()).and(matchKind(BodyCase.ROUTE_REQUEST)));
+
+    client.readSnapshot(IntStream.range(0, 64).mapToObj(Integer::toString).toList());
+
+    assertThat(routeRequests).isEmpty();
   }
 }

@@ -1,6 +1,7 @@
 package org.quorate.benchmarks.peers;
 
 import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package org.quorate.benchmarks.peers;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.testkit.profile.Profile;
 import org.quorate.testkit.workload.LatencyHistogram;
 import org.quorate.testkit.workload.RecordPicker;

@@ -1,7 +1,7 @@
 package org.quorate.benchmarks.peers;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -93,7 +93,6 @@ public final class PeerDriver implements Callable<Integer> {
   private Path triggerFile;
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
-  
 
   /** Runs the driver, and exits with its code. */
   public static void main(String[] arguments) {
@@ -106,7 +105,7 @@ public final class PeerDriver implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Profile profile = Profiles.loadProfile(profileFile).applyScale(scale);
-    
+
     waitForCluster();
     if (loading) {
       loadRecords(profile);
@@ -259,7 +258,8 @@ public final class PeerDriver implements Callable<Integer> {
       do {
         matchCount =
             connection.readRows(batch).stream()
-                .filter(row -> row.getBalance() == requireNonNull(expectedBalances.get(row.index())))
+                .filter(
+                    row -> row.getBalance() == requireNonNull(expectedBalances.get(row.index())))
                 .count();
       } while (matchCount < batch.size() && System.nanoTime() - deadlineNanos < 0);
       mismatchCount += batch.size() - matchCount;
