@@ -1,4 +1,5 @@
 package org.quorate.transport;
+import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -23,9 +24,9 @@ public record TransportOptions(
   /** A rate that is never reached. */
   public static final long UNLIMITED = 1L << 40;
 
-  /** Limits that suit a node with a heap of 48 MB, and a client. */
+  /** Limits that suit a node and a client. */
   public static final TransportOptions DEFAULT =
-      new TransportOptions(32_768, 12L * 1024 * 1024, 200_000, 4_000, UNLIMITED);
+      new TransportOptions(32_768, HeapLimits.scaleBytes(12 << 20), 200_000, 4_000, UNLIMITED);
 
   /** Rejects limits that are not positive. */
   public TransportOptions {

@@ -1,4 +1,5 @@
 package org.quorate.node.owner;
+import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -18,7 +19,7 @@ import org.quorate.protocol.wire.ValuePiece;
 
 /** The pieces of the values that are being uploaded, and the replies that wait for them. */
 final class PartialValues {
-  private static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES = HeapLimits.scaleBytes(16 << 20);
   private static final int ENTRY_OVERHEAD_BYTES = 1_024;
   private static final int MAX_WAITERS_PER_VALUE = 4;
 

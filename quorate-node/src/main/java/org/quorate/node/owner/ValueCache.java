@@ -1,4 +1,5 @@
 package org.quorate.node.owner;
+import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -33,7 +34,7 @@ import org.quorate.protocol.wire.ValueRequest;
  * the lock requests that refer to them. Losing a value only delays or refuses its attempt.
  */
 final class ValueCache {
-  private static final int MAX_CACHED_BYTES = 16 << 20;
+  private static final int MAX_CACHED_BYTES = HeapLimits.scaleBytes(16 << 20);
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int DIGEST_BYTES = 32;
   private static final int MAX_FETCH_COUNT = 256;

@@ -1,4 +1,5 @@
 package org.quorate.node.state;
+import org.quorate.protocol.HeapLimits;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class RowStore {
   private static final long EVICTION_INTERVAL_MILLIS = 1_000;
   private static final long MAX_LOADED_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 400;
-  private static final long MAX_LOCK_BYTES = 24 << 20;
+  private static final long MAX_LOCK_BYTES = HeapLimits.scaleBytes(24 << 20);
 
   private final Environment environment;
   private final NodeStore store;

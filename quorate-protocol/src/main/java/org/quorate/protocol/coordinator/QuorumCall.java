@@ -95,6 +95,7 @@ public abstract class QuorumCall<T> {
   private boolean isShed;
   private boolean isProbing;
   private Timer timer = Timer.NONE;
+  private Timer upload = Timer.NONE;
 
   protected QuorumCall(PeerContext context, Collection<ByteString> keys, Predicate<T> isPositive) {
     this.context = context;
@@ -133,8 +134,21 @@ public abstract class QuorumCall<T> {
     return requestId;
   }
 
-  /** Sends the first requests. */
+  /** Sends the first requests; those of an upload, once the {@link UploadQueue} has room. */
   public final void start() {
+    if (countUploadBytes() == 0) {
+      sendFirstRequests();
+    } else {
+      upload = context.requester().getUploads().submitUpload(countUploadBytes(), this::sendFirstRequests);
+    }
+  }
+
+  /** Returns the size of the values that the owners keep in memory for this call. */
+  int countUploadBytes() {
+    return 0;
+  }
+
+  private void sendFirstRequests() {
     startMillis = context.getMonotonicMillis();
     progressMillis = startMillis;
     isProbing = sheddingRank != SheddingRanks.EXEMPT && context.requester().hasRecentOverload();
@@ -155,6 +169,7 @@ public abstract class QuorumCall<T> {
   /** Stops retransmitting and drops further replies. */
   public final void close() {
     closed = true;
+    upload.cancel();
     timer.cancel();
     context.requester().unregisterHandler(requestId);
   }

@@ -22,6 +22,7 @@ public final class Requester {
   private static final long OVERLOAD_MEMORY_MILLIS = 30_000;
 
   private final Environment environment;
+  private final UploadQueue uploads;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
@@ -30,6 +31,7 @@ public final class Requester {
   /** Creates a requester with no request outstanding. */
   public Requester(Environment environment) {
     this.environment = environment;
+    this.uploads = new UploadQueue(environment.scheduler());
   }
 
   /** Returns the estimate that all of this peer's requests share. */
@@ -40,6 +42,10 @@ public final class Requester {
   /** Returns the delay before the next transmission. A reply may be in the inbound queue (R11). */
   long getRetransmitMillis(int sendCount) {
     return roundTrip.getRetransmitMillis(sendCount) + environment.load().getDelayMillis();
+  }
+
+  UploadQueue getUploads() {
+    return uploads;
   }
 
   ShardLatencies getShardLatencies() {

@@ -130,6 +130,14 @@ final class ValueUpload extends QuorumCall<Integer> {
   }
 
   @Override
+  int countUploadBytes() {
+    return transfersByKey.values().stream()
+        .flatMap(transfer -> transfer.pieces.stream())
+        .mapToInt(ByteString::size)
+        .sum();
+  }
+
+  @Override
   protected boolean isUploading() {
     return true;
   }

@@ -18,7 +18,7 @@ import org.quorate.testkit.simulation.network.Envelope;
 /** Nodes that pay for their CPU time, under more load than they can serve (R11). */
 class CpuOverloadScenarioTest extends Scenario {
   /** Leaves 3 nodes a capacity between the two rates. */
-  private static final double CPU_SLOWDOWN = 30;
+  private static final double CPU_SLOWDOWN = 15;
 
   private static final int NORMAL_RATE = 25;
   private static final int BURST_RATE = 500;
@@ -30,7 +30,7 @@ class CpuOverloadScenarioTest extends Scenario {
   void keepsCommittingDuringBurstAndRefusesNothingAfterIt(int clientCount) {
     startCluster(3);
     List<SimulatedClient> clients = addClients(clientCount);
-    cluster.setCpuSlowdowns(List.of(CPU_SLOWDOWN / 2));
+    cluster.setCpuSlowdowns(List.of(CPU_SLOWDOWN));
     runLoad(clients, NORMAL_RATE, 3);
     long epoch = getRoute().getEpoch();
 
@@ -50,7 +50,7 @@ class CpuOverloadScenarioTest extends Scenario {
   void overloadedOwnerFetchesMissedCommitsInBatches() {
     startCluster(3);
     List<SimulatedClient> clients = addClients(4);
-    nodeC.getHost().setCpuSlowdown(CPU_SLOWDOWN);
+    nodeC.getHost().setCpuSlowdown(2 * CPU_SLOWDOWN);
     // It hears of each commit, but gets neither the value nor a reconciliation.
     dropMessages(
         envelope ->
@@ -69,6 +69,22 @@ class CpuOverloadScenarioTest extends Scenario {
     assertThat(IntStream.range(0, keyCount))
         .allMatch(index -> getStoredRecord(nodeC, "load/" + index).getVersion() == 1);
     assertThat(fetches).hasSizeLessThan(keyCount / 4);
+  }
+
+  @Test
+  void commitsBurstOfUploadsThatExceedsTheMemoryOfOwners() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    cluster.setCpuSlowdowns(List.of(1.0));
+
+    List<Call> calls =
+        IntStream.range(100, 250)
+            .mapToObj(Integer::toString)
+            .map(key -> TransactionRequest.newBuilder().put(key, key.repeat(80_000)).build())
+            .map(request -> startCommit(client, request))
+            .toList();
+
+    assertThat(countCommits(calls)).isEqualTo(calls.size());
   }
 
   private List<Call> runLoad(List<SimulatedClient> clients, int callsPerSecond, int seconds) {
