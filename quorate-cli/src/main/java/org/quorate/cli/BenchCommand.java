@@ -298,7 +298,9 @@ final class BenchCommand implements Callable<Integer> {
     layout.checkMemory();
     List<String> allJavaOptions = new ArrayList<>(javaOptions);
     if (nodes.tieredJit()) {
-      allJavaOptions.add(0, "-XX:TieredStopAtLevel=4");
+      allJavaOptions.addAll(
+          0,
+          List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500"));
     }
     return ProcessTestbed.startNodes(
         layout,

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 final class NodeIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeIncarnation.class);
   private static final Duration FINAL_SYNC_TIMEOUT = Duration.ofSeconds(2);
-  private static final int BATCHES_PER_ROUND_TRIP = 50;
-  private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(4);
+  private static final int BATCHES_PER_ROUND_TRIP = 32;
+  private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(8);
   private static final long BATCHING_UPDATE_MILLIS = 2_000;
 
   private final NodeRuntime runtime;

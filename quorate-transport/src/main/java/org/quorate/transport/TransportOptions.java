@@ -1,7 +1,8 @@
 package org.quorate.transport;
-import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import org.quorate.protocol.HeapLimits;
 
 /**
  * The resource limits of one endpoint. Memory is allocated on use.

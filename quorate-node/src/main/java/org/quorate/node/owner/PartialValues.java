@@ -1,5 +1,4 @@
 package org.quorate.node.owner;
-import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ValuePiece;

@@ -1,5 +1,4 @@
 package org.quorate.node.owner;
-import org.quorate.protocol.HeapLimits;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.shard.Role;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.CoalescedTask;

@@ -1,5 +1,4 @@
 package org.quorate.node.state;
-import org.quorate.protocol.HeapLimits;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;

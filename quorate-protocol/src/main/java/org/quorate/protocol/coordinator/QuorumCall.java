@@ -139,7 +139,11 @@ public abstract class QuorumCall<T> {
     if (countUploadBytes() == 0) {
       sendFirstRequests();
     } else {
-      upload = context.requester().getUploads().submitUpload(countUploadBytes(), this::sendFirstRequests);
+      upload =
+          context
+              .requester()
+              .getUploads()
+              .submitUpload(countUploadBytes(), this::sendFirstRequests);
     }
   }
 
