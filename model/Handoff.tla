@@ -19,6 +19,7 @@ Configuration(predecessor, halves, owners) == [predecessor |-> predecessor, halv
 Scenarios ==
   [replace |-> <<Configuration(0, Both, {"a", "b", "c"}), Configuration(1, Both, {"a", "b", "d"})>>,
    grow    |-> <<Configuration(0, Both, {"a"}), Configuration(1, Both, {"a", "b", "c"})>>,
+   shrink  |-> <<Configuration(0, Both, {"a", "b", "c", "d", "e"}), Configuration(1, Both, {"a", "b", "c"})>>,
    chain   |-> <<Configuration(0, Both, {"a", "b", "c"}), Configuration(1, Both, {"a", "b", "d"}),
                  Configuration(2, Both, {"a", "c", "d"})>>,
    split   |-> <<Configuration(0, Both, {"a", "b", "c"}), Configuration(1, {"left"}, {"a", "b", "d"}),
@@ -97,7 +98,8 @@ GetMergeSources(c) ==
       coOwners == GetOwners(c, CASE Weakening = "ActivateFromJoining" -> {"joining", "active", "sealed"}
                                  [] Weakening = "NoActivationFromSealed" -> {"active"}
                                  [] OTHER -> {"active", "sealed"})
-  IN {q \in SUBSET sealed : IsMajority(q, predecessor) \/ (Weakening = "MergeMinority" /\ q # {})}
+  IN {q \in SUBSET sealed : IsMajority(q, predecessor) \/ (Weakening = "MergeMinority" /\ q # {})
+                            \/ (Weakening = "MergeMajorityOfSuccessor" /\ IsMajority(q, c))}
        \cup {{m} : m \in coOwners}
 
 Activate(n, c) ==
@@ -142,7 +144,9 @@ Stop(n) ==
 Resume(n, c) ==
   /\ c \in stores[n].lineage \ running[n] /\ GetPhase(n, c) \notin {"absent", "retired"}
   /\ Weakening = "NoResumptionOfSealed" => GetPhase(n, c) # "sealed"
-  /\ IsMajority(Nodes \ stopped, c) /\ ~IsMajority(GetOwners(c, {"active", "sealed"}), c)
+  /\ IsMajority(Nodes \ stopped, c)
+  \* Running owners with stalled disks do not count, so safety must not depend on the next condition.
+  /\ ~IsMajority(GetOwners(c, {"active", "sealed"}), c) \/ Weakening = "ResumeBesideStalledOwners"
   /\ running' = [running EXCEPT ![n] = @ \cup {c}]
   /\ UNCHANGED <<chosen, stores, stopped, vote, restartCount, failureCount>>
 

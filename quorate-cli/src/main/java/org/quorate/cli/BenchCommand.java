@@ -188,6 +188,10 @@ final class BenchCommand implements Callable<Integer> {
     Share share = shareText == null ? Share.ALL : Share.parse(shareText);
     checkOptions(share);
     BenchmarkSettings settings = workload.createSettings(profileName, seed, selectRunId());
+    checkArgument(
+        !settings.profile().churn().sessions().hasOfflineNodes(),
+        "profile \"%s\" has churn.sessions.online_fraction below 1, so only \"quorate simulate\" runs it",
+        profileName);
     OptionalLong startMicros =
         startSeconds == null
             ? OptionalLong.empty()

@@ -13,6 +13,7 @@ import org.quorate.api.Invite;
 import org.quorate.testkit.bench.BenchmarkRun;
 import org.quorate.testkit.bench.BenchmarkSettings;
 import org.quorate.testkit.bench.RunHistory;
+import org.quorate.testkit.bench.SessionRun;
 import org.quorate.testkit.bench.ShareOptions;
 import org.quorate.testkit.bench.ShareResult;
 import org.quorate.testkit.bench.SimulatedTestbed;
@@ -71,6 +72,9 @@ final class ProfileRunOptions {
     if (nodeCount != null) {
       settings = settings.withNodeCount(nodeCount);
     }
+    if (settings.profile().churn().sessions().hasOfflineNodes()) {
+      return runSessions(settings, output);
+    }
     try (RunHistory history = new RunHistory(workload.getHistoryFile(), Share.ALL)) {
       SimulatedTestbed testbed =
           new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, usesDatagrams);
@@ -87,5 +91,21 @@ final class ProfileRunOptions {
       }
       return reportOption.printReport(report, output);
     }
+  }
+
+  private int runSessions(BenchmarkSettings settings, PrintWriter output) {
+    checkArgument(
+        !usesDatagrams
+            && !installsRoutes
+            && idleDuration == null
+            && cpuSlowdowns.equals(List.of(0.0))
+            && !settings.guarded()
+            && workload.getHistoryFile() == null
+            && settings.profile().load().closedLoopConcurrency() == 0,
+        "--datagrams, --install-routes, --idle, --cpu-slowdown, --guarded, --history and --concurrency do not apply to profile \"%s\", whose nodes have sessions",
+        settings.profileName());
+    SessionRun run = new SessionRun(settings);
+    reportOption.printFields(run.runSessions(), output);
+    return run.hasLostQuorum() ? ExitCodes.ERROR : ExitCodes.SUCCESS;
   }
 }

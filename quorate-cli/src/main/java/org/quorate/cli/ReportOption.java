@@ -17,4 +17,15 @@ final class ReportOption {
         ? ExitCodes.SUCCESS
         : ExitCodes.ERROR;
   }
+
+  /** Prints a report that has no summary, one field on each line. */
+  void printFields(JsonNode report, PrintWriter output) {
+    if (json) {
+      output.println(report);
+    } else {
+      report
+          .properties()
+          .forEach(field -> output.println(field.getKey() + ": " + field.getValue()));
+    }
+  }
 }

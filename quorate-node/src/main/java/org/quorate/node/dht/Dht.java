@@ -176,9 +176,7 @@ public final class Dht implements PeerDirectory {
 
   @Override
   public void setSpareFraction(float fraction) {
-    // A smaller difference comes from a change of the node count, and is not worth the messages.
-    capacityAnnouncement.scheduleIf(
-        Math.abs(fraction - spareFraction) > 1f / Math.max(getNodeCount(), 1));
+    capacityAnnouncement.scheduleIf(fraction != spareFraction);
     spareFraction = fraction;
   }
 

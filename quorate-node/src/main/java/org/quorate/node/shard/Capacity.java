@@ -62,7 +62,8 @@ final class Capacity {
   }
 
   /**
-   * Returns the part of the key space that this node has room for, and chooses the surplus shard.
+   * Returns the size of the largest shard that this node has room for, and chooses the surplus
+   * shard.
    */
   float measureSpareFraction() {
     Set<Long> shards = new HashSet<>();
@@ -84,7 +85,8 @@ final class Capacity {
             : Collections.max(
                 shards,
                 Comparator.comparingLong(shard -> Shards.computePoint(shard) ^ ownPosition));
-    return (float) Math.max(0, MAX_ACCEPTED_LOAD * Shards.OWNER_COUNT / peakNodeCount - fraction);
+    double spare = MAX_ACCEPTED_LOAD * Shards.OWNER_COUNT / peakNodeCount - fraction;
+    return spare <= 0 ? 0 : Math.scalb(1f, Math.min(0, Math.getExponent(spare)));
   }
 
   /** A shard that is about to split counts for nothing, because its children will move. */

@@ -105,7 +105,7 @@ final class FailureDetector {
     PeerHealth health = role.views.get(ownerIndex).health;
     int suspicionCount = health.isSuspected() ? 1 : 0;
     for (Role.OwnerView view : role.views) {
-      suspicionCount += !view.isFailed() && hasOwner(view.suspectedOwners, ownerIndex) ? 1 : 0;
+      suspicionCount += hasOwner(view.suspectedOwners, ownerIndex) && !view.isFailed() ? 1 : 0;
     }
     return health.isDiskFailing() || suspicionCount >= role.getQuorumSize();
   }

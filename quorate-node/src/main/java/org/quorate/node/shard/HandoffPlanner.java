@@ -117,15 +117,14 @@ final class HandoffPlanner {
   boolean hasFinalOwners() {
     if (FailureDetector.countSpareOwners(role) < 0) {
       quorumLostMillis = context.getMonotonicMillis();
+      return false;
     }
     for (int index = 0; index < role.views.size(); index++) {
       if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
         return false;
       }
     }
-    return !isWaitingForNewcomers
-        && !role.isOpenRequested
-        && FailureDetector.countSpareOwners(role) >= 0;
+    return !isWaitingForNewcomers && !role.isOpenRequested;
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -246,7 +245,7 @@ final class HandoffPlanner {
     if (detector.hasFailed(role, index)) {
       return Health.FAILED;
     }
-    boolean cannotRejoin = isRenamed(index) && isExcluded(role.getOwners().get(index));
+    boolean cannotRejoin = isExcluded(role.getOwners().get(index)) && isRenamed(index);
     return cannotRejoin || (isSelf ? context.availability().isDraining() : health.isDraining())
         ? Health.DRAINING
         : Health.LIVE;

@@ -145,7 +145,8 @@ public record Profile(
       double maxReturnSeconds,
       boolean replaceAll,
       double massKillFraction,
-      double massKillSeconds) {
+      double massKillSeconds,
+      SessionProfile sessions) {
     /** Validates the fields. */
     public Churn {
       checkRange("churn.fraction_per_hour", fractionPerHour, 0, 1_000);

@@ -42,6 +42,7 @@ public final class Profiles {
           "many-clients",
           "burst",
           "mass-kill",
+          "day",
           "demo");
 
   private static final int MAX_FILE_BYTES = 64 * 1024;

@@ -71,6 +71,12 @@ public abstract sealed class SimulatedPeer permits SimulatedNode, SimulatedClien
     getProcess().sleepFor(duration.toMillis());
   }
 
+  /** Like {@link #sleepFor}, until {@link #resume}. */
+  public final void startSleep() {
+    logEvent("sleeps");
+    getProcess().startSleep();
+  }
+
   /** Continues a paused process. */
   public final void resume() {
     if (isPaused()) {

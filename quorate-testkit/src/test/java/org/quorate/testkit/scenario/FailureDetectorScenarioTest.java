@@ -38,10 +38,16 @@ class FailureDetectorScenarioTest extends Scenario {
     commitForSeconds(30);
 
     assertThat(isOwner(nodeB)).isFalse();
+    List<Envelope> stageRequests =
+        watchMessages(matchKind(Message.BodyCase.STAGE_REQUEST).and(matchRecipients(nodeB)));
     commitForSeconds(120);
-    // A lossy peer looks healthy while it owns nothing, so it gets another try.
-    assertThat(getRoute().getEpoch() - epoch)
-        .isLessThanOrEqualTo(failure == GrayFailure.LOSSY_LINK ? 3 : 1);
+    if (failure == GrayFailure.LOSSY_LINK) {
+      // Such a peer looks healthy while it owns nothing, so it gets another try.
+      assertThat(getRoute().getEpoch()).isLessThanOrEqualTo(epoch + 3);
+    } else {
+      assertThat(getRoute().getEpoch()).isEqualTo(epoch + 1);
+      assertThat(stageRequests).isEmpty();
+    }
     repair.run();
     assertThat(
             cluster.pollUntil(() -> isOwner(nodeB), Duration.ofSeconds(1), Duration.ofMinutes(5)))

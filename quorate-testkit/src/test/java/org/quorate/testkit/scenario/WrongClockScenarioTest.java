@@ -115,6 +115,9 @@ class WrongClockScenarioTest extends ShardedScenario {
     setNodeClocks(Duration.ofDays(offsetDays), /* restarts= */ false);
     runSeconds(120);
     SimulatedClient client = addClient();
+    for (int index = 0; index < 20; index++) {
+      client.readSnapshot(List.of(KEY));
+    }
 
     for (SimulatedNode node : cluster.getNodes()) {
       node.setClockOffset(Duration.ZERO);

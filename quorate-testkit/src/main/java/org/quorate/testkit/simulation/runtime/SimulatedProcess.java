@@ -22,6 +22,7 @@ public final class SimulatedProcess implements Scheduler {
       };
   private boolean alive = true;
   private boolean paused;
+  private long sleepStartMillis = Long.MAX_VALUE;
   private boolean insideTask;
   private long busyUntilMicros;
   private boolean isWakeUpScheduled;
@@ -88,17 +89,20 @@ public final class SimulatedProcess implements Scheduler {
 
   /** Pauses the process for {@code durationMillis}, which its monotonic clock does not count. */
   public void sleepFor(long durationMillis) {
+    startSleep();
+    queue.scheduleMillis(durationMillis, this::resume);
+  }
+
+  /** Pauses the process and its monotonic clock until {@link #resume}. */
+  public void startSleep() {
     pause();
-    queue.scheduleMillis(
-        durationMillis,
-        () -> {
-          monotonicOffsetMillis -= durationMillis;
-          resume();
-        });
+    sleepStartMillis = Math.min(sleepStartMillis, queue.getMillis());
   }
 
   /** Runs the deferred tasks in their order, before any other. */
   public void resume() {
+    monotonicOffsetMillis -= Math.max(0, queue.getMillis() - sleepStartMillis);
+    sleepStartMillis = Long.MAX_VALUE;
     paused = false;
     queue.scheduleMicros(0, this::runDeferredTasks);
   }
