@@ -22,24 +22,20 @@ SameIdAttempts == Attempts \cap {"first", "retry", "resolver"}
 
 KeysOf(a) == DOMAIN ExpectedVersions[a]
 
-(* The proposed timestamps t0. That of next is too low, as from a slow clock. *)
-ProposedTimestamp == [first |-> 2, rival |-> 2, retry |-> 3, resolver |-> 1, other |-> 1, next |-> 1]
-
 VARIABLES
   rows,        \* rows[key][replica]
   serving,     \* serving[key]: the replicas that are active and not sealed
   grants,      \* grants[attempt][key]: who has granted; Replicas once that includes a quorum
-  outcome,     \* Undecided, Abandoned or the commit timestamp
-  superseded,  \* attempts announced as abandoned without Paxos
+  outcome,     \* Undecided, Abandoned or 1 for a commit
   refused      \* whether a client was told that the shared ID is refused
 
-vars == <<rows, serving, grants, outcome, superseded, refused>>
+vars == <<rows, serving, grants, outcome, refused>>
 
 Undecided == -1
 Abandoned == 0
 Committed == {a \in Attempts : outcome[a] > 0}
 
-EmptyRow == [record |-> [version |-> 0, writer |-> "none", timestamp |-> 0], locks |-> {}]
+EmptyRow == [record |-> [version |-> 0], locks |-> {}]
 NoGrants == [k \in Keys |-> {}]
 
 (* A committed version above a lock's expected version ends the lock. *)
@@ -51,7 +47,6 @@ Init ==
   /\ serving = [k \in Keys |-> ReplicasOf(1)]
   /\ grants = [a \in Attempts |-> NoGrants]
   /\ outcome = [a \in Attempts |-> Undecided]
-  /\ superseded = {}
   /\ refused = FALSE
 
 (* A request may arrive at any time, also after the outcome. *)
@@ -62,51 +57,39 @@ Grant(a, k, r) ==
   /\ rows' = [rows EXCEPT ![k][r].locks = @ \cup {a}]
   /\ grants' = IF outcome[a] # Undecided THEN grants
                ELSE [grants EXCEPT ![a][k] = AddReply(@, r)]
-  /\ UNCHANGED <<serving, outcome, superseded, refused>>
+  /\ UNCHANGED <<serving, outcome, refused>>
 
 Decide(a, value) ==
   /\ outcome[a] = Undecided
   /\ outcome' = [outcome EXCEPT ![a] = value]
   /\ grants' = [grants EXCEPT ![a] = NoGrants]
-  /\ UNCHANGED <<rows, serving, superseded, refused>>
+  /\ UNCHANGED <<rows, serving, refused>>
 
 Commit(a) ==
-  LET predecessors == {b \in Committed : \E k \in KeysOf(a) \cap KeysOf(b) :
-                         ExpectedVersions[b][k] < ExpectedVersions[a][k]}
-  IN /\ \A k \in KeysOf(a) : HasQuorum(grants[a][k]) \/ (Weakening = "SkipReceiptLock" /\ k = "r")
-     /\ Decide(a, Max({ProposedTimestamp[a]} \cup {outcome[b] + 1 : b \in predecessors}))
+  /\ \A k \in KeysOf(a) : HasQuorum(grants[a][k]) \/ (Weakening = "SkipReceiptLock" /\ k = "r")
+  /\ Decide(a, 1)
 
 (* The apply message, read repair, or a fetch from a co-owner. *)
 Install(a, k, r) ==
-  LET record == [version |-> ExpectedVersions[a][k] + 1, writer |-> a, timestamp |-> outcome[a]]
+  LET record == [version |-> ExpectedVersions[a][k] + 1]
   IN /\ a \in Committed
      /\ record.version > rows[k][r].record.version
      /\ rows' = [rows EXCEPT ![k][r] = BuildRow(k, record, @.locks)]
-     /\ UNCHANGED <<serving, grants, outcome, superseded, refused>>
+     /\ UNCHANGED <<serving, grants, outcome, refused>>
 
 DropLock(a, k, r) ==
-  /\ outcome[a] = Abandoned \/ a \in superseded \/ Weakening = "ExpiryFreesLock"
+  /\ outcome[a] = Abandoned \/ Weakening = "ExpiryFreesLock"
   /\ rows' = [rows EXCEPT ![k][r].locks = @ \ {a}]
-  /\ UNCHANGED <<serving, grants, outcome, superseded, refused>>
+  /\ UNCHANGED <<serving, grants, outcome, refused>>
 
 IsStale(a, k, r) == rows[k][r].record.version > ExpectedVersions[a][k]
-
-Supersede(a, k, r) ==
-  LET record == rows[k][r].record
-  IN /\ outcome[a] # Abandoned
-     /\ IsStale(a, k, r)
-     /\ \/ record.version = ExpectedVersions[a][k] + 1 /\ record.writer # a
-        \/ record.timestamp < ProposedTimestamp[a]
-        \/ Weakening = "SupersedeOnAnyOtherWriter" /\ record.writer # a
-     /\ superseded' = superseded \cup {a}
-     /\ UNCHANGED <<rows, serving, grants, outcome, refused>>
 
 (* A call that reuses an ID reports a refusal only after the aborted receipt commits. *)
 ReportRefusal ==
   /\ \/ "resolver" \in Committed
      \/ Weakening = "RefuseOnConflict" /\ "retry" \in Attempts /\ outcome["retry"] = Abandoned
   /\ refused' = TRUE
-  /\ UNCHANGED <<rows, serving, grants, outcome, superseded>>
+  /\ UNCHANGED <<rows, serving, grants, outcome>>
 
 HandOff(k) ==
   LET MergeRows(sources) ==
@@ -116,7 +99,7 @@ HandOff(k) ==
   IN \E result \in GetHandoffResults(rows[k], serving[k], MergeRows, EmptyRow) :
        /\ rows' = [rows EXCEPT ![k] = result.rows]
        /\ serving' = [serving EXCEPT ![k] = result.serving]
-       /\ UNCHANGED <<grants, outcome, superseded, refused>>
+       /\ UNCHANGED <<grants, outcome, refused>>
 
 Next ==
   \/ ReportRefusal
@@ -124,7 +107,7 @@ Next ==
   \/ \E a \in Attempts :
        \/ Commit(a) \/ Decide(a, Abandoned)
        \/ \E k \in KeysOf(a) : \E r \in serving[k] :
-            Grant(a, k, r) \/ Install(a, k, r) \/ DropLock(a, k, r) \/ Supersede(a, k, r)
+            Grant(a, k, r) \/ Install(a, k, r) \/ DropLock(a, k, r)
 
 NoLostUpdate ==
   \A a, b \in Committed :
@@ -133,8 +116,6 @@ NoLostUpdate ==
 AtMostOnce == Cardinality(Committed \cap SameIdAttempts) <= 1
 
 RefusedNeverCommits == refused => Committed \cap SameIdAttempts \subseteq {"resolver"}
-
-SupersededNeverCommits == superseded \cap Committed = {}
 
 (* A quorum of each key's current owners holds the new value, in a lock or installed. *)
 CommitIsDurable ==
