@@ -6,6 +6,11 @@
   </formats>
   <files>
     <file>
+      <source>src/main/cmd/quorate.cmd</source>
+      <outputDirectory>bin</outputDirectory>
+      <lineEnding>dos</lineEnding>
+    </file>
+    <file>
       <source>src/main/sh/quorate</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

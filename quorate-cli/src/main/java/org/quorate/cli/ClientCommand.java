@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.net.InetAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -42,13 +43,19 @@ abstract class ClientCommand implements Callable<Integer> {
       description = "Cache routes here between invocations, which saves one round trip.")
   private @Nullable Path stateDirectory;
 
+  @Option(
+      names = "--local-address",
+      paramLabel = "IP",
+      description = "Send from this address of this machine. Default: any.")
+  private @Nullable InetAddress localAddress;
+
   @Spec private CommandSpec spec;
 
   private long deadlineNanos;
 
   /** Runs {@code action} with a new client, and explains a network that never answered. */
   final int runWithClient(ClientAction action) throws IOException {
-    ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout);
+    ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
     if (stateDirectory != null) {
       // Invocations may run concurrently, and a script keeps its own IDs with new-id.
       options = options.withStateDirectory(stateDirectory).withOutbox(false);

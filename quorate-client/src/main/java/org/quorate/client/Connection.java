@@ -56,6 +56,7 @@ final class Connection {
   private final long retentionMillis;
   private final @Nullable RouteFile routeFile;
   private final UdpEndpoint endpoint;
+  private final AddressSelector addressSelector;
   private final ImportMarker importMarker;
   private final ClientSession session;
 
@@ -83,12 +84,13 @@ final class Connection {
     try {
       endpoint =
           UdpEndpoint.open(
-              loop, new InetSocketAddress(0), Identity.generate(), invite.getSecret(), counters);
+              loop, new InetSocketAddress(options.localAddress(), 0), Identity.generate(), invite.getSecret(), counters);
     } catch (IOException exception) {
       closeOwnLoop();
       throw exception;
     }
-    importMarker = new ImportMarker(endpoint);
+    addressSelector = new AddressSelector(endpoint);
+    importMarker = new ImportMarker(addressSelector);
     SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
     session = new ClientSession(environment, bootstrapAddresses, invite.getNetworkId());
@@ -97,7 +99,7 @@ final class Connection {
         (sender, message) -> {
           hasReachedNetwork = true;
           network.recordArrival();
-          session.handleMessage(sender, message);
+          session.handleMessage(addressSelector.recordSender(sender), message);
         });
     executeTask(this::scheduleRouteSave);
   }
@@ -200,6 +202,7 @@ final class Connection {
   /** Moves to a new socket, and tells the owners of watched keys. Called on the loop. */
   void replaceSocket() {
     try {
+      addressSelector.resetState();
       endpoint.rebind();
       LOGGER.debug("Moved to the socket {}", endpoint.getLocalPeer());
     } catch (IOException exception) {
@@ -223,6 +226,12 @@ final class Connection {
           importMarker.startImport();
           session.getCoordinator().exemptFromShedding();
         });
+  }
+
+  /** Returns {@code problem}, and its likely cause if a node has named one. */
+  String explainProblem(String problem) {
+    String mismatch = endpoint.findVersionMismatch();
+    return mismatch == null ? problem : problem + ". " + mismatch;
   }
 
   Invite getInvite() {

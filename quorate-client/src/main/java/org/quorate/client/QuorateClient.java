@@ -474,7 +474,7 @@ public final class QuorateClient implements AutoCloseable {
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
     connection.checkCallable();
-    ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout());
+    ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout()).withLocalAddress(options.localAddress());
     return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener)
         .importRecords(records);
   }
@@ -710,7 +710,7 @@ public final class QuorateClient implements AutoCloseable {
     return new UnavailableException(
         connection.isClosed()
             ? problem + " before the client was closed"
-            : problem + " within the timeout of " + getTimeoutMillis() + " ms");
+            : connection.explainProblem(problem + " within the timeout of " + getTimeoutMillis() + " ms"));
   }
 
   private long getTimeoutMillis() {

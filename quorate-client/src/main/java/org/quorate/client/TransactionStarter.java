@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import org.quorate.api.RefusalReason;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,7 +38,14 @@ final class TransactionStarter {
     return connection
         .<Supplier<TransactionResult>>startOperation(
             () -> new TransactionResult.Unknown(id), timeoutMillis, this::checkIdAndRun)
-        .thenApply(Supplier::get);
+        .thenApply(result -> explainResult(result.get()));
+  }
+
+  private TransactionResult explainResult(TransactionResult result) {
+    return result instanceof TransactionResult.Refused refused
+            && refused.reason() == RefusalReason.UNAVAILABLE
+        ? new TransactionResult.Refused(id, refused.reason(), connection.explainProblem(refused.detail()))
+        : result;
   }
 
   private void checkIdAndRun(

@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import java.util.Optional;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,6 +38,7 @@ final class NodeIncarnation {
   private final Consumer<StatusReply.Builder> statusExtension;
   private final Predicate<String> leaveHandler;
   private final NodeStateMachine stateMachine;
+  private boolean isStopped;
   private final RejectionLog rejections;
 
   private NodeIncarnation(
@@ -160,12 +162,13 @@ final class NodeIncarnation {
    */
   void stop() {
     try {
-      if (!getFailure().isDone()) {
+      if (!isStopped && !getFailure().isDone()) {
         runtime.commitWrites(store, () -> {}, FINAL_SYNC_TIMEOUT);
       }
     } catch (IOException | RuntimeException exception) {
       LOGGER.warn("Stopping without the final sync: {}", exception.toString());
     } finally {
+      isStopped = true;
       runtime.close();
     }
   }
@@ -184,6 +187,7 @@ final class NodeIncarnation {
     StatusReply.Builder status =
         stateMachine.getStatus().toBuilder().addAllWarnings(store.getStorage().getWarnings());
     status.addAllWarnings(rejections.getWarnings());
+    Optional.ofNullable(endpoint.findVersionMismatch()).ifPresent(status::addWarnings);
     statusExtension.accept(status);
     return status.build();
   }

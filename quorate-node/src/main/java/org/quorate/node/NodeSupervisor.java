@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -48,7 +49,7 @@ final class NodeSupervisor {
   private final Invite invite;
   private final CountDownLatch stopRequested = new CountDownLatch(1);
 
-  /** Released when the current incarnation fails or a stop is requested. */
+  /** Released when the current incarnation fails, or a pause or a stop is requested. */
   private final Semaphore wakeUps = new Semaphore(0);
 
   private final Thread thread = new Thread(this::superviseIncarnations, "quorate-supervisor");
@@ -60,6 +61,11 @@ final class NodeSupervisor {
   private final CompletableFuture<Void> leaveRequested = new CompletableFuture<>();
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private volatile boolean hasLeft;
+
+  /** A request to stop the incarnation until {@code resumed} completes. */
+  private record Pause(CompletableFuture<Void> stopped, CompletableFuture<Void> resumed) {}
+
+  private final AtomicReference<@Nullable Pause> pause = new AtomicReference<>();
   private final AtomicLong restartCount = new AtomicLong();
   private volatile @Nullable String failureWarning;
   private volatile @Nullable String corruptionWarning;
@@ -98,7 +104,7 @@ final class NodeSupervisor {
     StatusReply.Builder status =
         StatusReply.newBuilder()
             .setNode(PeerInfo.newBuilder().setPeer(getPeer().encode()))
-            .addWarnings("The node is not running.");
+            .addWarnings(pause.get() == null ? "The node is not running." : "The node is paused.");
     describeRestarts(status);
     return status.build();
   }
@@ -140,6 +146,27 @@ final class NodeSupervisor {
     return retirement;
   }
 
+  /** Drains the current incarnation only. */
+  void startTemporaryDrain(Runnable onDrained) {
+    incarnation.startDrain(/* leaving= */ false, onDrained);
+  }
+
+  /** Stops the incarnation until {@link #resumeNode}, and waits for that. Idempotent. */
+  void pauseNode() {
+    Pause request = new Pause(new CompletableFuture<>(), new CompletableFuture<>());
+    if (pause.compareAndSet(null, request)) {
+      wakeUps.release();
+      CompletableFuture.anyOf(request.stopped(), request.resumed(), retirement.exceptionally(error -> null)).join();
+    }
+  }
+
+  void resumeNode() {
+    Pause request = pause.getAndSet(null);
+    if (request != null) {
+      request.resumed().complete(null);
+    }
+  }
+
   /** Stops the node, unlocks the directory and waits for both. Idempotent. */
   void stop() {
     requestStop();
@@ -152,6 +179,7 @@ final class NodeSupervisor {
 
   private void requestStop() {
     stopRequested.countDown();
+    resumeNode();
     wakeUps.release();
   }
 
@@ -213,6 +241,7 @@ final class NodeSupervisor {
           }
           backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
           failure = restartIncarnation();
+          restartCount.addAndGet(failure == null ? 1 : 0);
         }
         if (stopRequested.getCount() == 0) {
           incarnation.stop();
@@ -228,7 +257,7 @@ final class NodeSupervisor {
     }
   }
 
-  /** Returns the exception that stopped the incarnation, or null once a stop is requested. */
+  /** Returns the exception that stopped the incarnation, or null after a pause or a stop request. */
   private @Nullable Throwable awaitFailure() {
     CompletableFuture<Throwable> failure = incarnation.getFailure();
     var unused = failure.thenRun(wakeUps::release);
@@ -243,7 +272,7 @@ final class NodeSupervisor {
       wakeUps.acquireUninterruptibly();
     }
     if (!failure.isDone()) {
-      return null;
+      return servePause();
     }
     incarnation.stop();
     // Opening the store finds the extent of damage to a file, but no value that fails to parse.
@@ -254,13 +283,27 @@ final class NodeSupervisor {
     return failure.join();
   }
 
+  /** Returns null, or the exception that prevented the start after a pause. */
+  private @Nullable Throwable servePause() {
+    Pause request = pause.get();
+    if (stopRequested.getCount() == 0) {
+      return null;
+    }
+    // Even a pause that has already ended has started a drain, which only a new incarnation ends.
+    incarnation.stop();
+    if (request != null) {
+      request.stopped().complete(null);
+      request.resumed().join();
+    }
+    return stopRequested.getCount() == 0 ? null : restartIncarnation();
+  }
+
   /** Returns null, or the exception that prevented the start. */
   private @Nullable Throwable restartIncarnation() {
     try {
       NodeIncarnation next = startIncarnation();
       synchronized (this) {
         incarnation = next;
-        restartCount.incrementAndGet();
         drainRequest.accept(next);
       }
       return null;

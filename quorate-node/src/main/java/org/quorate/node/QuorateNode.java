@@ -91,6 +91,9 @@ public final class QuorateNode implements AutoCloseable {
     Invite invite = Invite.create(List.of(), genesis);
     try (DataDirectory directory = DataDirectory.lockDirectory(config.dataDirectory);
         NodeRuntime runtime = new NodeRuntime(directory)) {
+      if (isCreationUnfinished(directory)) {
+        directory.deleteStores();
+      }
       checkArgument(
           !directory.hasStore() && directory.readText(TextFile.INVITE) == null,
           "data directory %s already belongs to a network; use an empty directory",
@@ -99,6 +102,7 @@ public final class QuorateNode implements AutoCloseable {
           NodeIncarnation.getAdvertisedPeer(
               config, runtime.openEndpoint(config, invite.getSecret()));
       Invite addressedInvite = addBootstrapPeer(invite, self);
+      directory.writeText(TextFile.PENDING_INVITE, addressedInvite.encode());
       OpenedStore store = runtime.openStore(invite, config.storeOptions);
       runtime.commitWrites(
           store,
@@ -108,7 +112,7 @@ public final class QuorateNode implements AutoCloseable {
           },
           COMMIT_TIMEOUT);
       // Last, so that an interrupted creation leaves no invite to a network without a shard.
-      directory.writeText(TextFile.INVITE, addressedInvite.encode());
+      directory.moveText(TextFile.PENDING_INVITE, TextFile.INVITE);
       return addressedInvite;
     }
   }
@@ -133,6 +137,10 @@ public final class QuorateNode implements AutoCloseable {
           "the node in %s is retired: it left its network at %s. To join again, use an empty data directory",
           directory.getPath(),
           retiredTime);
+      checkArgument(
+          !isCreationUnfinished(directory),
+          "the creation of a network in %s was interrupted; run init again, or use an empty directory",
+          directory.getPath());
       invite = selectInvite(directory, config.invite);
       supervisor = new NodeSupervisor(directory, config, invite);
     } catch (IOException | RuntimeException | Error exception) {
@@ -209,17 +217,47 @@ public final class QuorateNode implements AutoCloseable {
    */
   public void shutDown(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    long startNanos = System.nanoTime();
     try {
-      boolean isFinished = false;
-      while (!isFinished) {
-        isFinished =
-            drain(Duration.ofMillis(SHUTDOWN_POLL_MILLIS))
-                || System.nanoTime() - startNanos >= timeout.toNanos()
-                || getStatus().getRolesList().stream().noneMatch(StatusReply.Role::getReplaceable);
-      }
+      supervisor.startDrain(/* leaving= */ false, () -> drained.complete(true));
+      awaitHandoffs(drained, timeout);
     } finally {
       close();
+    }
+  }
+
+  /**
+   * Hands off shards like {@link #shutDown}, and then stops all traffic, timers and disk access until
+   * {@link #resume}, as for a low battery or a metered link. The data directory stays locked.
+   * Idempotent.
+   */
+  public void pause(Duration timeout) throws InterruptedException {
+    checkTimeout(timeout);
+    CompletableFuture<Void> handedOff = new CompletableFuture<>();
+    try {
+      supervisor.startTemporaryDrain(() -> handedOff.complete(null));
+      awaitHandoffs(handedOff, timeout);
+    } finally {
+      supervisor.pauseNode();
+    }
+  }
+
+  /**
+   * Ends a {@link #pause}, without waiting. The node rejoins the shards that it has kept, and takes
+   * others after the eligibility delay. Idempotent.
+   */
+  public void resume() {
+    supervisor.resumeNode();
+  }
+
+  private void awaitHandoffs(CompletableFuture<?> handedOff, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    boolean isFinished = false;
+    while (!isFinished) {
+      isFinished =
+          awaitCompletion(handedOff, Duration.ofMillis(SHUTDOWN_POLL_MILLIS))
+              || System.nanoTime() - startNanos >= timeout.toNanos()
+              || getStatus().getRolesList().stream().noneMatch(StatusReply.Role::getReplaceable);
     }
   }
 
@@ -256,6 +294,12 @@ public final class QuorateNode implements AutoCloseable {
   public void close() {
     supervisor.stop();
     drained.complete(false);
+  }
+
+  /** No node has run in such a directory, so its store holds no records. */
+  private static boolean isCreationUnfinished(DataDirectory directory) throws IOException {
+    return directory.readText(TextFile.PENDING_INVITE) != null
+        && directory.readText(TextFile.INVITE) == null;
   }
 
   private static void checkTimeout(Duration timeout) {

@@ -1,5 +1,8 @@
 package org.quorate.protocol;
 
+import com.google.common.collect.ImmutableList;
+import java.util.Objects;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -15,8 +18,13 @@ import java.net.UnknownHostException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A public key and a UDP address. Encoded as 32 key bytes, a 4 or 16 byte IP and a 2 byte port. */
-public record Peer(ByteString publicKey, InetSocketAddress address) {
+/**
+ * A public key and a UDP address. Encoded as 32 key bytes, a 4 or 16 byte IP and a 2 byte port.
+ *
+ * @param ipv6Address a second address for clients without IPv4, or null. It is encoded after an IPv4
+ *     {@code address}, and {@link #equals} ignores it.
+ */
+public record Peer(ByteString publicKey, InetSocketAddress address, @Nullable InetSocketAddress ipv6Address) {
   /** The length of a public key. */
   public static final int KEY_BYTES = 32;
 
@@ -24,6 +32,14 @@ public record Peer(ByteString publicKey, InetSocketAddress address) {
   public static final ByteString UNKNOWN_KEY = ByteString.copyFrom(new byte[KEY_BYTES]);
 
   private static final int ID_BYTES = 16;
+  private static final int IPV4_ADDRESS_BYTES = 6;
+  private static final int IPV6_ADDRESS_BYTES = 18;
+  private static final int DUAL_STACK_BYTES = KEY_BYTES + IPV4_ADDRESS_BYTES + IPV6_ADDRESS_BYTES;
+
+  /** Creates a peer with one address. */
+  public Peer(ByteString publicKey, InetSocketAddress address) {
+    this(publicKey, address, null);
+  }
 
   /**
    * Decodes a peer.
@@ -33,14 +49,12 @@ public record Peer(ByteString publicKey, InetSocketAddress address) {
   public static Peer decode(ByteString encoded) {
     checkEncoding(encoded);
     byte[] bytes = encoded.toByteArray();
-    int size = bytes.length;
-    int port = (bytes[size - 2] & 0xff) << 8 | (bytes[size - 1] & 0xff);
-    try {
-      InetAddress ip = InetAddress.getByAddress(Arrays.copyOfRange(bytes, KEY_BYTES, size - 2));
-      return new Peer(ByteString.copyFrom(bytes, 0, KEY_BYTES), new InetSocketAddress(ip, port));
-    } catch (UnknownHostException exception) {
-      throw new IllegalArgumentException("invalid IP address in encoded peer", exception);
-    }
+    boolean isDualStack = bytes.length == DUAL_STACK_BYTES;
+    int addressEnd = isDualStack ? KEY_BYTES + IPV4_ADDRESS_BYTES : bytes.length;
+    return new Peer(
+        ByteString.copyFrom(bytes, 0, KEY_BYTES),
+        decodeAddress(bytes, KEY_BYTES, addressEnd),
+        isDualStack ? decodeAddress(bytes, addressEnd, bytes.length) : null);
   }
 
   /**
@@ -51,14 +65,23 @@ public record Peer(ByteString publicKey, InetSocketAddress address) {
   public static void checkEncoding(ByteString encoded) {
     int size = encoded.size();
     checkArgument(
-        size == KEY_BYTES + 6 || size == KEY_BYTES + 18, "invalid encoded peer length %s", size);
+        size == KEY_BYTES + IPV4_ADDRESS_BYTES || size == KEY_BYTES + IPV6_ADDRESS_BYTES || size == DUAL_STACK_BYTES, "invalid encoded peer length %s", size);
   }
 
   /** Returns the wire form. */
   public ByteString encode() {
-    byte[] port = {(byte) (address.getPort() >> 8), (byte) address.getPort()};
     return ByteString.copyFrom(
-        Bytes.concat(publicKey.toByteArray(), address.getAddress().getAddress(), port));
+        Bytes.concat(publicKey.toByteArray(), encodeAddress(address), encodeAddress(ipv6Address)));
+  }
+
+  /** Returns {@link #address}, and {@link #ipv6Address} if there is one. */
+  public List<InetSocketAddress> getAddresses() {
+    return ipv6Address == null ? ImmutableList.of(address) : ImmutableList.of(address, ipv6Address);
+  }
+
+  /** Like {@link #equals}, but compares {@link #ipv6Address} too. */
+  public boolean isIdenticalTo(Peer other) {
+    return equals(other) && Objects.equals(ipv6Address, other.ipv6Address);
   }
 
   /** Returns the peer ID, a hash of the public key, in hexadecimal. */
@@ -73,9 +96,29 @@ public record Peer(ByteString publicKey, InetSocketAddress address) {
 
   /** Returns the address as HOST:PORT. */
   public String formatAddress() {
+    return formatAddress(address);
+  }
+
+  /** Returns the IP address and the port of {@code address} as HOST:PORT. */
+  public static String formatAddress(InetSocketAddress address) {
     return HostAndPort.fromParts(
             InetAddresses.toAddrString(address.getAddress()), address.getPort())
         .toString();
+  }
+
+  private static byte[] encodeAddress(@Nullable InetSocketAddress address) {
+    return address == null
+        ? new byte[0]
+        : Bytes.concat(address.getAddress().getAddress(), new byte[] {(byte) (address.getPort() >> 8), (byte) address.getPort()});
+  }
+
+  private static InetSocketAddress decodeAddress(byte[] bytes, int start, int end) {
+    int port = (bytes[end - 2] & 0xff) << 8 | (bytes[end - 1] & 0xff);
+    try {
+      return new InetSocketAddress(InetAddress.getByAddress(Arrays.copyOfRange(bytes, start, end - 2)), port);
+    } catch (UnknownHostException exception) {
+      throw new IllegalArgumentException("invalid IP address in encoded peer", exception);
+    }
   }
 
   private byte[] hashPublicKey() {

@@ -19,6 +19,7 @@ final class DatagramReader {
   private final KeyRing keyRing;
   private final DatagramCipher cipher;
   private final ConnectionTable connections;
+  private final WireVersions versions;
   private final TokenBucket keyAgreementLimit;
 
   /** Indexed by session ID alone, so that a replay from another address is recognized too. */
@@ -32,7 +33,8 @@ final class DatagramReader {
       TransportContext context,
       KeyRing keyRing,
       DatagramCipher cipher,
-      ConnectionTable connections) {
+      ConnectionTable connections, WireVersions versions) {
+    this.versions = versions;
     this.context = context;
     this.keyRing = keyRing;
     this.cipher = cipher;
@@ -45,8 +47,20 @@ final class DatagramReader {
   @Nullable Accepted readDatagram(InetSocketAddress source, byte[] datagram, long nowMillis) {
     Header header = Header.parse(datagram);
     if (header == null) {
+      return dropDatagram(versions.handleNotice(source, datagram) ? TransportCounters.DROPPED_VERSION : TransportCounters.DROPPED_MALFORMED);
+    }
+    if (header.version() == context.options().wireVersion()) {
+      return authenticateDatagram(source, header, datagram, nowMillis);
+    }
+    if (!hasMembershipTag(header, datagram)) {
       return dropDatagram(TransportCounters.DROPPED_MALFORMED);
     }
+    versions.rejectHeader(source, header);
+    return dropDatagram(TransportCounters.DROPPED_VERSION);
+  }
+
+  private @Nullable Accepted authenticateDatagram(
+      InetSocketAddress source, Header header, byte[] datagram, long nowMillis) {
     Connection addressed =
         header.hasFlag(Header.LONG) ? null : connections.findByLocalId(header.token());
     if (addressed == null && !hasMembershipTag(header, datagram)) {

@@ -36,6 +36,7 @@ public final class DatagramTransport implements Network {
   private final MessageHandler handler;
   private final ConnectionTable connections;
   private final DatagramReader reader;
+  private final WireVersions versions;
   private final Outbox outbox;
   private final BulkSender.Shared bulkState;
   private final Reassembler reassembler;
@@ -60,10 +61,11 @@ public final class DatagramTransport implements Network {
     KeyRing keyRing =
         new KeyRing(identity, networkSecret, context.options().maxCachedKeys(), context.counters());
     DatagramCipher cipher = new DatagramCipher();
-    DatagramWriter writer = new DatagramWriter(keyRing, cipher, sink, context.counters());
+    DatagramWriter writer = new DatagramWriter(keyRing, cipher, sink, context);
     outbox = new Outbox(context, writer, this::requestFlush);
     connections = new ConnectionTable(context, keyRing, outbox::discardQueued);
-    reader = new DatagramReader(context, keyRing, cipher, connections);
+    versions = new WireVersions(context, keyRing, sink);
+    reader = new DatagramReader(context, keyRing, cipher, connections, versions);
     bulkState = new BulkSender.Shared(context, outbox);
     reassembler = new Reassembler(context, outbox);
   }
@@ -162,6 +164,10 @@ public final class DatagramTransport implements Network {
       connections.close();
       reassembler.close();
     }
+  }
+
+  @Nullable String findVersionMismatch() {
+    return versions.findMismatch();
   }
 
   long getReassemblyBytes() {

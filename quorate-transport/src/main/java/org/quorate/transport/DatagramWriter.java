@@ -14,14 +14,16 @@ final class DatagramWriter {
   private final DatagramCipher cipher;
   private final DatagramSink sink;
   private final Counters counters;
+  private final int wireVersion;
   private final ByteBuffer payload = ByteBuffer.allocate(DatagramTransport.MAX_DATAGRAM_BYTES);
   private final byte[] datagram = new byte[DatagramTransport.MAX_DATAGRAM_BYTES];
 
-  DatagramWriter(KeyRing keyRing, DatagramCipher cipher, DatagramSink sink, Counters counters) {
+  DatagramWriter(KeyRing keyRing, DatagramCipher cipher, DatagramSink sink, TransportContext context) {
     this.keyRing = keyRing;
     this.cipher = cipher;
     this.sink = sink;
-    this.counters = counters;
+    counters = context.counters();
+    wireVersion = context.options().wireVersion();
   }
 
   static int getOverheadBytes(int flags) {
@@ -51,7 +53,7 @@ final class DatagramWriter {
         connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_MEMBER : 0);
     boolean isLong = (flags & Header.LONG) != 0;
     ByteString senderKey = isLong ? keyRing.getLocalKey() : ByteString.EMPTY;
-    new Header(
+    new Header(wireVersion,
             flags,
             connection.sessionId,
             connection.nextSequence++,

@@ -8,6 +8,7 @@ import org.quorate.protocol.Peer;
 /**
  * The cleartext start of a datagram, which is authenticated as associated data.
  *
+ * @param version the sender's wire version; every version keeps the layout of a long header
  * @param flags a combination of the flag constants
  * @param sessionId random for each connection of the sender; the first 8 bytes of the nonce
  * @param sequence counts the datagrams of the session from a random start; the last 4 bytes of the
@@ -15,7 +16,7 @@ import org.quorate.protocol.Peer;
  * @param senderKey the sender's public key; empty in a short header
  * @param token the membership tag of a long header, or the receiver's connection ID in a short one
  */
-record Header(int flags, long sessionId, int sequence, ByteString senderKey, int token) {
+record Header(int version, int flags, long sessionId, int sequence, ByteString senderKey, int token) {
   /** The header carries the sender's key, so the receiver needs no state. */
   static final int LONG = 1;
 
@@ -36,14 +37,12 @@ record Header(int flags, long sessionId, int sequence, ByteString senderKey, int
   /** The part of a long header that its membership tag covers. */
   static final int TAGGED_BYTES = LONG_BYTES - Integer.BYTES;
 
-  private static final int FORMAT_VERSION = 1;
   private static final int FLAG_BITS = 4;
 
-  /** Returns null if {@code datagram} has another version or is too short or too long. */
+  /** Returns null if {@code datagram} is too short or too long. */
   static @Nullable Header parse(byte[] datagram) {
     if (datagram.length == 0
-        || datagram.length > DatagramTransport.MAX_DATAGRAM_BYTES
-        || datagram[0] >> FLAG_BITS != FORMAT_VERSION) {
+        || datagram.length > DatagramTransport.MAX_DATAGRAM_BYTES) {
       return null;
     }
     ByteBuffer input = ByteBuffer.wrap(datagram);
@@ -55,7 +54,7 @@ record Header(int flags, long sessionId, int sequence, ByteString senderKey, int
     int sequence = input.getInt();
     ByteString senderKey =
         (flags & LONG) != 0 ? ByteString.copyFrom(input, Peer.KEY_BYTES) : ByteString.EMPTY;
-    return sequence < 0 ? null : new Header(flags, sessionId, sequence, senderKey, input.getInt());
+    return sequence < 0 ? null : new Header(Byte.toUnsignedInt(datagram[0]) >> FLAG_BITS, flags, sessionId, sequence, senderKey, input.getInt());
   }
 
   static int getLength(int flags) {
@@ -67,7 +66,7 @@ record Header(int flags, long sessionId, int sequence, ByteString senderKey, int
   }
 
   void writeTo(ByteBuffer output) {
-    output.put((byte) (FORMAT_VERSION << FLAG_BITS | flags)).putLong(sessionId).putInt(sequence);
+    output.put((byte) (version << FLAG_BITS | flags)).putLong(sessionId).putInt(sequence);
     senderKey.copyTo(output);
     output.putInt(token);
   }

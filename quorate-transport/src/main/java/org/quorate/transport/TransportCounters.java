@@ -11,6 +11,7 @@ public final class TransportCounters {
   public static final String CHUNKS_LOST = "chunks_lost";
   public static final String SOCKET_ERRORS = "socket_errors";
   public static final String DROPPED_MALFORMED = "datagrams_dropped_malformed";
+  public static final String DROPPED_VERSION = "datagrams_dropped_version";
   public static final String DROPPED_FOREIGN = "datagrams_dropped_foreign";
   public static final String DROPPED_UNAUTHENTIC = "datagrams_dropped_unauthentic";
   public static final String DROPPED_REPLAYED = "datagrams_dropped_replayed";

@@ -1,5 +1,7 @@
 package org.quorate.transport;
 
+import java.net.InetAddress;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -43,6 +45,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private final Counters counters;
   private final DatagramTransport transport;
   private final FairQueue<byte[]> inbound;
+  private final SourceSockets sourceSockets;
   private volatile DatagramChannel channel;
   private volatile Peer localPeer;
   private volatile @Nullable NetworkConditions conditions;
@@ -64,6 +67,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     transport =
         new DatagramTransport(
             context, identity, networkSecret, this::sendDatagram, this::deliverMessage);
+    sourceSockets = new SourceSockets(loop, this::handleReadable);
     channel = openChannel(bindAddress);
     localPeer = new Peer(identity.getPublicKey(), (InetSocketAddress) channel.getLocalAddress());
   }
@@ -107,6 +111,11 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   /** Returns the public key and the bound address, which may be a wildcard. */
   public Peer getLocalPeer() {
     return localPeer;
+  }
+
+  /** Returns a sentence about a recent peer with another wire version, or null. */
+  public @Nullable String findVersionMismatch() {
+    return transport.findVersionMismatch();
   }
 
   /** Installs injected delay and loss for outgoing datagrams, or removes them if null. */
@@ -186,12 +195,31 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     }
   }
 
-  private static DatagramChannel openChannel(InetSocketAddress address) throws IOException {
-    DatagramChannel opened = DatagramChannel.open();
+  /**
+   * Makes a wildcard endpoint answer from whichever of {@code localAddresses} a peer has sent to,
+   * and otherwise send from {@code advertised} if that is one of them. Called on the loop.
+   */
+  public void setLocalAddresses(List<InetAddress> localAddresses, InetAddress advertised) {
     try {
-      opened.configureBlocking(false);
-      opened.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
-      opened.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+      if (bindAddress.getAddress().isAnyLocalAddress() && channel.isOpen()) {
+        sourceSockets.updateSockets(channel, localAddresses, advertised);
+      }
+    } catch (IOException exception) {
+      counters.increment(TransportCounters.SOCKET_ERRORS);
+    }
+  }
+
+  static DatagramChannel createChannel() throws IOException {
+    DatagramChannel created = DatagramChannel.open();
+    created.configureBlocking(false);
+    return created
+        .setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+        .setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);
+  }
+
+  private static DatagramChannel openChannel(InetSocketAddress address) throws IOException {
+    DatagramChannel opened = createChannel();
+    try {
       return opened.bind(address);
     } catch (SocketException | UnsupportedAddressTypeException exception) {
       opened.close();
@@ -215,7 +243,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private void registerChannel() {
     try {
       if (channel.isOpen()) {
-        loop.registerChannel(channel, this::handleReadable);
+        loop.registerChannel(channel, () -> handleReadable(channel));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot register the socket of " + localPeer, exception);
@@ -224,6 +252,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
 
   private void closeChannel() {
     try {
+      sourceSockets.close();
       loop.closeChannel(channel);
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot close the socket of " + localPeer, exception);
@@ -237,26 +266,27 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     }
   }
 
-  private void handleReadable() {
-    readSocket();
+  private void handleReadable(DatagramChannel readable) {
+    readSocket(readable);
     if (!batchScheduled) {
       processBatch();
     }
   }
 
-  private void readSocket() {
+  private void readSocket(DatagramChannel readable) {
     long nowMillis = loop.getMonotonicMillis();
     ByteBuffer buffer = loop.getSocketBuffer();
     try {
       for (int count = 0; count < MAX_READS_PER_BATCH; count++) {
         ((Buffer) buffer).clear();
-        InetSocketAddress source = (InetSocketAddress) channel.receive(buffer);
+        InetSocketAddress source = (InetSocketAddress) readable.receive(buffer);
         if (source == null) {
           return;
         }
         ((Buffer) buffer).flip();
         byte[] datagram = new byte[buffer.remaining()];
         buffer.get(datagram);
+        sourceSockets.recordArrival(source, readable);
         inbound.addDatagram(source, datagram, datagram.length, nowMillis);
       }
     } catch (IOException exception) {
@@ -303,7 +333,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     ((Buffer) buffer).clear();
     ((Buffer) buffer.put(bytes, 0, length)).flip();
     try (DatagramChannel fresh = freshPort ? openChannel(getEphemeralAddress()) : null) {
-      if ((fresh == null ? channel : fresh).send(buffer, target) == 0) {
+      if ((fresh == null ? sourceSockets.selectChannel(target, channel) : fresh).send(buffer, target) == 0) {
         counters.increment(TransportCounters.SOCKET_ERRORS);
       }
     } catch (IOException | UnsupportedAddressTypeException | UnresolvedAddressException exception) {

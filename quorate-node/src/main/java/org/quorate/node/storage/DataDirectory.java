@@ -36,6 +36,8 @@ public final class DataDirectory implements Closeable {
     PORT("port"),
     /** The addresses of the latest start, and the secret that authorizes a request to leave. */
     CONTROL("control"),
+    /** The invite of a network whose creation has not finished. */
+    PENDING_INVITE("invite.pending"),
     /** Present once the node has left its network for good; holds the time. */
     RETIRED("retired");
 
@@ -108,6 +110,11 @@ public final class DataDirectory implements Closeable {
     if (!text.equals(readText(file))) {
       DurableFiles.replaceFile(path.resolve(file.fileName), (text + "\n").getBytes(UTF_8));
     }
+  }
+
+  /** Atomically and durably replaces {@code target} with {@code source}. */
+  public void moveText(TextFile source, TextFile target) throws IOException {
+    DurableFiles.moveFile(path.resolve(source.fileName), path.resolve(target.fileName));
   }
 
   /** Returns true if the directory has a store, even an empty one. */

@@ -1,5 +1,12 @@
 package org.quorate.protocol.files;
 
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.AclEntryFlag;
+import java.nio.file.attribute.AclEntryPermission;
+import java.nio.file.attribute.AclEntryType;
+import java.nio.file.attribute.AclEntry;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -27,8 +34,7 @@ public final class DurableFiles {
     }
     createDirectory(parent);
     Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+directory, createOwnerOnlyAttribute(directory, /* isDirectory= */ true));
     syncFile(parent);
   }
 
@@ -40,7 +46,7 @@ public final class DurableFiles {
         FileChannel.open(
             temporaryFile,
             Set.of(CREATE_NEW, WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            createOwnerOnlyAttribute(file, /* isDirectory= */ false))) {
       Channels.newOutputStream(channel).write(content);
       channel.force(true);
       moveFile(temporaryFile, file);
@@ -57,7 +63,11 @@ public final class DurableFiles {
 
   /** Syncs a file, or the entries of a directory. */
   public static void syncFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ)) {
+    if (!isPosix(file) && Files.isDirectory(file)) {
+      // Java cannot open a directory on Windows. NTFS journals its entries in order.
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, isPosix(file) ? READ : WRITE)) {
       channel.force(true);
     }
   }
@@ -73,4 +83,31 @@ public final class DurableFiles {
     }
     Files.deleteIfExists(path);
   }
+
+  private static boolean isPosix(Path path) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+
+  private static FileAttribute<?> createOwnerOnlyAttribute(Path path, boolean isDirectory)
+      throws IOException {
+    if (isPosix(path)) {
+      return PosixFilePermissions.asFileAttribute(
+          PosixFilePermissions.fromString(isDirectory ? "rwx------" : "rw-------"));
+    }
+    AclEntry.Builder entry =
+        AclEntry.newBuilder()
+            .setType(AclEntryType.ALLOW)
+            .setPermissions(AclEntryPermission.values())
+            .setPrincipal(
+                path.getFileSystem()
+                    .getUserPrincipalLookupService()
+                    .lookupPrincipalByName(System.getProperty("user.name")));
+    if (isDirectory) {
+      entry.setFlags(AclEntryFlag.FILE_INHERIT, AclEntryFlag.DIRECTORY_INHERIT);
+    }
+    return new AclAttribute("acl:acl", ImmutableList.of(entry.build()));
+  }
+
+  private record AclAttribute(String name, List<AclEntry> value)
+      implements FileAttribute<List<AclEntry>> {}
 }
