@@ -1,8 +1,8 @@
 package org.quorate.cli;
 
-import java.net.InetAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -55,7 +55,8 @@ abstract class ClientCommand implements Callable<Integer> {
 
   /** Runs {@code action} with a new client, and explains a network that never answered. */
   final int runWithClient(ClientAction action) throws IOException {
-    ClientOptions options = ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
+    ClientOptions options =
+        ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
     if (stateDirectory != null) {
       // Invocations may run concurrently, and a script keeps its own IDs with new-id.
       options = options.withStateDirectory(stateDirectory).withOutbox(false);

@@ -85,9 +85,10 @@ final class LeaveCommand implements Callable<Integer> {
       config.setListenAddress(listenAddress);
     } else {
       ControlFile control = readControlFile();
-      config
-          .setListenAddress(control.listenAddress())
-          .setAdvertiseAddress(control.advertiseAddress());
+      config.setListenAddress(control.listenAddress());
+      if (!control.advertiseAddress().isEmpty()) {
+        config.setAdvertiseAddress(control.advertiseAddress());
+      }
     }
     try {
       QuorateNode node = QuorateNode.start(config.build());

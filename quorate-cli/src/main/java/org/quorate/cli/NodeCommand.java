@@ -57,6 +57,11 @@ final class NodeCommand implements Callable<Integer> {
           "Outbound bytes per second, such as 512K, for shard copies and large values. Default: none.")
   private long bandwidthLimitBytesPerSecond = TransportOptions.UNLIMITED;
 
+  @Option(
+      names = "--map-port",
+      description = "Have the router forward the listen port, through PCP, NAT-PMP or UPnP.")
+  private boolean mapsPort;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     logOption.applyFormat();
@@ -70,9 +75,14 @@ final class NodeCommand implements Callable<Integer> {
             .setDiskLimitBytes(diskLimitBytes)
             .setBandwidthLimitBytesPerSecond(bandwidthLimitBytesPerSecond)
             .setNetworkConditions(testOptions.createConditions());
-    try (QuorateNode node = QuorateNode.start(config.build());
+    try (PortMapping mapping = new PortMapping();
+        QuorateNode node =
+            QuorateNode.start(config.setMappedPortSource(mapping::getExternalPort).build());
         WebServer metrics =
             metricsSocket == null ? null : NodeMetricsServer.startServer(metricsSocket, node)) {
+      if (mapsPort) {
+        mapping.startMapping(node.getListenPort());
+      }
       HeapTrimmer.start();
       CompletableFuture<String> stopSignal = StopSignal.installHandlers();
       LOGGER.info("Started node {} of network {}", node.getPeer(), node.getInvite().getNetworkId());

@@ -24,7 +24,8 @@ final class NodeOptions {
   @Option(
       names = "--advertise",
       paramLabel = "HOST:PORT",
-      description = "Address at which peers reach this node. Default: the listen address.")
+      description =
+          "Address at which peers reach this node, or an IPv4 and an IPv6 one with a comma between. Default: learned from the peers.")
   private @Nullable String advertiseAddress;
 
   NodeConfig.Builder createConfig() {

@@ -1,36 +1,38 @@
 package org.quorate.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.quorate.node.storage.SqliteEngine;
-import java.net.InetSocketAddress;
-import org.quorate.api.Invite;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.net.InetAddresses;
-import java.net.InetAddress;
-import org.quorate.client.ClientOptions;
-import java.io.IOException;
-import org.quorate.node.NodeConfig;
-import org.quorate.transport.UdpEndpoint;
-import org.quorate.transport.TransportOptions;
-import org.quorate.node.QuorateNode;
-import org.quorate.transport.EventLoop;
-import org.quorate.transport.Identity;
-import org.quorate.api.TransactionResult;
-import org.quorate.protocol.Peer;
-import org.quorate.client.QuorateClient;
 import java.util.List;
-import org.quorate.protocol.runtime.Counters;
-import org.quorate.testcluster.TestCluster;
-import java.net.DatagramSocket;
-import org.quorate.protocol.wire.RolePhase;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Tag;
-import com.google.common.reflect.Reflection;
+import org.quorate.api.Invite;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.QuorateClient;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+import org.quorate.node.storage.SqliteEngine;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testcluster.TestCluster;
+import org.quorate.transport.EventLoop;
+import org.quorate.transport.Identity;
+import org.quorate.transport.TransportOptions;
+import org.quorate.transport.UdpEndpoint;
+
 /** What an embedded node and its clients need on members' own machines. */
 @Tag("slow")
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,7 +42,8 @@ class HomeNodeTest {
   @Test
   void pausedNodeReleasesItsSocketAndOwnsShardAgainAfterResuming() throws Exception {
     try (TestCluster cluster = TestCluster.start(4);
-        QuorateNode node = QuorateNode.start(createConfig().setInvite(cluster.getInvite()).build())) {
+        QuorateNode node =
+            QuorateNode.start(createConfig().setInvite(cluster.getInvite()).build())) {
       QuorateClient client = cluster.connectClient();
       Peer peer = node.getPeer();
       waitUntilOwner(node);
@@ -50,7 +53,8 @@ class HomeNodeTest {
 
       assertThat(node.getStatus().getWarningsList()).containsExactly("The node is paused.");
       new DatagramSocket(peer.address()).close();
-      assertThat(client.runTransaction(transaction -> transaction.put("a", "1")).isCommitted()).isTrue();
+      assertThat(client.runTransaction(transaction -> transaction.put("a", "1")).isCommitted())
+          .isTrue();
       node.resume();
       waitUntilOwner(node);
       assertThat(node.getPeer()).isEqualTo(peer);
@@ -70,14 +74,16 @@ class HomeNodeTest {
                       throw new IllegalStateException("interrupted");
                     }))
             .build();
-    assertThatThrownBy(() -> QuorateNode.createNetwork(failingConfig)).hasMessageContaining("interrupted");
+    assertThatThrownBy(() -> QuorateNode.createNetwork(failingConfig))
+        .hasMessageContaining("interrupted");
 
     assertThatThrownBy(() -> QuorateNode.start(config)).hasMessageContaining("run init again");
     QuorateNode.createNetwork(config);
     QuorateNode.start(config).close();
 
     Files.delete(directory.resolve("invite"));
-    assertThatThrownBy(() -> QuorateNode.createNetwork(config)).hasMessageContaining("already belongs");
+    assertThatThrownBy(() -> QuorateNode.createNetwork(config))
+        .hasMessageContaining("already belongs");
   }
 
   @Test
@@ -101,12 +107,14 @@ class HomeNodeTest {
                 invite.withBootstrapAddresses(List.of(newerNode.getLocalPeer().formatAddress())),
                 options)) {
       newerNode.start((sender, message) -> {});
-      String expected = "uses wire version 3, and this process uses version 2: upgrade this process";
+      String expected =
+          "uses wire version 3, and this process uses version 2: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
       assertThat(client.runTransaction(transaction -> transaction.put("a", "1")))
           .isInstanceOfSatisfying(
-              TransactionResult.Refused.class, refused -> assertThat(refused.detail()).contains(expected));
+              TransactionResult.Refused.class,
+              refused -> assertThat(refused.detail()).contains(expected));
       assertThat(newerNode.findVersionMismatch())
           .contains("127.0.0.7:", "version 2, and this process uses version 3: upgrade that peer");
     }
@@ -117,7 +125,8 @@ class HomeNodeTest {
   }
 
   private static void waitUntilOwner(QuorateNode node) throws InterruptedException {
-    while (node.getStatus().getRolesList().stream().noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE)) {
+    while (node.getStatus().getRolesList().stream()
+        .noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE)) {
       Thread.sleep(100);
     }
   }

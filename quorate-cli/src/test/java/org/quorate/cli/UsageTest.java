@@ -106,7 +106,6 @@ class UsageTest {
           put LONG_KEY 1 --invite DIR/invite      | key has 513 bytes; the limit is 512
           node --data-directory DIR/n --listen 127.0.0.1:0 | has no invite
           init --data-directory DIR/n --listen 127.0.0.1   | must be HOST:PORT
-          init --data-directory DIR/n --listen 0.0.0.0:0   | set an advertise address
           cluster --nodes 0 --data-directory DIR/c         | node count must be between 1 and
           outcome 7                               | must be a version 7 UUID
           txn DIR/missing --invite DIR/invite     | cannot read transaction file

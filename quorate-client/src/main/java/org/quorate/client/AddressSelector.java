@@ -1,16 +1,17 @@
 package org.quorate.client;
 
-import org.quorate.protocol.BoundedMap;
-import org.quorate.protocol.Peer;
+import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.runtime.Network;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.ForwardingNetwork;
-import java.net.Inet4Address;
+import org.quorate.protocol.runtime.Network;
+import org.quorate.protocol.wire.Message;
+
 /**
- * Chooses between the two addresses of a dual-stack node. Nodes verify only their IPv4 addresses, so
- * a client uses those once any IPv4 datagram has arrived. Until then it tries both.
+ * Chooses between the two addresses of a dual-stack node. Nodes verify only their IPv4 addresses,
+ * so a client uses those once any IPv4 datagram has arrived. Until then it tries both.
  */
 final class AddressSelector extends ForwardingNetwork {
   private static final int MAX_PEER_COUNT = 4_096;
@@ -47,7 +48,9 @@ final class AddressSelector extends ForwardingNetwork {
       Peer overIpv6 = new Peer(peer.publicKey(), ipv6Address);
       super.send(overIpv6, message, expectedReplyBytes);
       if (peers
-          .compute(overIpv6, (unused, known) -> new DualStackPeer(peer, known != null && known.hasAnswered()))
+          .compute(
+              overIpv6,
+              (unused, known) -> new DualStackPeer(peer, known != null && known.hasAnswered()))
           .hasAnswered()) {
         return;
       }

@@ -1,8 +1,8 @@
 package org.quorate.client;
 
-import java.net.InetAddress;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,8 @@ public record ClientOptions(
     int maxAsyncCallCount,
     @Nullable Path stateDirectory,
     boolean usesOutbox,
-    @Nullable EventLoop eventLoop, @Nullable InetAddress localAddress) {
+    @Nullable EventLoop eventLoop,
+    @Nullable InetAddress localAddress) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
       new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null);
@@ -46,31 +47,39 @@ public record ClientOptions(
 
   /** Returns a copy with another timeout. */
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
   public ClientOptions withMaxAsyncCallCount(int maxAsyncCallCount) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
   public ClientOptions withStateDirectory(Path stateDirectory) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 
   /** Returns a copy with or without the outbox. */
   public ClientOptions withOutbox(boolean usesOutbox) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 
   /** Returns a copy that runs on {@code eventLoop}. Close the client before the loop. */
   public ClientOptions withEventLoop(EventLoop eventLoop) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 
-  /** Returns a copy that sends only from {@code localAddress}, or from any address if it is null. */
+  /**
+   * Returns a copy that sends only from {@code localAddress}, or from any address if it is null.
+   */
   public ClientOptions withLocalAddress(@Nullable InetAddress localAddress) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
   }
 }

@@ -84,7 +84,11 @@ final class Connection {
     try {
       endpoint =
           UdpEndpoint.open(
-              loop, new InetSocketAddress(options.localAddress(), 0), Identity.generate(), invite.getSecret(), counters);
+              loop,
+              new InetSocketAddress(options.localAddress(), 0),
+              Identity.generate(),
+              invite.getSecret(),
+              counters);
     } catch (IOException exception) {
       closeOwnLoop();
       throw exception;

@@ -474,7 +474,10 @@ public final class QuorateClient implements AutoCloseable {
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
     connection.checkCallable();
-    ClientOptions workerOptions = ClientOptions.DEFAULT.withTimeout(options.timeout()).withLocalAddress(options.localAddress());
+    ClientOptions workerOptions =
+        ClientOptions.DEFAULT
+            .withTimeout(options.timeout())
+            .withLocalAddress(options.localAddress());
     return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener)
         .importRecords(records);
   }
@@ -710,7 +713,8 @@ public final class QuorateClient implements AutoCloseable {
     return new UnavailableException(
         connection.isClosed()
             ? problem + " before the client was closed"
-            : connection.explainProblem(problem + " within the timeout of " + getTimeoutMillis() + " ms"));
+            : connection.explainProblem(
+                problem + " within the timeout of " + getTimeoutMillis() + " ms"));
   }
 
   private long getTimeoutMillis() {

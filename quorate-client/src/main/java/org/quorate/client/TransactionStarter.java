@@ -1,10 +1,10 @@
 package org.quorate.client;
 
-import org.quorate.api.RefusalReason;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
@@ -44,7 +44,8 @@ final class TransactionStarter {
   private TransactionResult explainResult(TransactionResult result) {
     return result instanceof TransactionResult.Refused refused
             && refused.reason() == RefusalReason.UNAVAILABLE
-        ? new TransactionResult.Refused(id, refused.reason(), connection.explainProblem(refused.detail()))
+        ? new TransactionResult.Refused(
+            id, refused.reason(), connection.explainProblem(refused.detail()))
         : result;
   }
 

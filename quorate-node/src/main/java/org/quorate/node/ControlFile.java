@@ -19,6 +19,7 @@ import org.quorate.protocol.Peer;
  * What a local command needs to reach a running node, or to start a stopped one. Each start writes
  * it, owner-only, to the data directory.
  *
+ * @param advertiseAddress empty if the node learns its address
  * @param boundPeer the node's key and the address of its socket, which may be a wildcard
  * @param leaveSecret authorizes a request to leave, until the node stops
  */

@@ -2,15 +2,22 @@ package org.quorate.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
+import org.quorate.protocol.Peer;
 import org.quorate.transport.NetworkConditions;
 import org.quorate.transport.TransportOptions;
 
@@ -22,7 +29,6 @@ import org.quorate.transport.TransportOptions;
  *     NodeConfig.newBuilder()
  *         .setDataDirectory(Paths.get("/var/lib/quorate"))
  *         .setListenAddress("0.0.0.0:7000")
- *         .setAdvertiseAddress("node1.example.org:7000")
  *         .setInvite(Invite.parse(text))
  *         .build();
  * }</pre>
@@ -30,7 +36,8 @@ import org.quorate.transport.TransportOptions;
 public final class NodeConfig {
   final Path dataDirectory;
   final InetSocketAddress listenAddress;
-  final InetSocketAddress advertiseAddress;
+  final List<InetSocketAddress> advertiseAddresses;
+  final IntSupplier mappedPortSource;
   final @Nullable Invite invite;
   final StoreOptions storeOptions;
   final TransportOptions transportOptions;
@@ -43,11 +50,8 @@ public final class NodeConfig {
     }
     dataDirectory = builder.dataDirectory;
     listenAddress = builder.listenAddress;
-    advertiseAddress = builder.advertiseAddress == null ? listenAddress : builder.advertiseAddress;
-    checkArgument(
-        !advertiseAddress.getAddress().isAnyLocalAddress(),
-        "peers cannot reach the wildcard address %s; set an advertise address that they can reach",
-        formatAddress(advertiseAddress));
+    advertiseAddresses = ImmutableList.copyOf(builder.advertiseAddresses);
+    mappedPortSource = builder.mappedPortSource;
     invite = builder.invite;
     storeOptions =
         new StoreOptions(
@@ -72,6 +76,25 @@ public final class NodeConfig {
     return Builder.checkResolved(name, Builder.parseAddress(name, address));
   }
 
+  /** Returns the advertise addresses as HOST:PORT, with {@code boundPort} in place of port 0. */
+  List<String> formatAdvertiseAddresses(int boundPort) {
+    return Lists.transform(
+        advertiseAddresses,
+        address ->
+            HostAndPort.fromParts(
+                    address.getHostString(), address.getPort() == 0 ? boundPort : address.getPort())
+                .toString());
+  }
+
+  /**
+   * Returns what an invite lists for this node, whose current addresses are those of {@code self}.
+   */
+  List<String> formatInviteAddresses(Peer self) {
+    return advertiseAddresses.isEmpty()
+        ? Lists.transform(self.getAddresses(), NodeConfig::formatAddress)
+        : formatAdvertiseAddresses(self.address().getPort());
+  }
+
   /** Returns HOST:PORT, with the host name of {@code address} if it was given as a name. */
   static String formatAddress(InetSocketAddress address) {
     return HostAndPort.fromParts(address.getHostString(), address.getPort()).toString();
@@ -81,7 +104,8 @@ public final class NodeConfig {
   public static final class Builder {
     private @Nullable Path dataDirectory;
     private @Nullable InetSocketAddress listenAddress;
-    private @Nullable InetSocketAddress advertiseAddress;
+    private List<InetSocketAddress> advertiseAddresses = ImmutableList.of();
+    private IntSupplier mappedPortSource = () -> 0;
     private @Nullable Invite invite;
     private long diskLimitBytes = Long.MAX_VALUE;
     private long bulkBytesPerSecond = TransportOptions.UNLIMITED;
@@ -99,7 +123,7 @@ public final class NodeConfig {
 
     /**
      * Sets the UDP address to bind. Port 0 selects a free port, and the same one at later starts
-     * for as long as it is free. A wildcard host requires an advertise address.
+     * for as long as it is free. A wildcard host serves IPv4 and IPv6.
      */
     @CanIgnoreReturnValue
     public Builder setListenAddress(InetSocketAddress address) {
@@ -114,19 +138,36 @@ public final class NodeConfig {
     }
 
     /**
-     * Sets the address at which peers reach this node; by default the listen address. Port 0 stands
-     * for the bound port.
+     * Sets the address at which peers reach this node; by default it learns it from them. Port 0
+     * stands for the bound port. A host name may fail to resolve for a while, or change.
      */
     @CanIgnoreReturnValue
     public Builder setAdvertiseAddress(InetSocketAddress address) {
-      advertiseAddress = checkResolved("advertise", address);
+      advertiseAddresses = ImmutableList.of(address);
       return this;
     }
 
-    /** Like the other overload, for HOST:PORT with IPv6 literals in brackets. Blocks on DNS. */
+    /**
+     * Like the other overload, for HOST:PORT with IPv6 literals in brackets. A comma separates an
+     * IPv4 address from an IPv6 one. Blocks on DNS.
+     */
     @CanIgnoreReturnValue
     public Builder setAdvertiseAddress(String address) {
-      return setAdvertiseAddress(parseAddress("advertise", address));
+      advertiseAddresses =
+          ImmutableList.copyOf(
+              Iterables.transform(
+                  Splitter.on(',').split(address), part -> parseAddress("advertise", part)));
+      return this;
+    }
+
+    /**
+     * Sets the source of the external port that a router forwards to the listen port, for an app
+     * that maps ports. It is polled, must not block, and returns 0 while there is no mapping.
+     */
+    @CanIgnoreReturnValue
+    public Builder setMappedPortSource(IntSupplier source) {
+      mappedPortSource = source;
+      return this;
     }
 
     /**
@@ -179,8 +220,7 @@ public final class NodeConfig {
     /**
      * Returns the configuration.
      *
-     * @throws IllegalArgumentException if a required setting is missing, or the address to
-     *     advertise is a wildcard
+     * @throws IllegalArgumentException if a required setting is missing
      */
     public NodeConfig build() {
       return new NodeConfig(this);

@@ -1,11 +1,12 @@
 package org.quorate.node;
 
-import java.util.Optional;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One run of the state machine, from opening the store until a task throws or the node closes. */
 final class NodeIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeIncarnation.class);
+  private static final long ADDRESS_POLL_MILLIS = 2_000;
   private static final Duration FINAL_SYNC_TIMEOUT = Duration.ofSeconds(2);
   private static final int BATCHES_PER_ROUND_TRIP = 32;
   private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(8);
@@ -33,11 +35,12 @@ final class NodeIncarnation {
 
   private final NodeRuntime runtime;
   private final OpenedStore store;
-  private final Peer peer;
+  private final HostAddresses hostAddresses;
   private final UdpEndpoint endpoint;
   private final Consumer<StatusReply.Builder> statusExtension;
   private final Predicate<String> leaveHandler;
   private final NodeStateMachine stateMachine;
+  private volatile Peer peer;
   private boolean isStopped;
   private final RejectionLog rejections;
 
@@ -54,7 +57,8 @@ final class NodeIncarnation {
     this.statusExtension = statusExtension;
     endpoint = runtime.openEndpoint(config, invite.getSecret());
     store = runtime.openStore(invite, config.storeOptions);
-    peer = getAdvertisedPeer(config, endpoint);
+    hostAddresses = new HostAddresses(config, endpoint.getLocalPeer());
+    peer = hostAddresses.createPolicy(hostAddresses.listLocalAddresses()).configured();
     if (!store.isAuthentic()) {
       LOGGER.warn(
           "The store in {} was copied, restored or rolled back, so this node rejoins its shards"
@@ -80,6 +84,7 @@ final class NodeIncarnation {
               store.recordIdentity();
               return machine;
             });
+    runtime.getLoop().execute(this::pollAddresses);
     endpoint.start(this::dispatchMessage);
     runtime.getLoop().execute(this::adaptBatching);
   }
@@ -104,16 +109,6 @@ final class NodeIncarnation {
       runtime.close();
       throw exception;
     }
-  }
-
-  /** Returns the endpoint's key with the advertise address, whose port 0 means the bound port. */
-  static Peer getAdvertisedPeer(NodeConfig config, UdpEndpoint endpoint) {
-    Peer local = endpoint.getLocalPeer();
-    int port = config.advertiseAddress.getPort();
-    return new Peer(
-        local.publicKey(),
-        new InetSocketAddress(
-            config.advertiseAddress.getAddress(), port == 0 ? local.address().getPort() : port));
   }
 
   Peer getPeer() {
@@ -183,12 +178,20 @@ final class NodeIncarnation {
     runtime.getLoop().schedule(BATCHING_UPDATE_MILLIS, this::adaptBatching);
   }
 
+  private void pollAddresses() {
+    List<InetAddress> localAddresses = hostAddresses.listLocalAddresses();
+    stateMachine.setAddressPolicy(hostAddresses.createPolicy(localAddresses));
+    peer = stateMachine.getSelf();
+    endpoint.setLocalAddresses(localAddresses, peer.address().getAddress());
+    runtime.getLoop().schedule(ADDRESS_POLL_MILLIS, this::pollAddresses);
+  }
+
   private StatusReply buildStatus() {
     StatusReply.Builder status =
         stateMachine.getStatus().toBuilder().addAllWarnings(store.getStorage().getWarnings());
     status.addAllWarnings(rejections.getWarnings());
     Optional.ofNullable(endpoint.findVersionMismatch()).ifPresent(status::addWarnings);
-    statusExtension.accept(status);
+    statusExtension.accept(status.addAllWarnings(hostAddresses.getWarnings()));
     return status.build();
   }
 

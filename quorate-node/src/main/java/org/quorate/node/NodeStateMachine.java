@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import java.util.Random;
+import org.quorate.node.dht.AddressPolicy;
 import org.quorate.node.dht.Dht;
 import org.quorate.node.owner.LoadShedder;
 import org.quorate.node.owner.OwnerContext;
@@ -93,6 +94,13 @@ public final class NodeStateMachine implements MessageHandler {
             store,
             Math.max(
                 readMarks.getBoundAtStart(), rows.getPinnedRows().getHighestRecordTimestamp()));
+    Availability availability = new Availability(store, environment.scheduler());
+    dht.setAddressListener(
+        (self, hasLapsed) -> {
+          addresses.setSelf(self);
+          roles.setSelf(self);
+          availability.setUnreachable(hasLapsed);
+        });
     shards =
         new ShardManager(
             new ShardContext(
@@ -104,7 +112,7 @@ public final class NodeStateMachine implements MessageHandler {
                 lineage,
                 dht,
                 settings.genesis(),
-                new Availability(store, environment.scheduler()),
+                availability,
                 addresses));
     owner =
         new RecordOwner(
@@ -146,6 +154,16 @@ public final class NodeStateMachine implements MessageHandler {
     store.sync(() -> shards.drain(leaving, onDrained));
   }
 
+  /** See {@link Dht#setAddressPolicy}. */
+  public void setAddressPolicy(AddressPolicy policy) {
+    dht.setAddressPolicy(policy);
+  }
+
+  /** Returns this node's key and the address that it advertises now. */
+  public Peer getSelf() {
+    return roles.getSelf();
+  }
+
   /** Returns this node's view of itself. */
   public StatusReply getStatus() {
     StatusReply.Builder status =
@@ -157,6 +175,7 @@ public final class NodeStateMachine implements MessageHandler {
             .setActivity(owner.getActivity())
             .setUptimeMillis(environment.getMonotonicMillis() - startMillis)
             .putAllCounters(environment.counters().getCounts())
+            .addAllUnreachableNodes(dht.listUnreachableNodes())
             .addAllWarnings(dht.getWarnings());
     shards.describeRoles(status);
     return status.build();
@@ -170,6 +189,9 @@ public final class NodeStateMachine implements MessageHandler {
   @Override
   public void handleMessage(Peer sender, Message message) {
     addresses.confirmAddress(sender);
+    if (message.hasHeartbeat()) {
+      dht.observeCoOwner(sender);
+    }
     if (message.hasStatusRequest()) {
       environment
           .network()

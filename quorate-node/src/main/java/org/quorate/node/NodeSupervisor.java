@@ -1,6 +1,5 @@
 package org.quorate.node;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,10 @@ final class NodeSupervisor {
     thread.start();
   }
 
+  List<String> formatInviteAddresses() {
+    return config.formatInviteAddresses(getPeer());
+  }
+
   Peer getPeer() {
     return incarnation.getPeer();
   }
@@ -112,7 +117,7 @@ final class NodeSupervisor {
   ControlFile createControlFile() {
     return new ControlFile(
         NodeConfig.formatAddress(config.listenAddress),
-        NodeConfig.formatAddress(config.advertiseAddress),
+        String.join(",", config.formatAdvertiseAddresses(0)),
         incarnation.getBoundPeer(),
         leaveSecret);
   }
@@ -156,7 +161,9 @@ final class NodeSupervisor {
     Pause request = new Pause(new CompletableFuture<>(), new CompletableFuture<>());
     if (pause.compareAndSet(null, request)) {
       wakeUps.release();
-      CompletableFuture.anyOf(request.stopped(), request.resumed(), retirement.exceptionally(error -> null)).join();
+      CompletableFuture.anyOf(
+              request.stopped(), request.resumed(), retirement.exceptionally(error -> null))
+          .join();
     }
   }
 
@@ -257,7 +264,9 @@ final class NodeSupervisor {
     }
   }
 
-  /** Returns the exception that stopped the incarnation, or null after a pause or a stop request. */
+  /**
+   * Returns the exception that stopped the incarnation, or null after a pause or a stop request.
+   */
   private @Nullable Throwable awaitFailure() {
     CompletableFuture<Throwable> failure = incarnation.getFailure();
     var unused = failure.thenRun(wakeUps::release);

@@ -3,7 +3,9 @@ package org.quorate.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -98,10 +100,18 @@ public final class QuorateNode implements AutoCloseable {
           !directory.hasStore() && directory.readText(TextFile.INVITE) == null,
           "data directory %s already belongs to a network; use an empty directory",
           directory.getPath());
-      Peer self =
-          NodeIncarnation.getAdvertisedPeer(
-              config, runtime.openEndpoint(config, invite.getSecret()));
-      Invite addressedInvite = addBootstrapPeer(invite, self);
+      HostAddresses host =
+          new HostAddresses(
+              config, runtime.openEndpoint(config, invite.getSecret()).getLocalPeer());
+      Peer self = host.createPolicy(host.listLocalAddresses()).configured();
+      List<String> addresses =
+          config.advertiseAddresses.isEmpty()
+              ? Lists.transform(
+                  host.listLocalAddresses(),
+                  ip ->
+                      NodeConfig.formatAddress(new InetSocketAddress(ip, self.address().getPort())))
+              : config.formatInviteAddresses(self);
+      Invite addressedInvite = addBootstrapAddresses(invite, addresses);
       directory.writeText(TextFile.PENDING_INVITE, addressedInvite.encode());
       OpenedStore store = runtime.openStore(invite, config.storeOptions);
       runtime.commitWrites(
@@ -184,9 +194,14 @@ public final class QuorateNode implements AutoCloseable {
     return supervisor.getPeer();
   }
 
+  /** Returns the UDP port that this node has bound. */
+  public int getListenPort() {
+    return supervisor.createControlFile().boundPeer().address().getPort();
+  }
+
   /** Returns the network's invite, with this node's address first. It contains the secret. */
   public Invite getInvite() {
-    return addBootstrapPeer(invite, getPeer());
+    return addBootstrapAddresses(invite, supervisor.formatInviteAddresses());
   }
 
   /**
@@ -226,8 +241,8 @@ public final class QuorateNode implements AutoCloseable {
   }
 
   /**
-   * Hands off shards like {@link #shutDown}, and then stops all traffic, timers and disk access until
-   * {@link #resume}, as for a low battery or a metered link. The data directory stays locked.
+   * Hands off shards like {@link #shutDown}, and then stops all traffic, timers and disk access
+   * until {@link #resume}, as for a low battery or a metered link. The data directory stays locked.
    * Idempotent.
    */
   public void pause(Duration timeout) throws InterruptedException {
@@ -362,9 +377,8 @@ public final class QuorateNode implements AutoCloseable {
     return storedInvite.withBootstrapAddresses(configuredInvite.getBootstrapAddresses());
   }
 
-  private static Invite addBootstrapPeer(Invite invite, Peer peer) {
-    Set<String> addresses = new LinkedHashSet<>();
-    addresses.add(NodeConfig.formatAddress(peer.address()));
+  private static Invite addBootstrapAddresses(Invite invite, List<String> firstAddresses) {
+    Set<String> addresses = new LinkedHashSet<>(firstAddresses);
     addresses.addAll(invite.getBootstrapAddresses());
     int addressCount = Math.min(addresses.size(), Invite.MAX_BOOTSTRAP_ADDRESSES);
     return invite.withBootstrapAddresses(new ArrayList<>(addresses).subList(0, addressCount));

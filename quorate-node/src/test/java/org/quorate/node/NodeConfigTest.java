@@ -3,11 +3,15 @@ package org.quorate.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.node.dht.AddressPolicy;
+import org.quorate.protocol.Peer;
 
 class NodeConfigTest {
   private final NodeConfig.Builder builder =
@@ -15,15 +19,26 @@ class NodeConfigTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"0.0.0.0:7000", "[::]:7000"})
-  void wildcardListenAddressRequiresAdvertiseAddress(String listenAddress) {
+  void learnsAddressUnlessAdvertiseAddressResolves(String listenAddress) {
     builder.setListenAddress(listenAddress);
-    assertThatIllegalArgumentException()
-        .isThrownBy(builder::build)
-        .withMessageContaining("set an advertise address");
+    assertThat(createPolicy().learnsAddress()).isTrue();
+    assertThat(createPolicy().configured().formatAddress()).isEqualTo("127.0.0.1:7000");
 
-    NodeConfig config = builder.setAdvertiseAddress("127.0.0.1:7001").build();
+    // An IPv6 literal with a scope that does not exist fails without a DNS query.
+    builder.setAdvertiseAddress("[fe80::1%absent0]:1");
+    assertThat(createPolicy().learnsAddress()).isTrue();
 
-    assertThat(config.advertiseAddress).isEqualTo(new InetSocketAddress("127.0.0.1", 7001));
+    builder.setAdvertiseAddress("[::1]:0,127.0.0.2:7001");
+    assertThat(createPolicy().learnsAddress()).isFalse();
+    assertThat(Peer.decode(createPolicy().configured().encode()).getAddresses())
+        .containsExactly(
+            new InetSocketAddress("127.0.0.2", 7001), new InetSocketAddress("::1", 7000));
+  }
+
+  private AddressPolicy createPolicy() {
+    NodeConfig config = builder.build();
+    return new HostAddresses(config, new Peer(Peer.UNKNOWN_KEY, config.listenAddress))
+        .createPolicy(List.of(InetAddress.getLoopbackAddress()));
   }
 
   @ParameterizedTest
@@ -47,7 +62,7 @@ class NodeConfigTest {
         .isThrownBy(() -> builder.setDiskLimitBytes(0))
         .withMessage("diskLimitBytes must be positive, got 0");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> builder.setAdvertiseAddress(InetSocketAddress.createUnresolved("a", 1)))
-        .withMessage("the host of advertise address a:1 does not resolve");
+        .isThrownBy(() -> builder.setListenAddress(InetSocketAddress.createUnresolved("a", 1)))
+        .withMessage("the host of listen address a:1 does not resolve");
   }
 }

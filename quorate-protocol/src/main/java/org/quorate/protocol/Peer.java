@@ -1,10 +1,8 @@
 package org.quorate.protocol;
 
-import com.google.common.collect.ImmutableList;
-import java.util.Objects;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
@@ -16,15 +14,18 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A public key and a UDP address. Encoded as 32 key bytes, a 4 or 16 byte IP and a 2 byte port.
  *
- * @param ipv6Address a second address for clients without IPv4, or null. It is encoded after an IPv4
- *     {@code address}, and {@link #equals} ignores it.
+ * @param ipv6Address a second address for clients without IPv4, or null. It is encoded after an
+ *     IPv4 {@code address}, and {@link #equals} ignores it.
  */
-public record Peer(ByteString publicKey, InetSocketAddress address, @Nullable InetSocketAddress ipv6Address) {
+public record Peer(
+    ByteString publicKey, InetSocketAddress address, @Nullable InetSocketAddress ipv6Address) {
   /** The length of a public key. */
   public static final int KEY_BYTES = 32;
 
@@ -65,7 +66,11 @@ public record Peer(ByteString publicKey, InetSocketAddress address, @Nullable In
   public static void checkEncoding(ByteString encoded) {
     int size = encoded.size();
     checkArgument(
-        size == KEY_BYTES + IPV4_ADDRESS_BYTES || size == KEY_BYTES + IPV6_ADDRESS_BYTES || size == DUAL_STACK_BYTES, "invalid encoded peer length %s", size);
+        size == KEY_BYTES + IPV4_ADDRESS_BYTES
+            || size == KEY_BYTES + IPV6_ADDRESS_BYTES
+            || size == DUAL_STACK_BYTES,
+        "invalid encoded peer length %s",
+        size);
   }
 
   /** Returns the wire form. */
@@ -109,13 +114,16 @@ public record Peer(ByteString publicKey, InetSocketAddress address, @Nullable In
   private static byte[] encodeAddress(@Nullable InetSocketAddress address) {
     return address == null
         ? new byte[0]
-        : Bytes.concat(address.getAddress().getAddress(), new byte[] {(byte) (address.getPort() >> 8), (byte) address.getPort()});
+        : Bytes.concat(
+            address.getAddress().getAddress(),
+            new byte[] {(byte) (address.getPort() >> 8), (byte) address.getPort()});
   }
 
   private static InetSocketAddress decodeAddress(byte[] bytes, int start, int end) {
     int port = (bytes[end - 2] & 0xff) << 8 | (bytes[end - 1] & 0xff);
     try {
-      return new InetSocketAddress(InetAddress.getByAddress(Arrays.copyOfRange(bytes, start, end - 2)), port);
+      return new InetSocketAddress(
+          InetAddress.getByAddress(Arrays.copyOfRange(bytes, start, end - 2)), port);
     } catch (UnknownHostException exception) {
       throw new IllegalArgumentException("invalid IP address in encoded peer", exception);
     }
@@ -141,5 +149,16 @@ public record Peer(ByteString publicKey, InetSocketAddress address, @Nullable In
   @Override
   public String toString() {
     return getId().substring(0, 8) + "@" + formatAddress();
+  }
+
+  /** Returns whether {@code address} has a meaning only within one machine, site or carrier. */
+  public static boolean isPrivateAddress(InetAddress address) {
+    byte[] bytes = address.getAddress();
+    boolean isCarrierOrUniqueLocal =
+        bytes.length == 4 ? bytes[0] == 100 && (bytes[1] & 0xc0) == 64 : (bytes[0] & 0xfe) == 0xfc;
+    return isCarrierOrUniqueLocal
+        || address.isSiteLocalAddress()
+        || address.isLinkLocalAddress()
+        || address.isLoopbackAddress();
   }
 }

@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The peers at an invite's addresses. A host name can fail for a while or change, so each use of an
- * old result starts a new lookup in the background. Thread-safe; holds no thread while unused.
+ * The peers at some addresses, such as an invite's. A host name can fail for a while or change, so
+ * each use of an old result starts a new lookup in the background. Thread-safe; holds no thread
+ * while unused.
  */
 public final class BootstrapAddresses implements BootstrapPeers {
   private static final Logger LOGGER = LoggerFactory.getLogger(BootstrapAddresses.class);
@@ -113,7 +114,7 @@ public final class BootstrapAddresses implements BootstrapPeers {
       if (!resolved.isEmpty()) {
         peers = resolved;
       } else if (!hasFinishedLookup) {
-        LOGGER.warn("The host of bootstrap address {} does not resolve; retrying", address);
+        LOGGER.warn("The host of {} does not resolve; retrying", address);
       }
       lookupEndNanos = System.nanoTime();
       mayStartLookup = peers.isEmpty() || !InetAddresses.isInetAddress(address.getHost());

@@ -33,7 +33,8 @@ final class DatagramReader {
       TransportContext context,
       KeyRing keyRing,
       DatagramCipher cipher,
-      ConnectionTable connections, WireVersions versions) {
+      ConnectionTable connections,
+      WireVersions versions) {
     this.versions = versions;
     this.context = context;
     this.keyRing = keyRing;
@@ -47,7 +48,10 @@ final class DatagramReader {
   @Nullable Accepted readDatagram(InetSocketAddress source, byte[] datagram, long nowMillis) {
     Header header = Header.parse(datagram);
     if (header == null) {
-      return dropDatagram(versions.handleNotice(source, datagram) ? TransportCounters.DROPPED_VERSION : TransportCounters.DROPPED_MALFORMED);
+      return dropDatagram(
+          versions.handleNotice(source, datagram)
+              ? TransportCounters.DROPPED_VERSION
+              : TransportCounters.DROPPED_MALFORMED);
     }
     if (header.version() == context.options().wireVersion()) {
       return authenticateDatagram(source, header, datagram, nowMillis);

@@ -18,7 +18,8 @@ final class DatagramWriter {
   private final ByteBuffer payload = ByteBuffer.allocate(DatagramTransport.MAX_DATAGRAM_BYTES);
   private final byte[] datagram = new byte[DatagramTransport.MAX_DATAGRAM_BYTES];
 
-  DatagramWriter(KeyRing keyRing, DatagramCipher cipher, DatagramSink sink, TransportContext context) {
+  DatagramWriter(
+      KeyRing keyRing, DatagramCipher cipher, DatagramSink sink, TransportContext context) {
     this.keyRing = keyRing;
     this.cipher = cipher;
     this.sink = sink;
@@ -53,7 +54,8 @@ final class DatagramWriter {
         connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_MEMBER : 0);
     boolean isLong = (flags & Header.LONG) != 0;
     ByteString senderKey = isLong ? keyRing.getLocalKey() : ByteString.EMPTY;
-    new Header(wireVersion,
+    new Header(
+            wireVersion,
             flags,
             connection.sessionId,
             connection.nextSequence++,

@@ -16,7 +16,8 @@ import org.quorate.protocol.Peer;
  * @param senderKey the sender's public key; empty in a short header
  * @param token the membership tag of a long header, or the receiver's connection ID in a short one
  */
-record Header(int version, int flags, long sessionId, int sequence, ByteString senderKey, int token) {
+record Header(
+    int version, int flags, long sessionId, int sequence, ByteString senderKey, int token) {
   /** The header carries the sender's key, so the receiver needs no state. */
   static final int LONG = 1;
 
@@ -41,8 +42,7 @@ record Header(int version, int flags, long sessionId, int sequence, ByteString s
 
   /** Returns null if {@code datagram} is too short or too long. */
   static @Nullable Header parse(byte[] datagram) {
-    if (datagram.length == 0
-        || datagram.length > DatagramTransport.MAX_DATAGRAM_BYTES) {
+    if (datagram.length == 0 || datagram.length > DatagramTransport.MAX_DATAGRAM_BYTES) {
       return null;
     }
     ByteBuffer input = ByteBuffer.wrap(datagram);
@@ -54,7 +54,15 @@ record Header(int version, int flags, long sessionId, int sequence, ByteString s
     int sequence = input.getInt();
     ByteString senderKey =
         (flags & LONG) != 0 ? ByteString.copyFrom(input, Peer.KEY_BYTES) : ByteString.EMPTY;
-    return sequence < 0 ? null : new Header(Byte.toUnsignedInt(datagram[0]) >> FLAG_BITS, flags, sessionId, sequence, senderKey, input.getInt());
+    return sequence < 0
+        ? null
+        : new Header(
+            Byte.toUnsignedInt(datagram[0]) >> FLAG_BITS,
+            flags,
+            sessionId,
+            sequence,
+            senderKey,
+            input.getInt());
   }
 
   static int getLength(int flags) {

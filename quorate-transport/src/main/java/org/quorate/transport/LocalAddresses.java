@@ -1,14 +1,16 @@
 package org.quorate.transport;
 
-import java.net.InetAddress;
-import java.util.Collections;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import java.util.ArrayList;
 import java.io.IOException;
-import java.util.Comparator;
+import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.quorate.protocol.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The IP addresses of this machine. */
 public final class LocalAddresses {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalAddresses.class);
@@ -32,18 +34,7 @@ public final class LocalAddresses {
     }
     // The platform lists an interface's newest address first, which may be a temporary one.
     Collections.reverse(addresses);
-    addresses.sort(Comparator.comparing(LocalAddresses::isPrivate));
+    addresses.sort(Comparator.comparing(Peer::isPrivateAddress));
     return addresses;
-  }
-
-  /** Returns whether {@code address} has a meaning only within one machine, site or carrier. */
-  public static boolean isPrivate(InetAddress address) {
-    byte[] bytes = address.getAddress();
-    boolean isCarrierOrUniqueLocal =
-        bytes.length == 4 ? bytes[0] == 100 && (bytes[1] & 0xc0) == 64 : (bytes[0] & 0xfe) == 0xfc;
-    return isCarrierOrUniqueLocal
-        || address.isSiteLocalAddress()
-        || address.isLinkLocalAddress()
-        || address.isLoopbackAddress();
   }
 }

@@ -1,29 +1,32 @@
 package org.quorate.transport;
 
-import java.net.InetAddress;
-import com.google.common.collect.Sets;
-import java.util.Map;
-import java.nio.channels.UnsupportedAddressTypeException;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
-import java.util.HashMap;
-import java.util.function.Consumer;
-import java.nio.channels.DatagramChannel;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
-import org.slf4j.Logger;
-import java.util.Set;
-import org.quorate.protocol.BoundedMap;
-import static java.util.Objects.requireNonNull;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import java.util.HashSet;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import com.google.common.collect.Multimaps;
+import org.quorate.protocol.BoundedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * A socket for each address of a host that has several, beside its wildcard socket on the same port.
- * Java does not report a datagram's destination, and a NAT drops a reply from any other address.
+ * A socket for each address of a host that has several, beside its wildcard socket on the same
+ * port. Java does not report a datagram's destination, and a NAT drops a reply from any other
+ * address.
  */
 final class SourceSockets {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceSockets.class);
@@ -49,11 +52,13 @@ final class SourceSockets {
       throws IOException {
     preferredAddress = preferred;
     Set<InetAddress> required = new HashSet<>();
-    for (Collection<InetAddress> family : Multimaps.index(addresses, Object::getClass).asMap().values()) {
+    for (Collection<InetAddress> family :
+        Multimaps.index(addresses, Object::getClass).asMap().values()) {
       required.addAll(family.size() > 1 ? family : ImmutableList.of());
     }
     closeSockets(Sets.difference(channelsByLocalAddress.keySet(), required));
-    for (InetAddress address : Sets.difference(required, channelsByLocalAddress.keySet()).immutableCopy()) {
+    for (InetAddress address :
+        Sets.difference(required, channelsByLocalAddress.keySet()).immutableCopy()) {
       openSocket(wildcard, address);
     }
   }

@@ -15,20 +15,28 @@ import org.quorate.protocol.HeapLimits;
  * @param bulkBytesPerSecond the outbound rate limit of multi-datagram messages. Off ({@link
  *     #UNLIMITED}) by default because congestion control already adapts to the link; set it to
  *     reserve bandwidth on a shared or metered uplink (journal/transport.md)
- * @param wireVersion the version that datagrams state; a test sets another to act as another release
+ * @param wireVersion the version that datagrams state; a test sets another to act as another
+ *     release
  */
 public record TransportOptions(
     int maxCachedKeys,
     long maxTransferBytes,
     long datagramsPerSecondPerSender,
     long keyAgreementsPerSecond,
-    long bulkBytesPerSecond, int wireVersion) {
+    long bulkBytesPerSecond,
+    int wireVersion) {
   /** A rate that is never reached. */
   public static final long UNLIMITED = 1L << 40;
 
   /** Limits that suit a node and a client. */
   public static final TransportOptions DEFAULT =
-      new TransportOptions(32_768, HeapLimits.scaleBytes(12 << 20), 200_000, 4_000, UNLIMITED, WireVersions.CURRENT_VERSION);
+      new TransportOptions(
+          32_768,
+          HeapLimits.scaleBytes(12 << 20),
+          200_000,
+          4_000,
+          UNLIMITED,
+          WireVersions.CURRENT_VERSION);
 
   /** Rejects limits that are not positive. */
   public TransportOptions {
@@ -46,18 +54,30 @@ public record TransportOptions(
         bytes,
         datagramsPerSecondPerSender,
         keyAgreementsPerSecond,
-        bulkBytesPerSecond, wireVersion);
+        bulkBytesPerSecond,
+        wireVersion);
   }
 
   /** Returns a copy with another {@code bulkBytesPerSecond}. */
   public TransportOptions withBulkBytesPerSecond(long rate) {
     return new TransportOptions(
-        maxCachedKeys, maxTransferBytes, datagramsPerSecondPerSender, keyAgreementsPerSecond, rate, wireVersion);
+        maxCachedKeys,
+        maxTransferBytes,
+        datagramsPerSecondPerSender,
+        keyAgreementsPerSecond,
+        rate,
+        wireVersion);
   }
 
   /** Returns a copy with another {@code wireVersion}, from 1 to 15. */
   public TransportOptions withWireVersion(int version) {
-    return new TransportOptions(maxCachedKeys, maxTransferBytes, datagramsPerSecondPerSender, keyAgreementsPerSecond, bulkBytesPerSecond, version);
+    return new TransportOptions(
+        maxCachedKeys,
+        maxTransferBytes,
+        datagramsPerSecondPerSender,
+        keyAgreementsPerSecond,
+        bulkBytesPerSecond,
+        version);
   }
 
   private static void checkPositive(String name, long value) {

@@ -1,13 +1,12 @@
 package org.quorate.transport;
 
-import java.net.InetAddress;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.net.StandardSocketOptions;
@@ -18,6 +17,7 @@ import java.nio.channels.UnresolvedAddressException;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
@@ -333,7 +333,9 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     ((Buffer) buffer).clear();
     ((Buffer) buffer.put(bytes, 0, length)).flip();
     try (DatagramChannel fresh = freshPort ? openChannel(getEphemeralAddress()) : null) {
-      if ((fresh == null ? sourceSockets.selectChannel(target, channel) : fresh).send(buffer, target) == 0) {
+      if ((fresh == null ? sourceSockets.selectChannel(target, channel) : fresh)
+              .send(buffer, target)
+          == 0) {
         counters.increment(TransportCounters.SOCKET_ERRORS);
       }
     } catch (IOException | UnsupportedAddressTypeException | UnresolvedAddressException exception) {

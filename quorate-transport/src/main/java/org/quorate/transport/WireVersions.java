@@ -1,12 +1,13 @@
 package org.quorate.transport;
 
-import java.nio.ByteBuffer;
 import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import org.quorate.protocol.Peer;
+import java.nio.ByteBuffer;
 import java.util.Locale;
-import org.slf4j.LoggerFactory;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Tells a member that uses another wire version which one this peer uses, and reports the latest
  * such mismatch. The layout of the notice is the same in every version.

@@ -217,7 +217,9 @@ class DatagramTransportTest {
 
   @Test
   void evictsKeysAndConnectionsAndThenHasNoTimer() {
-    Host smallNode = network.addHost(new TransportOptions(2, 1 << 20, 1_000, 1_000, 1_000, WireVersions.CURRENT_VERSION));
+    Host smallNode =
+        network.addHost(
+            new TransportOptions(2, 1 << 20, 1_000, 1_000, 1_000, WireVersions.CURRENT_VERSION));
     for (Host sender : List.of(client, network.addHost(), node, node, client)) {
       sender.sendMessage(smallNode, MESSAGE);
       network.runFor(60_000);
@@ -230,7 +232,9 @@ class DatagramTransportTest {
 
   @Test
   void limitsFloodingSenderOnlyAndRecovers() {
-    Host limited = network.addHost(new TransportOptions(100, 1 << 20, 100, 100, 100, WireVersions.CURRENT_VERSION));
+    Host limited =
+        network.addHost(
+            new TransportOptions(100, 1 << 20, 100, 100, 100, WireVersions.CURRENT_VERSION));
 
     for (int id = 1; id <= 1_000; id++) {
       client.sendMessage(limited, createMessage(id, 1_000));
@@ -246,7 +250,9 @@ class DatagramTransportTest {
 
   @Test
   void limitsKeyAgreementsButServesKnownSenders() {
-    Host limited = network.addHost(new TransportOptions(100, 1 << 20, 100, 10, 100, WireVersions.CURRENT_VERSION));
+    Host limited =
+        network.addHost(
+            new TransportOptions(100, 1 << 20, 100, 10, 100, WireVersions.CURRENT_VERSION));
     client.sendMessage(limited, MESSAGE);
     network.runFor(1_000);
 

@@ -182,7 +182,8 @@ class ParserFuzzTest {
     ByteString receiverKey = RECEIVER.getPublicKey();
     byte[] datagram = new byte[Header.LONG_BYTES + payload.length + DatagramCipher.TAG_BYTES];
     ByteBuffer output = ByteBuffer.wrap(datagram);
-    new Header(WireVersions.CURRENT_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0).writeTo(output);
+    new Header(WireVersions.CURRENT_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0)
+        .writeTo(output);
     output.putInt(
         Header.TAGGED_BYTES,
         MEMBER_KEYS.computeMembershipTag(datagram, Header.TAGGED_BYTES, receiverKey));

@@ -10,8 +10,14 @@ import org.quorate.protocol.wire.StatusReply;
  * One node's view of itself.
  *
  * @param reply the node's answer, or null if it did not answer
+ * @param problem why peers cannot reach the node, as it has told its neighbors, or null
  */
-public record NodeStatus(Peer peer, @Nullable StatusReply reply) {
+public record NodeStatus(Peer peer, @Nullable StatusReply reply, @Nullable String problem) {
+  /** Creates the status of a node that has reported no problem to its neighbors. */
+  public NodeStatus(Peer peer, @Nullable StatusReply reply) {
+    this(peer, reply, null);
+  }
+
   /** Returns whether the node answered. */
   public boolean isReachable() {
     return reply != null;
@@ -24,6 +30,9 @@ public record NodeStatus(Peer peer, @Nullable StatusReply reply) {
 
   /** Returns the conditions that the node's operator should know about. */
   public List<String> getWarnings() {
+    if (problem != null) {
+      return ImmutableList.of(problem);
+    }
     return reply == null ? ImmutableList.of() : reply.getWarningsList();
   }
 

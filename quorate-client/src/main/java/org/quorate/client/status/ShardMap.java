@@ -51,8 +51,10 @@ final class ShardMap {
   }
 
   /** Combines the map with the nodes that answered, which are keyed by public key. */
-  NetworkStatus computeStatus(Map<ByteString, NodeStatus> reachableNodes) {
+  NetworkStatus computeStatus(
+      Map<ByteString, NodeStatus> reachableNodes, List<NodeStatus> unreachableNodes) {
     Map<ByteString, NodeStatus> nodes = new LinkedHashMap<>(reachableNodes);
+    unreachableNodes.forEach(node -> nodes.putIfAbsent(node.peer().publicKey(), node));
     List<ShardStatus> shards = new ArrayList<>();
     for (ShardRoute route : leafRoutes) {
       List<StatusReply.Role> roles = new ArrayList<>();

@@ -3,6 +3,7 @@ package org.quorate.client.status;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +40,7 @@ public final class StatusCollector {
   private final Queue<Peer> queuedPeers = new ArrayDeque<>();
   private final Map<ByteString, NodeStatus> reachableNodes = new LinkedHashMap<>();
   private final Set<Peer> neighbors = new LinkedHashSet<>();
+  private final List<NodeStatus> unreachableNodes = new ArrayList<>();
   private int pendingRequestCount;
 
   private StatusCollector(
@@ -75,13 +77,14 @@ public final class StatusCollector {
       route.owners().forEach(this::enqueuePeer);
     }
     additionalPeers.forEach(this::enqueuePeer);
-    if (queuedPeers.isEmpty() && !shardMap.computeStatus(reachableNodes).isAvailable()) {
+    if (queuedPeers.isEmpty()
+        && !shardMap.computeStatus(reachableNodes, unreachableNodes).isAvailable()) {
       // Without a quorum no handoff records new addresses, so only the DHT knows who has moved.
       neighbors.forEach(this::enqueuePeer);
     }
     sendRequests();
     if (pendingRequestCount == 0) {
-      callback.accept(shardMap.computeStatus(reachableNodes));
+      callback.accept(shardMap.computeStatus(reachableNodes, unreachableNodes));
     }
   }
 
@@ -125,6 +128,9 @@ public final class StatusCollector {
         }
       }
       reply.getNeighborsList().forEach(neighbor -> neighbors.add(Peer.decode(neighbor)));
+      for (StatusReply.UnreachableNode node : reply.getUnreachableNodesList()) {
+        unreachableNodes.add(new NodeStatus(Peer.decode(node.getPeer()), null, node.getProblem()));
+      }
       reachableNodes.put(peer.publicKey(), new NodeStatus(peer, reply));
     } catch (IllegalArgumentException exception) {
       LOGGER.warn("Dropped a malformed status reply: {}", exception.getMessage());

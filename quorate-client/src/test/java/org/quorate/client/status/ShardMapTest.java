@@ -73,7 +73,7 @@ class ShardMapTest {
   }
 
   private NetworkStatus computeStatus(ShardRoute... routes) {
-    return new ShardMap(List.of(routes)).computeStatus(nodes);
+    return new ShardMap(List.of(routes)).computeStatus(nodes, List.of());
   }
 
   private void addRole(Peer owner, ShardRoute route, RolePhase phase) {

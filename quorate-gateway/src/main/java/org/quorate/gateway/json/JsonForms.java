@@ -255,13 +255,13 @@ public final class JsonForms {
     writePeer(json, node.peer());
     StatusReply reply = node.reply();
     json.writeBooleanField("reachable", reply != null);
+    writeStrings(json, "warnings", node.getWarnings());
     if (reply == null) {
       return;
     }
     json.writeBooleanField("eligible", node.isEligible());
     json.writeNumberField("uptime_ms", reply.getUptimeMillis());
     json.writeNumberField("lock_count", reply.getLockCount());
-    writeStrings(json, "warnings", reply.getWarningsList());
   }
 
   static void writeStrings(JsonGenerator json, String name, List<String> texts) throws IOException {

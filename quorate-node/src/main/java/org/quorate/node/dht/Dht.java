@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.NodeState;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.StatusReply;
 
 /**
  * A node's part in the Kademlia overlay: it finds peers and routes, decides whether this node is
@@ -46,6 +48,8 @@ public final class Dht implements PeerDirectory {
   private final Genesis genesis;
   private final NetworkClock clock;
   private final RoutingTable table;
+  private final ProbeService probes;
+  private final Reachability reachability;
   private final Eligibility eligibility;
   private final PeerQueries queries;
   private final ClockSampler clockSampler;
@@ -59,6 +63,7 @@ public final class Dht implements PeerDirectory {
   private final NetworkCensus census;
   private final CoalescedTask capacityAnnouncement;
   private float spareFraction;
+  private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private long recentRoundTripMillis;
 
   /**
@@ -85,12 +90,13 @@ public final class Dht implements PeerDirectory {
     this.genesis = genesis;
     this.clock = clock;
     table = new RoutingTable(environment, this.self.position());
-    eligibility = new Eligibility(environment, self, incarnation, table, this::announceState);
     uptime = new Uptime(environment.scheduler(), genesis.getEligibilityMillis());
     queries = new PeerQueries(environment, table, this::getState, this::observeResponse);
-    census =
-        new NetworkCensus(
-            environment, table, queries, () -> eligibility.getState().getInfo().getEligible());
+    census = new NetworkCensus(environment, table, queries, () -> getSelf().getEligible());
+    probes = new ProbeService(environment, table);
+    reachability =
+        new Reachability(environment, self, table, probes, queries, this::handleReachabilityChange);
+    eligibility = new Eligibility(reachability, incarnation, this::announceState);
     clockSampler = new ClockSampler(environment.scheduler(), self, clock);
     rememberedPeers = new RememberedPeers(storage, environment.random());
     maintenance =
@@ -137,8 +143,10 @@ public final class Dht implements PeerDirectory {
         queries.handleReply(recordSender(sender, reply.getSender()), requestId, reply);
       }
       case REACHABILITY_REQUEST ->
-          eligibility.handleRequest(sender, message.getReachabilityRequest());
-      case REACHABILITY_PROBE -> eligibility.handleProbe(message.getReachabilityProbe());
+          probes.handleRequest(reachability.getSelf(), sender, message.getReachabilityRequest());
+      case REACHABILITY_PROBE -> reachability.handleProbe(message.getReachabilityProbe());
+      case OBSERVED_PEER ->
+          reachability.recordObservation(Peer.decode(message.getObservedPeer()).address());
       case ROUTE_REQUEST -> {
         // Each reply carries the network time. The client retransmits until this node has one.
         if (clock.isSynchronized()) {
@@ -156,9 +164,29 @@ public final class Dht implements PeerDirectory {
 
   /** Returns the conditions that an operator should know about, each a full sentence. */
   public List<String> getWarnings() {
-    return Stream.of(bootstrap.getWarning(), eligibility.getWarning())
+    return Stream.of(bootstrap.getWarning(), reachability.getWarning())
         .filter(Objects::nonNull)
         .collect(ImmutableList.toImmutableList());
+  }
+
+  /** Replaces what the host knows about this node's address. At first the address is fixed. */
+  public void setAddressPolicy(AddressPolicy policy) {
+    reachability.setPolicy(policy);
+  }
+
+  /** Sets who learns this node's address, and whether peers have repeatedly failed to reach it. */
+  public void setAddressListener(BiConsumer<Peer, Boolean> listener) {
+    addressListener = listener;
+  }
+
+  /** Tells a co-owner if the source address of its datagrams has changed. */
+  public void observeCoOwner(Peer sender) {
+    probes.observeSource(sender);
+  }
+
+  /** Returns the neighbors that have recently reported that peers cannot reach them. */
+  public List<StatusReply.UnreachableNode> listUnreachableNodes() {
+    return probes.listUnreachableNodes();
   }
 
   /** Returns the number of peers in the routing table. */
@@ -230,7 +258,7 @@ public final class Dht implements PeerDirectory {
   public void findPeer(Peer peer, Consumer<Peer> callback) {
     Contact contact = Contact.fromPeer(peer);
     if (contact.position() == self.position()) {
-      environment.scheduler().schedule(0, () -> callback.accept(self.peer()));
+      environment.scheduler().schedule(0, () -> callback.accept(reachability.getSelf()));
       return;
     }
     Lookup lookup = createLookup(contact.position(), PEER_SEARCH_SIZE);
@@ -293,6 +321,7 @@ public final class Dht implements PeerDirectory {
     if (contact.position() != self.position()) {
       uptime.recordMessage();
       table.recordMessage(contact, state);
+      probes.recordProblem(sender, state.getProblem());
       maintenance.checkNeighborChanges();
     }
     return contact;
@@ -310,7 +339,7 @@ public final class Dht implements PeerDirectory {
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
             .setIdFloorMillis(clock.getIdFloorMillis())
             .setHorizonMillis(clock.getHorizonMillis());
-    if (!request.getSender().getReachable()) {
+    if (!sender.equals(requester.peer())) {
       reply.setObservedPeer(sender.encode());
     }
     if (request.hasRouteTarget()) {
@@ -369,11 +398,16 @@ public final class Dht implements PeerDirectory {
     if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
       census.recordReport(response.contact(), reply.getSubtreeNodeCount());
     }
-    eligibility.recordResponder(peer, reply.getObservedPeer());
+    reachability.recordResponder(peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
       // The state changed while the request was in flight, so the announcement may have missed it.
       queries.sendPing(peer);
     }
+  }
+
+  private void handleReachabilityChange() {
+    eligibility.updateState();
+    addressListener.accept(reachability.getSelf(), reachability.hasLapsed());
   }
 
   private void announceState() {

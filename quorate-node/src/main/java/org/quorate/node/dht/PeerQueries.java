@@ -24,10 +24,10 @@ final class PeerQueries {
   /** The largest encoded reply. It leaves room for the transport's header in one datagram. */
   static final int MAX_REPLY_BYTES = 1_080;
 
-  // Upper bounds on the parts of a reply, with IPv6 addresses.
+  // Upper bounds on the parts of a reply, with dual-stack peers.
   private static final int BASE_REPLY_BYTES = 190;
-  private static final int ROUTE_BYTES = 390;
-  private static final int PEER_BYTES = 52;
+  private static final int ROUTE_BYTES = 432;
+  private static final int PEER_BYTES = 58;
 
   /** The low bits of a request ID number the transmission, so every reply yields a round trip. */
   private static final int TRANSMISSION_MASK = 7;

@@ -11,7 +11,7 @@ import org.quorate.protocol.wire.Message;
 public final class AddressBook extends ForwardingNetwork {
   private static final int MAX_MOVED_PEER_COUNT = 1_024;
 
-  private final Peer self;
+  private Peer self;
   private final Map<Peer, Peer> currentByNamed = new BoundedMap<>(MAX_MOVED_PEER_COUNT);
 
   /** Creates an address book that sends through {@code network}. */
@@ -20,9 +20,15 @@ public final class AddressBook extends ForwardingNetwork {
     this.self = self;
   }
 
+  /** Records this node's current address. */
+  public void setSelf(Peer current) {
+    self = current;
+  }
+
   /** Records that {@code sender} is at the address that it has just sent from. */
   public void confirmAddress(Peer sender) {
-    if (!currentByNamed.isEmpty()) {
+    // An entry that equals its key records a change of the IPv6 address.
+    if (!currentByNamed.isEmpty() && !sender.equals(currentByNamed.get(sender))) {
       currentByNamed.remove(sender);
     }
   }
@@ -33,8 +39,8 @@ public final class AddressBook extends ForwardingNetwork {
   }
 
   void recordAddress(Peer named, Peer current) {
-    if (named.equals(current)) {
-      confirmAddress(named);
+    if (named.isIdenticalTo(current)) {
+      currentByNamed.remove(named);
     } else {
       currentByNamed.put(named, current);
     }

@@ -24,6 +24,7 @@ public final class Availability {
   private long slowSyncMillis = Long.MIN_VALUE / 2;
   private boolean isDrainRequested;
   private boolean isLeaving;
+  private boolean isUnreachable;
 
   /** Creates the state of a node that is willing. */
   public Availability(NodeStore store, Scheduler scheduler) {
@@ -35,6 +36,11 @@ public final class Availability {
   public void requestDrain(boolean leaving) {
     isDrainRequested = true;
     isLeaving |= leaving;
+  }
+
+  /** Asks to be replaced while only the peers that this node contacts can reach it. */
+  public void setUnreachable(boolean value) {
+    isUnreachable = value;
   }
 
   /** Returns whether the disk has stopped completing syncs. */
@@ -76,7 +82,7 @@ public final class Availability {
     if (store.exceedsDiskLimit()) {
       cooldownEndMillis = nowMillis + DISK_LIMIT_COOLDOWN_MILLIS;
     }
-    return isDrainRequested || isDiskFailing() || nowMillis < cooldownEndMillis;
+    return isDrainRequested || isUnreachable || isDiskFailing() || nowMillis < cooldownEndMillis;
   }
 
   boolean isLeaving() {

@@ -276,7 +276,7 @@ final class HandoffPlanner {
     return !view.isFailed()
         && (getIncarnation(index) != role.getConfiguration().getIncarnations(index)
             || view.phase == RolePhase.ROLE_SUSPENDED
-            || !context.addresses().resolveAddress(named).equals(named));
+            || !context.addresses().resolveAddress(named).isIdenticalTo(named));
   }
 
   private Plan buildPlan(List<Candidate> owners, boolean isRepair, long... shards) {

@@ -187,6 +187,7 @@ final class HeartbeatService {
   private int computeStateHash() {
     int hash =
         Objects.hash(
+            roles.getSelf().encode(),
             context.availability().isDraining(),
             context.availability().isDiskFailing(),
             detector.isSelfOverloaded(),
@@ -213,7 +214,8 @@ final class HeartbeatService {
 
   private Heartbeat.Entry.Builder createEntry(RoleId id, Heartbeat.Builder heartbeat) {
     Role role = roles.findRole(id);
-    if (role == null || !role.getOwners().get(role.getOwnerIndex()).equals(roles.getSelf())) {
+    if (role == null
+        || !role.getOwners().get(role.getOwnerIndex()).isIdenticalTo(roles.getSelf())) {
       heartbeat.setMovedTo(roles.getSelf().encode());
     }
     Heartbeat.Entry.Builder entry =
@@ -254,7 +256,7 @@ final class HeartbeatService {
             : Peer.decode(heartbeat.getMovedTo());
     checkArgument(claimed.publicKey().equals(sender.publicKey()), "moved_to names another peer");
     long incarnation = heartbeat.getMark().getIncarnation();
-    if (!claimed.equals(current)) {
+    if (!claimed.isIdenticalTo(current)) {
       // Two copies of one data directory may be running. The one that is answering keeps its role.
       if (incarnation != view.incarnation && view.isActivated() && !view.health.isDoubted()) {
         return false;

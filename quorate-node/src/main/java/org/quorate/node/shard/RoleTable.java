@@ -49,7 +49,7 @@ public final class RoleTable {
   private final PeerContext context;
   private final NodeStore store;
   private final StartLineage lineage;
-  private final Peer self;
+  private Peer self;
   private final RevivalFences fences;
   private final ForkGuard forks;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
@@ -122,6 +122,11 @@ public final class RoleTable {
   /** Adds a listener that is told when a role is created or changes its phase. */
   public void addListener(Consumer<Role> listener) {
     listeners.add(listener);
+  }
+
+  /** Records this node's current address. */
+  public void setSelf(Peer current) {
+    self = current;
   }
 
   public Peer getSelf() {

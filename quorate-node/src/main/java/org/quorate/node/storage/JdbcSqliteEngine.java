@@ -38,7 +38,10 @@ public final class JdbcSqliteEngine implements SqliteEngine {
 
   @Override
   public Connection openDatabase(Path file) throws IOException {
-    loadNativeLibrary(file.resolveSibling("native"));
+    // Windows cannot delete a loaded library, so there it stays in the temporary directory.
+    if (DurableFiles.isPosix(file)) {
+      loadNativeLibrary(file.resolveSibling("native"));
+    }
     SQLiteConfig config = new SQLiteConfig();
     config.setGetGeneratedKeys(false);
     JdbcConnection connection;

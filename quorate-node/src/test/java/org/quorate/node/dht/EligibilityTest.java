@@ -2,10 +2,13 @@ package org.quorate.node.dht;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReachabilityRequest;
 
 class EligibilityTest {
   private final FakeOverlay overlay = FakeOverlay.createWideArea(/* seed= */ 2);
@@ -79,6 +82,64 @@ class EligibilityTest {
             "--advertise",
             node.peer.formatAddress(),
             new Peer(node.peer.publicKey(), node.address).formatAddress());
+  }
+
+  @Test
+  void reachabilityLapsesBehindNewFirewallButNotInPartition() {
+    overlay.startNetwork(8, 1_000);
+    overlay.runFor(20_000);
+    FakeNode firewalled = overlay.liveNodes.get(1);
+    FakeNode partitioned = overlay.liveNodes.get(2);
+
+    firewalled.behindNat = true;
+    partitioned.side = 1;
+    overlay.runFor(400_000);
+
+    assertThat(firewalled.getDht().getSelf().getEligible()).isFalse();
+    assertThat(partitioned.getDht().getWarnings()).noneMatch(warning -> warning.contains("NAT"));
+    assertThat(listReportedPeers()).containsOnly(firewalled.peer);
+    firewalled.behindNat = false;
+    overlay.runFor(300_000);
+    assertThat(firewalled.getDht().getSelf().getEligible()).isTrue();
+    assertThat(listReportedPeers()).isEmpty();
+  }
+
+  @Test
+  void learnsAddressFromPeers() {
+    FakeNode founder = overlay.startNetwork(3, 1_000);
+    FakeNode node = overlay.createNode();
+    node.address =
+        new InetSocketAddress(overlay.createAddress().getAddress(), node.address.getPort());
+    overlay.startNode(node, founder);
+
+    node.getDht().setAddressPolicy(new AddressPolicy(node.peer, /* learnsAddress= */ true, 0));
+    overlay.runFor(30_000);
+
+    assertThat(Peer.decode(node.getDht().getSelf().getPeer()).address()).isEqualTo(node.address);
+    assertThat(node.getDht().getSelf().getEligible()).isTrue();
+  }
+
+  @Test
+  void probesPublishedPortOfContainerOnOwnHost() {
+    FakeNode founder = overlay.startNetwork(1, 1_000);
+    Peer container = overlay.createNode().peer;
+    Peer published =
+        new Peer(container.publicKey(), new InetSocketAddress(founder.address.getAddress(), 7_001));
+
+    founder.receiveMessage(
+        container,
+        Message.newBuilder()
+            .setReachabilityRequest(ReachabilityRequest.newBuilder().setTarget(published.encode()))
+            .build());
+
+    assertThat(founder.probeCount).isOne();
+  }
+
+  private List<Peer> listReportedPeers() {
+    return overlay.liveNodes.stream()
+        .flatMap(node -> node.getDht().listUnreachableNodes().stream())
+        .map(report -> Peer.decode(report.getPeer()))
+        .toList();
   }
 
   @Test

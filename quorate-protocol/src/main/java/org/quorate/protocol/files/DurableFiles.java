@@ -1,16 +1,10 @@
 package org.quorate.protocol.files;
 
-import com.google.common.collect.ImmutableList;
-import java.util.List;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.AclEntryFlag;
-import java.nio.file.attribute.AclEntryPermission;
-import java.nio.file.attribute.AclEntryType;
-import java.nio.file.attribute.AclEntry;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -19,7 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.AclEntry;
+import java.nio.file.attribute.AclEntryFlag;
+import java.nio.file.attribute.AclEntryPermission;
+import java.nio.file.attribute.AclEntryType;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 
 /** File operations that survive a power loss. New files and directories are owner-only. */
@@ -34,7 +34,7 @@ public final class DurableFiles {
     }
     createDirectory(parent);
     Files.createDirectories(
-directory, createOwnerOnlyAttribute(directory, /* isDirectory= */ true));
+        directory, createOwnerOnlyAttribute(directory, /* isDirectory= */ true));
     syncFile(parent);
   }
 
@@ -84,7 +84,8 @@ directory, createOwnerOnlyAttribute(directory, /* isDirectory= */ true));
     Files.deleteIfExists(path);
   }
 
-  private static boolean isPosix(Path path) {
+  /** Returns whether {@code path} has POSIX semantics, which it lacks on Windows. */
+  public static boolean isPosix(Path path) {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
