@@ -38,3 +38,37 @@ change to the owners was dropped. Any other read in the two-round mode still sta
 Every random simulation runs a watch and gives its snapshots to the history checker, each with the
 previous delivery as its start time, so that a falling version is a violation. After the faults the
 watch has 40 s to reach the final versions. Seeds 1 to 300 delivered 5,812 snapshots with no failure.
+
+## Connection state, many watchers and idle traffic
+
+Three faults were reported from use: a watch stayed silent through an outage of 50 s, subscriptions
+beyond 1,024 for a key were dropped with no sign, and 1,000 watchers of a busy key raised unrelated
+latency from 33 to 700 ms.
+
+**Pacing.** "The client sets the pace" was the cause of the third: each watcher loops through notice,
+read and subscription as fast as the owners answer, so enough watchers fill any queue. A minimum
+interval at the client would only move the limit. The owners of a shard now send 1,000 notices a
+second in all, in turn over the keys, so a lone watcher does not wait behind a crowd. A subscription's
+reply has to conceal a newer commit while its notice is queued, or it would start the read anyway.
+Each owner shuffles its watchers; in equal order all 7 would spend their notices on the same ones.
+With the work bounded, the limit for each key had no purpose. At the limit for a node, the reply says
+so, and the watch reports `POLLING`.
+
+Seven node processes and the clients on 8 cores of loopback, a key with 20 commits a second, one run each:
+
+| | Unrelated transaction, p50 / p99 in ms | With 1,000 watchers | Snapshots a second | All current after the last commit |
+|---|---|---|---|---|
+| 0.1.0 | 8 / 14 | 58 / 98 | 17,200 | 0.03 s |
+| Paced | 8 / 14 | 8 / 15 | 1,000 | 0.99 s |
+
+**Idle traffic.** Renewing at a quorum in place of all 7 owners would cost about 3.3 MB a day, and a
+longer interval would lose NAT mappings. Any one owner almost always learns of a commit, so a watch
+renews at 2 owners in rotation, and asks a quorum only when one is silent. While disconnected it sends
+those 2 requests once each, to owners that have not answered, and makes a full attempt after half of
+the outage so far, at most hourly. The price: the loss of a majority can take two renewals to notice.
+
+| UDP payload in a simulated day, MB | Connected | 4 of 7 owners down | All down |
+|---|---|---|---|
+| Before, as reported | 5.7 | 7.5 an hour | not measured |
+| Rotation, backoff by a quarter of the outage | 4.00 | 3.90 | 4.29 |
+| No padding for a 1 kB reply, backoff by half | 1.70 | 1.47 | 1.77 |
