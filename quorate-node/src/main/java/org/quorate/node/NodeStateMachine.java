@@ -1,5 +1,7 @@
 package org.quorate.node;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Random;
 import org.quorate.node.dht.AddressPolicy;
 import org.quorate.node.dht.Dht;
@@ -48,6 +50,8 @@ public final class NodeStateMachine implements MessageHandler {
   private final RecordOwner owner;
   private final LoadShedder shedder;
   private final TimestampFilter timestamps;
+  private final Map<Message.BodyCase, MessageHandler> handlers =
+      new EnumMap<>(Message.BodyCase.class);
   private final long startMillis;
   private boolean isStarted;
 
@@ -118,6 +122,7 @@ public final class NodeStateMachine implements MessageHandler {
         new RecordOwner(
             new OwnerContext(
                 peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this)));
+    handlers.putAll(owner.getHandlers());
   }
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
@@ -203,10 +208,15 @@ public final class NodeStateMachine implements MessageHandler {
                   .build());
     } else if (isStarted
         && !timestamps.rejectMessage(sender, message)
-        && !shedder.rejectMessage(sender, message)
-        && !owner.handleMessage(sender, message)
-        && !shards.handleMessage(sender, message)
-        && !dht.handleMessage(sender, message)) {
+        && !shedder.rejectMessage(sender, message)) {
+      handlers
+          .getOrDefault(message.getBodyCase(), this::handleOtherMessage)
+          .handleMessage(sender, message);
+    }
+  }
+
+  private void handleOtherMessage(Peer sender, Message message) {
+    if (!shards.handleMessage(sender, message) && !dht.handleMessage(sender, message)) {
       requester.dispatchReply(sender, message);
     }
   }

@@ -96,10 +96,11 @@ public final class Escrow {
   }
 
   /** Returns whether {@code vote} lets its attempt commit as requested, with no confirmation. */
-  public static boolean isUncontendedGrant(Vote vote) {
-    return vote.getKind() == Vote.Kind.GRANTED
-        && vote.getMinTimestamp() == 0
-        && !vote.getContended();
+  public static boolean permitsFirstProposal(Vote vote) {
+    return vote.getKind() == Vote.Kind.ACKNOWLEDGED
+        || (vote.getKind() == Vote.Kind.GRANTED
+            && vote.getMinTimestamp() == 0
+            && !vote.getContended());
   }
 
   /**

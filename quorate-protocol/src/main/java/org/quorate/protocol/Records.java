@@ -1,5 +1,6 @@
 package org.quorate.protocol;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -30,9 +31,13 @@ public final class Records {
   /** No commit follows a version above this. Only a store of release 0.1.0 can hold one. */
   private static final long MAX_WRITABLE_VERSION = Limits.MAX_IMPORTED_VERSION + (1L << 61);
 
+  /** A read lock is stored behind at most this many exclusive locks; later requests queue. */
+  public static final int MAX_PREDECESSOR_COUNT = 3;
+
   private static final int MAX_NUMBER_LENGTH = 20;
 
-  private static final Comparator<Lock> COMMIT_ORDER =
+  /** The order in which committed locks apply. */
+  public static final Comparator<Lock> COMMIT_ORDER =
       Comparator.comparingLong(Lock::getCommitTimestamp).thenComparingLong(Lock::getAttemptId);
 
   private Records() {}
@@ -89,9 +94,13 @@ public final class Records {
     if (!lock.getChange().hasReplace()) {
       return next.clearWriter().setValue(computeUpdatedValue(record, lock.getChange())).build();
     }
+    checkState(
+        canReplace(record, lock.getChange()),
+        "version %s is not the one that the change keeps the value of",
+        record.getVersion());
     Change.Replace replace = lock.getChange().getReplace();
     next.setWriter(lock.getAttemptId())
-        .setVersion(Math.max(next.getVersion(), replace.getNewVersion()));
+        .setVersion(Math.max(replace.getExpectedVersion() + 1, replace.getNewVersion()));
     if (replace.hasValue()) {
       next.setValue(replace.getValue());
     } else if (replace.getDelete()) {
@@ -113,15 +122,45 @@ public final class Records {
     return record;
   }
 
+  /** Returns whether {@code change} is a guarded update, which takes a shared lock. */
+  public static boolean isShared(Change change) {
+    return change.hasAdd() || change.hasAppend();
+  }
+
+  /** Returns whether {@code change} determines the next version without the previous one. */
+  public static boolean isSelfContained(Change change) {
+    return change.getReplace().hasValue() || change.getReplace().getDelete();
+  }
+
   /**
-   * Returns whether {@code record} proves that another attempt wrote the version after {@code
-   * expectedVersion}, so that COMMIT can never be chosen for {@code attemptId}.
+   * Returns whether an owner with {@code record} can install the version-checked {@code change}.
    */
-  public static boolean isSuperseded(
-      Record record, long expectedVersion, long attemptId, long attemptTimestamp) {
-    return record.getVersion() > expectedVersion
-        && (record.getTimestamp() < attemptTimestamp
-            || (record.getVersion() == expectedVersion + 1 && record.getWriter() != attemptId));
+  public static boolean canReplace(Record record, Change change) {
+    return isSelfContained(change)
+        || record.getVersion() == change.getReplace().getExpectedVersion();
+  }
+
+  /** Returns what a reader needs in order to apply {@code lock} itself, less a large change. */
+  public static Lock describeLock(Lock lock) {
+    Lock.Builder description =
+        Lock.newBuilder()
+            .setTransactionId(lock.getTransactionId())
+            .setAttemptId(lock.getAttemptId())
+            .setCommitTimestamp(lock.getCommitTimestamp());
+    if (lock.hasChange()
+        && LargeValues.getValue(lock.getChange()).size() <= LargeValues.MAX_INLINE_BYTES) {
+      description.setChange(lock.getChange());
+    }
+    return description.build();
+  }
+
+  /** Returns the highest timestamp of {@code records}, or 0. */
+  public static long findNewestTimestamp(Collection<Record> records) {
+    long timestamp = 0;
+    for (Record record : records) {
+      timestamp = Math.max(timestamp, record.getTimestamp());
+    }
+    return timestamp;
   }
 
   /** Returns whether {@code lock} has ended, given that {@code record} is committed. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Escrow;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Lock;
@@ -27,14 +28,15 @@ final class Claims {
   private Claims() {}
 
   /**
-   * Returns a claim for each lock of {@code row} other than that of {@code request}'s attempt.
+   * Returns a claim for each shared lock of {@code row} other than that of {@code request}'s
+   * attempt.
    *
    * @param commitTimestamp the lowest timestamp at which that attempt would commit
    */
   static List<Claim> listClaims(LiveRow row, LockRequest request, long commitTimestamp) {
     List<Claim> claims = new ArrayList<>();
     for (Lock lock : row.getLocks()) {
-      if (lock.getAttemptId() == request.getAttemptId()) {
+      if (lock.getAttemptId() == request.getAttemptId() || !Records.isShared(lock.getChange())) {
         continue;
       }
       boolean isCommitted = lock.getCommitTimestamp() != 0;
@@ -50,6 +52,23 @@ final class Claims {
       claims.add(claim.build());
     }
     return claims;
+  }
+
+  /**
+   * Younger locks are left out, so that the vote depends on age and not on the order of arrival.
+   */
+  static boolean fitsBesideOlderLocks(LiveRow row, LockRequest request, Claim own) {
+    List<Claim> claims = listClaims(row, request, Long.MAX_VALUE);
+    claims.removeIf(Claim::getYounger);
+    claims.add(own);
+    return Escrow.permitsClaims(Escrow.describeBase(row.getRecord()), claims);
+  }
+
+  /** A restock must not queue behind the purchases that it would satisfy. */
+  static boolean competeForRecord(Change first, Change second) {
+    return !first.hasAdd()
+        || !second.hasAdd()
+        || Long.signum(first.getAdd().getDelta()) == Long.signum(second.getAdd().getDelta());
   }
 
   /** Returns the record of {@code row} with the committed updates that this owner holds. */
@@ -79,7 +98,10 @@ final class Claims {
           lock.getMaxTimestamp() != request.getCommitTimestamp()
               ? lock.getMaxTimestamp() < request.getCommitTimestamp()
               : lock.getAttemptId() < request.getAttemptId();
-      if (precedes && lock.getCommitTimestamp() == 0 && !lock.getReady()) {
+      if (precedes
+          && Records.isShared(lock.getChange())
+          && lock.getCommitTimestamp() == 0
+          && !lock.getReady()) {
         return true;
       }
     }

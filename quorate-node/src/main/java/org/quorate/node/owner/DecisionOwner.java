@@ -4,92 +4,136 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import org.quorate.api.Limits;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Progress;
+import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
 
-/** The owner of decision records: tracks their receipts, and answers requests about attempts. */
+/** The owner of decision records. It passes each message to its attempt's {@link OpenAttempt}. */
 final class DecisionOwner {
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 16_384;
+  private static final int MAX_RECOVERY_COUNT = 32;
+  private static final long RECOVERY_SLICE_MILLIS = 10_000;
+
   private final OwnerContext context;
-  private final AttemptTracker attempts;
-  private final PeerContext peer;
+  private final Consumer<AttemptOutcome> onOutcome;
   private final ReceiptTimers receiptTimers;
   private final RegisterAcceptor acceptor;
-  private final BackupCoordinator backup;
+  private final JobWindow recoveries;
+  private final Map<Long, OpenAttempt> attemptsById = new HashMap<>();
 
   /** Creates a decision owner that passes each outcome it learns to {@code onOutcome}. */
   DecisionOwner(OwnerContext context, Consumer<AttemptOutcome> onOutcome) {
     this.context = context;
-    this.attempts = new AttemptTracker(context, onOutcome);
-    this.peer = context.peer();
+    this.onOutcome = onOutcome;
     this.receiptTimers = new ReceiptTimers(context);
     this.acceptor = new RegisterAcceptor(context, receiptTimers);
-    this.backup = new BackupCoordinator(context, attempts, acceptor, onOutcome);
+    this.recoveries = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
   }
 
-  /** Handles {@code message} and returns true if it is meant for a decision owner. */
-  boolean handleMessage(Peer sender, Message message) {
-    if (message.hasVotes() && message.getRequestId() == 0) {
-      backup.handleVotes(sender, message.getVotes());
-    } else if (message.hasRegisterReply() && message.getRequestId() == 0) {
-      backup.handleAnnouncedAccept(message.getRegisterReply());
-    } else if (message.hasProgress()) {
-      backup.handleProgress(sender, message);
-    } else if (message.hasRegisterRequest()) {
-      handleRegisterRequest(sender, message);
-    } else if (message.hasOutcomeRequest()) {
-      handleOutcomeRequest(sender, message);
+  /** Notes that {@code request} holds the receipt's lock. */
+  void handleReceiptLock(Peer sender, LockRequest request, Role role) {
+    ByteString receiptKey = Keys.getReceiptKey(request.getTransactionId());
+    // A resolver that can send but not receive must not postpone the next one.
+    if (!request.getAbortsTransaction()) {
+      receiptTimers.restartTimer(role, receiptKey);
+    } else if (isTracking(request.getAttemptId())) {
+      return;
     } else {
-      return false;
+      receiptTimers.ensureTimer(role, receiptKey);
     }
-    return true;
+    int delayMillis = (request.getAbortsTransaction() ? 2 : 1) * request.getRecoveryDelayMillis();
+    trackAttempt(
+        request.getTransactionId(),
+        request.getAttemptId(),
+        attempt -> attempt.handleProgress(sender, delayMillis, request.getLearner()));
   }
 
-  boolean isTracking(long attemptId) {
-    return attempts.isTracking(attemptId);
-  }
-
-  /** Notes that the coordinator has asked for the receipt's lock. */
-  void handleReceiptLock(LiveRow row, Lock lock, int recoveryDelayMillis) {
-    Role role = requireNonNull(context.roles().findActiveRole(row.getPosition()));
-    boolean isAbort = Records.parseReceipt(lock.getChange().getReplace().getValue()).getAborted();
-    if (isAbort) {
-      // A resolver that fails must not postpone the next one.
-      receiptTimers.ensureTimer(role, row.getKey());
-    } else {
-      receiptTimers.restartTimer(role, row.getKey());
-    }
-    OpenAttempt attempt = attempts.trackAttempt(lock.getTransactionId(), lock.getAttemptId());
-    if (attempt != null && !attempt.isAbort) {
-      attempt.isAbort = isAbort;
-      attempt.recoveryDelayMillis = recoveryDelayMillis;
-      attempts.scheduleRecovery(attempt, (isAbort ? 2L : 1L) * recoveryDelayMillis);
+  void handleProgress(Peer sender, Message message) {
+    Progress progress = message.getProgress();
+    OpenAttempt attempt = attemptsById.get(progress.getAttemptId());
+    if (attempt != null) {
+      attempt.handleProgress(sender, progress.getRecoveryDelayMillis(), progress.getLearner());
     }
   }
 
-  /** See {@link BackupCoordinator#recordBackups}. */
-  void recordBackups(LockRequest request) {
-    backup.recordBackups(request);
+  void handleVoteCopy(Peer sender, Message message) {
+    Votes votes = message.getVoteCopy();
+    Decision known = context.recentDecisions().get(votes.getAttemptId());
+    if (known == null) {
+      trackAttempt(
+          votes.getTransactionId(),
+          votes.getAttemptId(),
+          attempt -> attempt.handleVoteCopy(sender, votes));
+    } else if (votes.getNotify()) {
+      AttemptOutcome.Builder outcome =
+          Records.createOutcome(votes.getTransactionId(), votes.getAttemptId(), known).toBuilder();
+      for (Vote vote : votes.getVotesList()) {
+        outcome.addEntries(AttemptOutcome.Entry.newBuilder().setKey(vote.getKey()));
+      }
+      context.peer().send(sender, Message.newBuilder().setOutcomeAnnouncement(outcome));
+    }
   }
 
-  /** Notes who has announced an outcome. A coordinator tells all voters itself. */
-  void handleOutcomeSender(Peer sender, AttemptOutcome outcome) {
-    OpenAttempt attempt = attempts.findAttempt(outcome.getAttemptId());
-    if (attempt != null && sender.equals(attempt.coordinator)) {
-      attempt.notifiesAssignedVoters = false;
+  void handleRegisterCopy(Peer sender, Message message) {
+    RegisterReply reply = message.getRegisterCopy();
+    trackAttempt(
+        reply.getTransactionId(),
+        reply.getAttemptId(),
+        attempt -> attempt.handleRegisterCopy(reply));
+  }
+
+  void handleRegisterRequest(Peer sender, Message message) {
+    RegisterRequest request = message.getRegisterRequest();
+    checkRequest(request);
+    long attemptId = request.getAttemptId();
+    if (!isOpen(sender, message, request.getTransactionId(), attemptId, request.getEpoch())) {
+      return;
+    }
+    if (isTracking(attemptId) || attemptsById.size() < MAX_OPEN_ATTEMPT_COUNT) {
+      trackAttempt(
+          request.getTransactionId(),
+          attemptId,
+          attempt -> attempt.handleRegisterRequest(sender, message));
+      return;
+    }
+    // Co-owners' recoveries need this acceptor even if its own table is full.
+    OpenAttempt untracked =
+        new OpenAttempt(context, this, Keys.getReceiptKey(request.getTransactionId()), attemptId);
+    untracked.handleRegisterRequest(sender, message);
+    untracked.close();
+  }
+
+  void handleOutcomeRequest(Peer sender, Message message) {
+    OutcomeRequest request = message.getOutcomeRequest();
+    if (isOpen(
+        sender, message, request.getTransactionId(), request.getAttemptId(), request.getEpoch())) {
+      trackAttempt(
+          request.getTransactionId(),
+          request.getAttemptId(),
+          attempt -> attempt.handleOutcomeRequest(sender, message));
     }
   }
 
@@ -112,67 +156,82 @@ final class DecisionOwner {
     adoptRow(row);
   }
 
-  /** See {@link AttemptTracker#finishAttempt}. */
-  void finishAttempt(AttemptOutcome outcome) {
-    attempts.finishAttempt(outcome);
+  boolean isTracking(long attemptId) {
+    return attemptsById.containsKey(attemptId);
   }
 
-  private void handleRegisterRequest(Peer sender, Message message) {
-    RegisterRequest request = message.getRegisterRequest();
+  /** Ends the work on an attempt, and tells the peers that depend on this node for its outcome. */
+  void finishAttempt(AttemptOutcome outcome) {
+    OpenAttempt attempt = attemptsById.get(outcome.getAttemptId());
+    if (attempt != null) {
+      forgetAttempt(outcome.getAttemptId());
+      attempt.announceOutcome(outcome);
+    }
+  }
+
+  void forgetAttempt(long attemptId) {
+    requireNonNull(attemptsById.remove(attemptId)).close();
+  }
+
+  void applyOutcome(AttemptOutcome outcome) {
+    onOutcome.accept(outcome);
+  }
+
+  RegisterAcceptor getAcceptor() {
+    return acceptor;
+  }
+
+  Timer submitRecovery(long position, Supplier<Timer> starter) {
+    return recoveries.submitJob(position, starter);
+  }
+
+  private static void checkRequest(RegisterRequest request) {
+    Proposal proposal = request.getProposal();
     checkArgument(
-        request.getBallot() > 0 || (request.getBallot() == 0 && request.hasDecision()),
+        request.getBallot() > 0 || (request.getBallot() == 0 && request.hasProposal()),
         "invalid ballot %s",
         request.getBallot());
-    OpenRow open =
-        findOpenRow(
-            sender,
-            message,
-            request.getTransactionId(),
-            request.getAttemptId(),
-            request.getEpoch());
-    if (open == null || context.store().isBacklogged()) {
-      return;
-    }
-    OpenAttempt attempt = attempts.trackAttempt(request.getTransactionId(), request.getAttemptId());
-    if (attempt != null) {
-      attempts.postponeRecovery(attempt);
-      if (request.getBallot() == 0 && attempt.delegation != null) {
-        backup.acceptAtBallotZero(attempt, request.getDecision());
-      }
-    }
-    RegisterReply reply =
-        acceptor.updateRegister(
-            open.role(),
-            open.row(),
-            request.getAttemptId(),
-            request.getBallot(),
-            request.hasDecision() ? request.getDecision() : null);
-    context
-        .store()
-        .sync(() -> peer.sendReply(sender, message, Message.newBuilder().setRegisterReply(reply)));
-  }
-
-  private void handleOutcomeRequest(Peer sender, Message message) {
-    OutcomeRequest request = message.getOutcomeRequest();
-    if (findOpenRow(
-            sender, message, request.getTransactionId(), request.getAttemptId(), request.getEpoch())
-        == null) {
-      return;
-    }
-    boolean isNew = !isTracking(request.getAttemptId());
-    OpenAttempt attempt = attempts.trackAttempt(request.getTransactionId(), request.getAttemptId());
-    if (attempt != null) {
-      attempt.addAsker(sender, message.getRequestId());
-      if (isNew) {
-        attempts.scheduleRecovery(attempt, request.getOverdue() ? 0 : attempt.recoveryDelayMillis);
+    checkArgument(
+        proposal.getWritesCount() + proposal.getConditionsCount() <= Limits.MAX_RECORD_COUNT + 1
+            && proposal.getBackupsCount() <= Shards.OWNER_COUNT,
+        "proposal exceeds a limit");
+    proposal.getBackupsList().forEach(Peer::checkEncoding);
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    for (KeyChange write : proposal.getWritesList()) {
+      Change.Replace replace = write.getChange().getReplace();
+      checkArgument(
+          write.getKey().size() <= Limits.MAX_KEY_BYTES
+              && replace.getValue().size() <= Limits.MAX_VALUE_BYTES
+              && Records.isSelfContained(write.getChange()),
+          "proposal has an invalid write");
+      if (Keys.isReceiptKey(write.getKey())) {
+        checkArgument(
+            write.getKey().equals(receiptKey) && replace.getExpectedVersion() == 0,
+            "invalid change of a receipt");
+        Records.parseReceipt(replace.getValue());
       }
     }
   }
 
-  private record OpenRow(Role role, LiveRow row) {}
+  /** Runs {@code action} unless the attempt is decided, not this node's, or past the limit. */
+  private void trackAttempt(
+      ByteString transactionId, long attemptId, Consumer<OpenAttempt> action) {
+    OpenAttempt attempt = attemptsById.get(attemptId);
+    if (attempt == null) {
+      ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
+      if (context.recentDecisions().containsKey(attemptId)
+          || attemptsById.size() >= MAX_OPEN_ATTEMPT_COUNT
+          || context.roles().findLatestRole(context.rows().getPosition(receiptKey)) == null) {
+        return;
+      }
+      attempt = new OpenAttempt(context, this, receiptKey, attemptId);
+      attemptsById.put(attemptId, attempt);
+    }
+    action.accept(attempt);
+  }
 
-  /** Returns the receipt's row, or null after answering that it is elsewhere or decided. */
-  private @Nullable OpenRow findOpenRow(
+  /** Returns false after answering that the attempt's register is elsewhere or decided. */
+  private boolean isOpen(
       Peer sender, Message message, ByteString transactionId, long attemptId, long epoch) {
     ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
     Role role =
@@ -181,7 +240,7 @@ final class DecisionOwner {
             .admitRequest(
                 sender, message, receiptKey, context.rows().getPosition(receiptKey), epoch);
     if (role == null) {
-      return null;
+      return false;
     }
     LiveRow row = context.rows().getRow(receiptKey);
     AttemptOutcome outcome = context.findOutcome(role, row, attemptId);
@@ -190,10 +249,9 @@ final class DecisionOwner {
       outcome = Records.createOutcome(transactionId, attemptId, recent);
       recordDecision(row, attemptId, recent);
     }
-    if (outcome == null) {
-      return new OpenRow(role, row);
+    if (outcome != null) {
+      context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
     }
-    peer.sendReply(sender, message, Message.newBuilder().setAttemptOutcome(outcome));
-    return null;
+    return outcome == null;
   }
 }

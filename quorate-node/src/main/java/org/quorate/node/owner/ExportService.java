@@ -34,6 +34,8 @@ final class ExportService {
   private final OwnerContext context;
   private final PinnedRows pins;
   private final WriteBarriers barriers;
+  private final LockHolders holders;
+  private final Map<Long, ReadLockDrain> drainsByPin = new BoundedMap<>(MAX_VALIDATION_COUNT);
 
   /**
    * The latest timestamp at each export's first VALIDATE step. Commits resume then, so it also
@@ -41,7 +43,8 @@ final class ExportService {
    */
   private final Map<Long, Long> validatedTimestamps = new BoundedMap<>(MAX_VALIDATION_COUNT);
 
-  ExportService(OwnerContext context, WriteBarriers barriers) {
+  ExportService(OwnerContext context, WriteBarriers barriers, LockHolders holders) {
+    this.holders = holders;
     this.context = context;
     this.barriers = barriers;
     context.roles().addListener(role -> validatedTimestamps.clear());
@@ -141,10 +144,14 @@ final class ExportService {
       }
       case MARK -> {
         context.readMarks().raiseFloor(timestamp);
-        if (!context.readMarks().isDurable(timestamp)) {
-          // The request is retransmitted.
-          return;
+        // If the mark is not durable yet, a retransmission gets the reply.
+        if (context.readMarks().isDurable(timestamp)) {
+          drainsByPin
+              .computeIfAbsent(
+                  request.getPinId(), unused -> new ReadLockDrain(context, holders, request))
+              .awaitLocks(() -> sendPinReply(sender, message, 0));
         }
+        return;
       }
       default -> {}
     }

@@ -3,21 +3,24 @@ package org.quorate.node.owner;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
-import org.quorate.node.owner.LockWaiters.Waiter;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
@@ -25,34 +28,36 @@ import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.VoteOrBuilder;
 import org.quorate.protocol.wire.Votes;
+import org.quorate.protocol.wire.WaitNotice;
 
 /**
- * Answers lock requests, and votes again on waiting ones when their record changes.
+ * Answers lock requests, and answers queued ones again when their row changes.
  *
- * <p>Invariant: a grant goes out only after its lock is durable (R2).
+ * <p>Invariant: a grant or an acknowledgement goes out only after its lock is durable (R2).
  */
 final class LockService {
-
-  /** Receives what the lock service cannot do by itself. */
-  interface Listener {
-    /** A lock was stored. */
-    void handleLock(LiveRow row, Lock lock, int recoveryDelayMillis);
-
-    /** A request waits for this owner to reach {@code version}. */
-    void handleLag(LiveRow row, long version);
-  }
-
   private final OwnerContext context;
-  private final LockWaiters waiters;
-  private final EscrowQueue escrow;
+  private final KeyQueues queues;
+  private final LockHolders holders;
   private final LockVoter voter;
+  private final RecordRepairer repairer;
+  private final DecisionOwner decisions;
 
-  LockService(OwnerContext context, EscrowQueue escrow, Listener listener) {
+  LockService(
+      OwnerContext context,
+      KeyQueues queues,
+      LockHolders holders,
+      LockVoter voter,
+      RecordRepairer repairer,
+      DecisionOwner decisions) {
     this.context = context;
-    this.waiters = new LockWaiters(context);
-    this.escrow = escrow;
-    this.voter = new LockVoter(context, waiters, escrow, listener);
+    this.queues = queues;
+    this.holders = holders;
+    this.voter = voter;
+    this.repairer = repairer;
+    this.decisions = decisions;
   }
 
   /**
@@ -64,186 +69,255 @@ final class LockService {
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     checkArgument(
         request.getAttemptId() != 0
+            && request.getPriority() > KeyQueues.READ_PRIORITY
             && request.getTimestamp() > 0
-            && Math.max(request.getTimestamp(), request.getCommitTimestamp())
+            && Longs.max(
+                    request.getTimestamp(), request.getCommitTimestamp(), request.getReadBound())
                 < Records.TIMESTAMP_LIMIT
             && request.getEntriesCount() <= Limits.MAX_RECORD_COUNT + 1
+            && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getBackupsCount() <= Shards.OWNER_COUNT,
         "malformed lock request");
     request.getBackupsList().forEach(Peer::checkEncoding);
+    if (!request.getLearner().isEmpty()) {
+      Peer.checkEncoding(request.getLearner());
+    }
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
       checkArgument(
           entry.getKey().size() <= Limits.MAX_KEY_BYTES
-              && change.getKindCase() != Change.KindCase.KIND_NOT_SET
-              && change.getReplace().getValue().size() <= Limits.MAX_VALUE_BYTES
-              && change.getAppend().size() <= Limits.MAX_VALUE_BYTES,
+              && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,
           "lock request exceeds a limit");
-      if (Keys.isReceiptKey(entry.getKey())) {
-        checkArgument(
-            entry.getKey().equals(receiptKey)
-                && change.hasReplace()
-                && !entry.hasValueReference()
-                && change.getReplace().getExpectedVersion() == 0,
-            "invalid change of a receipt");
-        Records.parseReceipt(change.getReplace().getValue());
-      }
+      checkArgument(
+          switch (entry.getMode()) {
+            case READ -> !entry.hasChange() && !entry.hasValueReference();
+            case WRITE -> Records.isSelfContained(change);
+            case UPGRADE -> change.hasReplace();
+            case VOTE -> change.hasReplace() || Records.isShared(change);
+            case UNRECOGNIZED -> false;
+          },
+          "invalid change for mode %s",
+          entry.getMode());
+      checkArgument(
+          !Keys.isReceiptKey(entry.getKey())
+              || (entry.getKey().equals(receiptKey) && !entry.hasChange()),
+          "invalid change of a receipt");
     }
   }
 
   void handleRequest(Peer sender, Message message) {
     LockRequest request = message.getLockRequest();
+    boolean exceedsSenderLimit = holders.exceedsSenderLimit(sender, request.getAttemptId());
     List<Vote> votes = new ArrayList<>(request.getEntriesCount());
     for (LockRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
       Role role =
           context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
-      if (role == null) {
+      boolean isWrite = entry.getMode() == LockRequest.Mode.WRITE;
+      if (role == null || (isWrite && context.store().isBacklogged())) {
         continue;
       }
-      LiveRow row = context.rows().getRow(entry.getKey());
-      AttemptOutcome outcome = findOutcome(role, row, request);
-      if (outcome != null) {
-        context.peer().sendReply(sender, message, Message.newBuilder().setAttemptOutcome(outcome));
-        return;
-      }
-      escrow.removeWaiter(row, request.getPriority());
-      Vote vote = voter.computeVote(role, row, request, entry);
-      votes.add(vote);
-      waiters.updateWaiter(
-          row,
-          new Waiter(sender, message, entry, vote.getKind(), context.peer().getMonotonicMillis()));
-      if (vote.getKind() == Vote.Kind.GRANTED) {
-        recheckWaiters(row);
-      }
-    }
-    sendVotes(sender, message, votes);
-  }
-
-  /** Answers that this owner is overloaded, without loading a record. */
-  void refuseRequest(Peer sender, Message message) {
-    List<Vote> votes = new ArrayList<>();
-    for (LockRequest.Entry entry : message.getLockRequest().getEntriesList()) {
-      long position = context.rows().getPosition(entry.getKey());
-      Role role =
-          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
-      if (role != null) {
+      if (exceedsSenderLimit && !isWrite) {
         votes.add(
             Vote.newBuilder()
                 .setKey(entry.getKey())
                 .setVoter(role.getVoter())
                 .setKind(Vote.Kind.OVERLOADED)
                 .build());
+        continue;
       }
+      LiveRow row = context.rows().getRow(entry.getKey());
+      KeyRequest keyRequest = new KeyRequest(sender, message, entry);
+      if (keyRequest.answerIfDecided(role, row)) {
+        return;
+      }
+      votes.add(keyRequest.answerOrQueue(role, row));
     }
     sendVotes(sender, message, votes);
   }
 
-  /** Votes again for the waiters of {@code row}, oldest first, and sends the votes that changed. */
-  void recheckWaiters(LiveRow row) {
-    Collection<Waiter> waiting = waiters.getWaiters(row.getKey());
-    Role role = waiting.isEmpty() ? null : context.roles().findActiveRole(row.getPosition());
-    if (role == null) {
-      return;
-    }
-    List<Waiter> ordered = new ArrayList<>(waiting);
-    ordered.sort(Comparator.comparingLong(waiter -> waiter.getRequest().getPriority()));
-    for (Waiter waiter : ordered) {
-      LockRequest request = waiter.getRequest();
-      AttemptOutcome outcome = findOutcome(role, row, request);
-      if (outcome != null) {
-        waiters.removeWaiter(row.getKey(), request.getAttemptId());
-        if (outcome.hasReceiptAborted()) {
-          context
-              .peer()
-              .sendReply(
-                  waiter.sender(),
-                  waiter.message(),
-                  Message.newBuilder().setAttemptOutcome(outcome));
-        }
-        continue;
-      }
-      // A blocked attempt is being abandoned, so a grant would only hold others up.
-      if (waiter.kind() == Vote.Kind.BLOCKED
-          && !LockVoter.isStale(row, waiter.entry().getChange())) {
-        continue;
-      }
-      Vote vote = voter.computeVote(role, row, request, waiter.entry());
-      if (vote.getKind() != waiter.kind()) {
-        waiters.updateWaiter(
-            row,
-            new Waiter(
-                waiter.sender(),
-                waiter.message(),
-                waiter.entry(),
-                vote.getKind(),
-                waiter.renewedMillis()));
-        sendVotes(waiter.sender(), waiter.message(), ImmutableList.of(vote));
-      }
-    }
-  }
-
-  /** Forgets a queued request whose attempt has ended. */
-  void removeWaiter(ByteString key, long attemptId) {
-    waiters.removeWaiter(key, attemptId);
-  }
-
-  private @Nullable AttemptOutcome findOutcome(Role role, LiveRow row, LockRequest request) {
-    if (Keys.isReceiptKey(row.getKey())) {
-      AttemptOutcome outcome = context.findOutcome(role, row, request.getAttemptId());
-      if (outcome != null) {
-        return outcome;
-      }
-    }
-    Lock own = row.getLock(request.getAttemptId());
-    Decision decision =
-        own != null && own.getCommitTimestamp() != 0
-            ? Records.createCommit(own.getCommitTimestamp())
-            : context.recentDecisions().get(request.getAttemptId());
-    return decision == null
-        ? null
-        : Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
-  }
-
   private void sendVotes(Peer coordinator, Message message, List<Vote> votes) {
-    if (votes.isEmpty()) {
-      return;
-    }
-    Runnable send = () -> transmitVotes(coordinator, message, votes);
-    if (Iterables.any(votes, vote -> vote.getKind() == Vote.Kind.GRANTED)) {
-      context.store().sync(send);
-    } else {
+    if (Iterables.any(votes, LockService::hasLock)) {
+      context.store().sync(() -> transmitVotes(coordinator, message, votes));
+    } else if (!votes.isEmpty()) {
       context.peer().countEvent("lock_requests_denied");
-      send.run();
+      transmitVotes(coordinator, message, votes);
     }
   }
 
   private void transmitVotes(Peer coordinator, Message message, List<Vote> votes) {
     LockRequest request = message.getLockRequest();
-    Votes.Builder body =
-        Votes.newBuilder()
-            .setAttemptId(request.getAttemptId())
-            .addAllVotes(votes)
-            .setNetworkTimeMillis(context.peer().clock().getMillis());
-    context.peer().sendReply(coordinator, message, Message.newBuilder().setVotes(body));
-    if (request.getBackupsCount() == 0) {
-      return;
-    }
+    PeerContext peer = context.peer();
+    Votes.Builder body = Votes.newBuilder().setAttemptId(request.getAttemptId()).addAllVotes(votes);
+    peer.sendReply(
+        coordinator,
+        message,
+        Message.newBuilder().setVotes(body.setNetworkTimeMillis(peer.clock().getMillis())));
+    holders.publishAcknowledgements(request.getAttemptId(), votes);
     body.clearNetworkTimeMillis()
         .setTransactionId(request.getTransactionId())
         .setRecoveryDelayMillis(request.getRecoveryDelayMillis());
-    Message copy = Message.newBuilder().setVotes(body).build();
-    int notifierIndex = votes.get(0).getVoter().getIndex() % request.getBackupsCount();
-    for (int index = 0; index < request.getBackupsCount(); index++) {
-      context
-          .peer()
-          .environment()
-          .network()
-          .send(
-              Peer.decode(request.getBackups(index)),
-              index == notifierIndex
-                  ? Message.newBuilder().setVotes(body.setNotify(true)).build()
-                  : copy);
+    for (ByteString recipient : listCopyRecipients(request)) {
+      body.setNotify(recipient.equals(request.getLearner()));
+      peer.send(Peer.decode(recipient), Message.newBuilder().setVoteCopy(body));
+    }
+  }
+
+  /** The learner counts the votes on WRITE entries, and the backups those on conditions. */
+  private static Set<ByteString> listCopyRecipients(LockRequest request) {
+    Set<ByteString> recipients = new LinkedHashSet<>();
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (request.getAbortsTransaction()
+          || (entry.hasChange() && entry.getMode() != LockRequest.Mode.WRITE)) {
+        recipients.addAll(request.getBackupsList());
+      }
+      if (entry.hasChange() && entry.getMode() != LockRequest.Mode.VOTE) {
+        recipients.add(request.getLearner());
+      }
+    }
+    recipients.remove(ByteString.EMPTY);
+    return request.hasCommitTimestamp() ? ImmutableSet.of() : recipients;
+  }
+
+  private static boolean hasLock(VoteOrBuilder vote) {
+    return vote.getKind() == Vote.Kind.GRANTED || vote.getKind() == Vote.Kind.ACKNOWLEDGED;
+  }
+
+  /** One key of a lock request, and the vote last sent for it. */
+  private final class KeyRequest implements KeyQueues.Waiter {
+    private final Peer sender;
+    private final Message message;
+    private final LockRequest request;
+    private final LockRequest.Entry entry;
+    private Vote vote = Vote.getDefaultInstance();
+
+    KeyRequest(Peer sender, Message message, LockRequest.Entry entry) {
+      this.sender = sender;
+      this.message = message;
+      this.request = message.getLockRequest();
+      this.entry = entry;
+    }
+
+    boolean answerIfDecided(Role role, LiveRow row) {
+      AttemptOutcome outcome = findOutcome(role, row);
+      if (outcome != null) {
+        context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
+      }
+      return outcome != null;
+    }
+
+    Vote answerOrQueue(Role role, LiveRow row) {
+      queues.removeWaiter(row.getKey(), request.getAttemptId());
+      updateVote(role, row);
+      if (vote.getKind() == Vote.Kind.ACKNOWLEDGED) {
+        // The successors need the change before they can use this attempt's commit.
+        queues.retryWaiters(row);
+      }
+      if (!isFinal()) {
+        queues.putWaiter(
+            row.getKey(), LockVoter.createTicket(request), message.getSerializedSize(), this);
+      }
+      reportWait(role, row);
+      return hasLock(vote) || !LockVoter.isRecordRead(entry)
+          ? vote
+          : vote.toBuilder().setQueuePosition(Iterables.size(getOlderWaiters())).build();
+    }
+
+    @Override
+    public boolean retry(Role role, LiveRow row) {
+      if (answerIfDecided(role, row)) {
+        return true;
+      }
+      Vote previous = vote;
+      updateVote(role, row);
+      if (vote.getKind() != previous.getKind()) {
+        reportWait(role, row);
+      }
+      int undecidedCount =
+          Iterables.size(
+              Iterables.filter(
+                  vote.getPredecessorsList(), other -> other.getLock().getCommitTimestamp() == 0));
+      boolean isChanged =
+          !vote.equals(previous.toBuilder().setAgeMillis(vote.getAgeMillis()).build());
+      if (isChanged && undecidedCount <= Records.MAX_PREDECESSOR_COUNT) {
+        sendVotes(sender, message, ImmutableList.of(vote));
+      }
+      return isFinal();
+    }
+
+    private void updateVote(Role role, LiveRow row) {
+      boolean hadLock = vote.hasVoter() && hasLock(vote);
+      vote =
+          voter
+              .computeVote(role, row, request, entry, !Iterables.isEmpty(getOlderWaiters()))
+              .build();
+      if (vote.getKind() == Vote.Kind.LAGGING) {
+        // If this owner holds the lock of the missing commit, its outcome is usually on the way.
+        long delayMillis =
+            row.getLocks().isEmpty() ? 0 : context.peer().getSlowRoundTripMillis() / 4;
+        repairer.fetchRecord(
+            row.getKey(), entry.getChange().getReplace().getExpectedVersion(), 0, delayMillis);
+      } else if (hasLock(vote) && !hadLock) {
+        holders.addLock(sender, request, row.getKey());
+        if (Keys.isReceiptKey(row.getKey())) {
+          decisions.handleReceiptLock(sender, request, role);
+        }
+      }
+    }
+
+    /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
+    private void reportWait(Role role, LiveRow row) {
+      boolean isQueued = vote.getKind() == Vote.Kind.WAITING;
+      if (!isQueued && vote.getPredecessorsCount() == 0) {
+        return;
+      }
+      WaitNotice notice =
+          WaitNotice.newBuilder()
+              .setKey(row.getKey())
+              .setVoter(role.getVoter())
+              .setWaiterAttemptId(request.getAttemptId())
+              .setOverdue(entry.getOverdue())
+              .build();
+      for (Lock lock : LockVoter.listBlockingLocks(role, row, request.getAttemptId(), entry)) {
+        if (LockVoter.isOlder(request, lock)) {
+          holders.notifyCoordinator(lock.getAttemptId(), notice);
+        }
+        if (isQueued) {
+          holders.requestOutcome(lock.getAttemptId());
+        }
+      }
+    }
+
+    private boolean isFinal() {
+      return vote.getKind() != Vote.Kind.WAITING
+          && vote.getKind() != Vote.Kind.LAGGING
+          && vote.getPredecessorsCount() == 0;
+    }
+
+    private Iterable<KeyQueues.Waiter> getOlderWaiters() {
+      return Iterables.filter(
+          queues.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)),
+          waiter ->
+              waiter instanceof KeyRequest other
+                  && other.vote.getKind() == Vote.Kind.WAITING
+                  && Claims.competeForRecord(other.entry.getChange(), entry.getChange()));
+    }
+
+    private @Nullable AttemptOutcome findOutcome(Role role, LiveRow row) {
+      if (Keys.isReceiptKey(row.getKey())) {
+        AttemptOutcome outcome = context.findOutcome(role, row, request.getAttemptId());
+        if (outcome != null) {
+          return outcome;
+        }
+      }
+      Lock own = row.getLock(request.getAttemptId());
+      Decision decision =
+          own != null && own.getCommitTimestamp() != 0
+              ? Records.createCommit(own.getCommitTimestamp())
+              : context.recentDecisions().get(request.getAttemptId());
+      return decision == null
+          ? null
+          : Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
     }
   }
 }

@@ -1,11 +1,23 @@
 package org.quorate.node.owner;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
@@ -15,79 +27,105 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 
 /**
- * Decides the vote on one key of a lock request.
+ * Decides the vote on one key of a lock request, and stores its lock.
  *
- * <p>Invariant: a lock is granted only while it is the record's sole lock, or all of the record's
- * locks are shared (R6).
+ * <p>Invariant: of two conflicting locks that this owner grants in one epoch, the later is a read
+ * lock that names the earlier as a predecessor until the earlier has ended (R6).
  */
 final class LockVoter {
-  private static final int MAX_SHARED_LOCK_COUNT = 2_048;
+  private static final int MAX_LOCK_COUNT = 2_048;
+  private static final int MAX_DECLINED_KEY_COUNT = 1_024;
 
   private final OwnerContext context;
-  private final LockWaiters waiters;
-  private final EscrowQueue escrow;
-  private final LockService.Listener listener;
+  private final LockHolders holders;
 
-  LockVoter(
-      OwnerContext context,
-      LockWaiters waiters,
-      EscrowQueue escrow,
-      LockService.Listener listener) {
+  /** The timestamp of the version that a transaction last read from a key without writing. */
+  private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
+
+  LockVoter(OwnerContext context, LockHolders holders) {
     this.context = context;
-    this.waiters = waiters;
-    this.escrow = escrow;
-    this.listener = listener;
+    this.holders = holders;
   }
 
   /** Returns whether {@code request}'s attempt has priority over {@code lock}'s. */
   static boolean isOlder(LockRequest request, Lock lock) {
-    return request.getPriority() != lock.getPriority()
-        ? request.getPriority() < lock.getPriority()
-        : request.getAttemptId() < lock.getAttemptId();
+    return createTicket(request)
+            .compareTo(new KeyQueues.Ticket(lock.getPriority(), lock.getAttemptId()))
+        < 0;
   }
 
-  /** Decides the vote, and stores the lock if it is a grant. */
-  Vote computeVote(Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    Change change = entry.getChange();
-    Vote.Kind kind = classifyRequest(role, row, request, change);
+  static KeyQueues.Ticket createTicket(LockRequest request) {
+    return new KeyQueues.Ticket(request.getPriority(), request.getAttemptId());
+  }
+
+  /** Returns the locks of other attempts that keep {@code entry}'s from taking effect. */
+  static List<Lock> listBlockingLocks(
+      Role role, LiveRow row, long attemptId, LockRequest.Entry entry) {
+    Lock own = findGrantedLock(role, row, attemptId);
+    List<Lock> locks = new ArrayList<>(row.getLocks());
+    if (own != null) {
+      locks.removeIf(lock -> !own.getPredecessorIdsList().contains(lock.getAttemptId()));
+    } else {
+      boolean isShared = Records.isShared(entry.getChange());
+      locks.removeIf(
+          lock ->
+              lock.getAttemptId() == attemptId || (isShared && Records.isShared(lock.getChange())));
+    }
+    return locks;
+  }
+
+  /** Notes that a transaction has read the record of {@code row} and will not write. */
+  void recordDecline(LiveRow row) {
+    declinedTimestamps.put(row.getKey(), row.getRecord().getTimestamp());
+  }
+
+  /**
+   * Decides the vote, and stores the lock of a grant or an acknowledgement.
+   *
+   * @param hasOlderWaiter whether an older request that conflicts with this one is queued
+   */
+  Vote.Builder computeVote(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    Vote.Kind kind = classifyRequest(role, row, request, entry, hasOlderWaiter);
     Vote.Builder vote =
         Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
-    if (kind == Vote.Kind.LAGGING) {
-      listener.handleLag(row, change.getReplace().getExpectedVersion());
+    if (kind == Vote.Kind.ACKNOWLEDGED) {
+      storeLock(row, createLock(row, request, entry).build());
+    } else if (kind == Vote.Kind.GRANTED) {
+      Lock lock = grantLock(role, row, request, entry);
+      if (lock.getGrantTimestamp() > request.getTimestamp()) {
+        vote.setMinTimestamp(lock.getGrantTimestamp());
+      }
+      if (Records.isShared(entry.getChange())) {
+        describeSharedLocks(row, request, entry.getChange(), vote);
+      } else if (isRecordRead(entry)) {
+        describeRecord(row, listBlockingLocks(role, row, request.getAttemptId(), entry), vote);
+      }
     }
-    if (kind != Vote.Kind.GRANTED) {
-      return vote.build();
-    }
-    Lock lock = storeLock(role, row, request, entry);
-    if (lock.getGrantTimestamp() > request.getTimestamp()) {
-      vote.setMinTimestamp(lock.getGrantTimestamp());
-    }
-    if (!change.hasReplace()) {
-      vote.setBase(Escrow.describeBase(row.getRecord())).setContended(row.getLocks().size() > 1);
-    }
-    if (request.getCommitTimestamp() != 0) {
-      List<Claim> claims = Claims.listClaims(row, request, request.getCommitTimestamp());
-      vote.addAllClaims(
-              request.getExactClaims()
-                  ? claims
-                  : Claims.compactClaims(
-                      vote.getBase(), Escrow.createClaim(change).build(), claims))
-          .setFollowsUnreadyAppend(change.hasAppend() && Claims.followsUnreadyAppend(row, request))
-          .setBlocksOlderAttempt(
-              Iterables.any(
-                  waiters.getWaiters(row.getKey()), waiter -> isOlder(waiter.getRequest(), lock)));
-    }
-    return vote.build();
+    return vote;
   }
 
-  private Vote.Kind classifyRequest(Role role, LiveRow row, LockRequest request, Change change) {
-    Record record = row.getRecord();
-    long expectedVersion = change.getReplace().getExpectedVersion();
-    if (isStale(row, change)) {
-      return Records.isSuperseded(
-              record, expectedVersion, request.getAttemptId(), request.getTimestamp())
-          ? Vote.Kind.SUPERSEDED
-          : Vote.Kind.STALE;
+  private Vote.Kind classifyRequest(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    if (entry.getMode() == LockRequest.Mode.WRITE) {
+      // COMMIT may be chosen already, and then nothing may keep its writes from a quorum.
+      return Vote.Kind.ACKNOWLEDGED;
+    }
+    Change change = entry.getChange();
+    long version = row.getRecord().getVersion();
+    if (change.hasReplace() && version > change.getReplace().getExpectedVersion()) {
+      return Vote.Kind.STALE;
+    }
+    if (Ballots.isRecovery(row.getRegister(request.getAttemptId()).getPromisedBallot())) {
+      return Vote.Kind.RECOVERING;
     }
     if (role.isBelowLockWatermark(request.getTransactionId())) {
       return Vote.Kind.EXPIRED;
@@ -95,47 +133,109 @@ final class LockVoter {
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()) {
       return Vote.Kind.LATE;
     }
-    boolean isNew = row.getLock(request.getAttemptId()) == null;
-    if (context.store().isBacklogged()
-        || (isNew
-            && (context.rows().isFullOfLocks()
-                || (context.store().exceedsDiskLimit() && addsData(row, change))
-                || row.getLocks().size() >= MAX_SHARED_LOCK_COUNT))) {
+    if (isOverloaded(row, row.getLock(request.getAttemptId()), change)) {
       return Vote.Kind.OVERLOADED;
     }
-    if (change.hasReplace() && record.getVersion() < expectedVersion) {
+    if (entry.getMode() == LockRequest.Mode.UPGRADE) {
+      return Records.canReplace(row.getRecord(), change)
+          ? Vote.Kind.ACKNOWLEDGED
+          : Vote.Kind.LAGGING;
+    }
+    if (version < change.getReplace().getExpectedVersion()) {
       return Vote.Kind.LAGGING;
     }
-    Vote.Kind kind = Vote.Kind.GRANTED;
-    for (Lock holder : row.getLocks()) {
-      if (holder.getAttemptId() == request.getAttemptId()
-          || (!change.hasReplace() && !holder.getChange().hasReplace())) {
-        continue;
-      }
-      // Wait-die. A committed update waits for nobody, so anybody may wait for its fold.
-      if (holder.getCommitTimestamp() == 0 && !isOlder(request, holder)) {
-        return Vote.Kind.BLOCKED;
-      }
-      kind = Vote.Kind.WAITING;
+    if (findGrantedLock(role, row, request.getAttemptId()) != null) {
+      // Later locks never revoke a grant.
+      return Vote.Kind.GRANTED;
     }
-    if (kind == Vote.Kind.GRANTED && isNew && !change.hasReplace()) {
-      return escrow.classifyUpdate(row, request, change);
-    }
-    return kind;
+    return isRecordRead(entry)
+        ? classifyReadLock(row, request, hasOlderWaiter)
+        : classifyVote(role, row, request, entry, hasOlderWaiter);
   }
 
-  static boolean isStale(LiveRow row, Change change) {
-    return change.hasReplace()
-        && row.getRecord().getVersion() > change.getReplace().getExpectedVersion();
+  private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
+    int exclusiveCount =
+        Iterables.size(
+            Iterables.filter(row.getLocks(), lock -> !Records.isShared(lock.getChange())));
+    if (row.getLock(request.getAttemptId()) != null
+        || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
+      return Vote.Kind.GRANTED;
+    }
+    long timestamp = row.getRecord().getTimestamp();
+    if (declinedTimestamps.getOrDefault(row.getKey(), -1L) == timestamp
+        && timestamp >= request.getSnapshotTimestamp()) {
+      return Vote.Kind.DECLINED;
+    }
+    return request.getMayQueue() ? Vote.Kind.WAITING : Vote.Kind.DENIED;
+  }
+
+  private static Vote.Kind classifyVote(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    if (!listBlockingLocks(role, row, request.getAttemptId(), entry).isEmpty()) {
+      return Vote.Kind.WAITING;
+    }
+    if (row.getLock(request.getAttemptId()) != null) {
+      return Vote.Kind.GRANTED;
+    }
+    if (!Records.isShared(entry.getChange())) {
+      return hasOlderWaiter ? Vote.Kind.WAITING : Vote.Kind.GRANTED;
+    }
+    Claim own = Escrow.createClaim(entry.getChange()).build();
+    if (!hasOlderWaiter && Claims.fitsBesideOlderLocks(row, request, own)) {
+      return Vote.Kind.GRANTED;
+    }
+    if (!Escrow.permitsClaims(Claims.computeCommittedBase(row), ImmutableList.of(own))) {
+      return Vote.Kind.GUARD;
+    }
+    return request.getMayQueue() ? Vote.Kind.WAITING : Vote.Kind.ESCROW_FULL;
   }
 
   /** Deletions and their receipts pass the disk limit, because they are how users free space. */
-  private static boolean addsData(LiveRow row, Change change) {
-    return !Keys.isReceiptKey(row.getKey())
-        && (!change.hasReplace() || change.getReplace().hasValue());
+  private boolean isOverloaded(LiveRow row, @Nullable Lock own, Change change) {
+    boolean addsData =
+        (own == null || !own.hasChange())
+            && (Records.isShared(change) || change.getReplace().hasValue());
+    return context.store().isBacklogged()
+        || (addsData && context.store().exceedsDiskLimit())
+        || ((own == null || addsData)
+            && (context.rows().isFullOfLocks() || row.getLocks().size() >= MAX_LOCK_COUNT));
   }
 
-  private Lock storeLock(Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+  private Lock grantLock(Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    Lock.Builder lock = createLock(row, request, entry);
+    if (lock.getGrantEpoch() != role.getId().getEpoch()) {
+      // R6: a lock from a merge or an earlier epoch has not held this epoch's readers and rivals.
+      long floor =
+          Keys.isReceiptKey(row.getKey())
+              ? 0
+              : Math.max(
+                  context.readMarks().getMark(row.getPosition()),
+                  ReadService.findLatestTimestamp(row, request.getAttemptId()));
+      List<Lock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
+      checkState(
+          predecessors.isEmpty() || isRecordRead(entry),
+          "the vote for attempt %s passes another lock",
+          request.getAttemptId());
+      lock.setGrantEpoch(role.getId().getEpoch())
+          .setGrantTimestamp(Math.max(request.getTimestamp(), floor + 1))
+          .clearPredecessorIds()
+          .addAllPredecessorIds(Lists.transform(predecessors, Lock::getAttemptId));
+      if (isRecordRead(entry)) {
+        context.readMarks().raiseMark(row.getPosition(), request.getReadBound());
+      }
+    }
+    Lock granted = lock.build();
+    storeLock(row, granted);
+    return granted;
+  }
+
+  /** Returns the stored lock, or a new one, with what {@code entry} adds to it. */
+  private static Lock.Builder createLock(
+      LiveRow row, LockRequest request, LockRequest.Entry entry) {
     Lock stored = row.getLock(request.getAttemptId());
     Lock.Builder lock =
         stored != null
@@ -143,27 +243,64 @@ final class LockVoter {
             : Lock.newBuilder()
                 .setTransactionId(request.getTransactionId())
                 .setAttemptId(request.getAttemptId())
-                .setPriority(request.getPriority())
-                .setTimestamp(request.getTimestamp())
-                .setMaxTimestamp(request.getTimestamp())
-                .setChange(entry.getChange());
-    lock.setMaxTimestamp(Math.max(lock.getMaxTimestamp(), request.getCommitTimestamp()))
-        .setReady(lock.getReady() || entry.getReady());
-    if (lock.getGrantEpoch() != role.getId().getEpoch()) {
-      // R6: a lock from a merge or an earlier epoch has not held this epoch's readers.
-      long floor =
-          Math.max(
-              context.readMarks().getMark(row.getPosition()),
-              ReadService.findLatestTimestamp(row, request.getAttemptId()));
-      lock.setGrantEpoch(role.getId().getEpoch())
-          .setGrantTimestamp(Math.max(request.getTimestamp(), floor + 1));
+                .setPriority(request.getPriority());
+    lock.setTimestamp(Math.max(lock.getTimestamp(), request.getTimestamp()));
+    if (entry.hasChange()) {
+      lock.setChange(entry.getChange())
+          .setMaxTimestamp(
+              Longs.max(
+                  lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
+          .setReady(lock.getReady() || entry.getReady());
     }
-    Lock built = lock.build();
-    if (!built.equals(stored)) {
-      context.rows().putLock(row, built);
+    return lock;
+  }
+
+  private void storeLock(LiveRow row, Lock lock) {
+    if (Records.isObsolete(lock, row.getRecord())) {
+      context.rows().removeLock(row, lock.getAttemptId());
+    } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
+      context.rows().putLock(row, lock);
     }
-    listener.handleLock(
-        row, built, OwnerContext.clampRecoveryDelay(request.getRecoveryDelayMillis()));
-    return built;
+  }
+
+  private void describeRecord(LiveRow row, List<Lock> predecessors, Vote.Builder vote) {
+    Record.Builder record = row.getRecord().toBuilder().clearKey();
+    if (record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+      vote.setOmittedValueBytes(record.getValue().size());
+      record.clearValue();
+    }
+    vote.setRecord(record)
+        .setAgeMillis(
+            context.rows().getPinnedRows().getRecordAges().getAgeMillis(row.getPosition()))
+        .setExceedsDiskLimit(context.store().exceedsDiskLimit());
+    for (Lock lock : predecessors) {
+      vote.addPredecessors(
+          Vote.Predecessor.newBuilder()
+              .setLock(Records.describeLock(lock))
+              .addAllPositions(holders.getPositions(lock.getAttemptId())));
+    }
+  }
+
+  private static void describeSharedLocks(
+      LiveRow row, LockRequest request, Change change, Vote.Builder vote) {
+    List<Claim> claims = Claims.listClaims(row, request, request.getCommitTimestamp());
+    vote.setBase(Escrow.describeBase(row.getRecord())).setContended(!claims.isEmpty());
+    if (request.hasCommitTimestamp()) {
+      vote.addAllClaims(
+              request.getExactClaims()
+                  ? claims
+                  : Claims.compactClaims(
+                      vote.getBase(), Escrow.createClaim(change).build(), claims))
+          .setFollowsUnreadyAppend(change.hasAppend() && Claims.followsUnreadyAppend(row, request));
+    }
+  }
+
+  private static @Nullable Lock findGrantedLock(Role role, LiveRow row, long attemptId) {
+    Lock lock = row.getLock(attemptId);
+    return lock != null && lock.getGrantEpoch() == role.getId().getEpoch() ? lock : null;
+  }
+
+  static boolean isRecordRead(LockRequest.Entry entry) {
+    return entry.getMode() == LockRequest.Mode.READ && !Keys.isReceiptKey(entry.getKey());
   }
 }

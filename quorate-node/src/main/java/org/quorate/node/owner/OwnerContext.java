@@ -15,6 +15,7 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Receipt;
@@ -49,6 +50,11 @@ public record OwnerContext(
     this(peer, store, rows, readMarks, roles, gate, new BoundedMap<>(MAX_RECENT_DECISION_COUNT));
   }
 
+  /** Runs {@code task} once the messages that arrive within {@code delayMillis} are handled. */
+  Timer scheduleAfterBacklog(long delayMillis, Runnable task) {
+    return peer.schedule(delayMillis + peer.environment().load().getDelayMillis(), task);
+  }
+
   /** Limits the recovery delay that a coordinator asks for. */
   static int clampRecoveryDelay(int requestedMillis) {
     return Ints.constrainToRange(
@@ -77,7 +83,7 @@ public record OwnerContext(
     AttemptOutcome.Builder outcome =
         AttemptOutcome.newBuilder().setTransactionId(transactionId).setAttemptId(attemptId);
     if (isDeleted) {
-      return outcome.build();
+      return outcome.setExpired(true).build();
     }
     if (receipt.getVersion() == 0) {
       return outcome.setDecision(register.getChosen()).build();

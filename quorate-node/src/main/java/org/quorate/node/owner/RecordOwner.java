@@ -1,5 +1,7 @@
 package org.quorate.node.owner;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.CommittedRead;
+import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.wire.Activity;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
@@ -25,14 +28,17 @@ import org.quorate.protocol.wire.Record;
 /**
  * The owner of records: reads, locks, and the outcomes that end them.
  *
- * <p>R8: a lock ends only with its attempt's outcome or with a newer committed version. An overdue
- * lock only prompts a question to the decision owners.
+ * <p>R8: a lock ends only with its attempt's outcome, and after a COMMIT only once this owner has
+ * the new version. A write lock also ends with a newer version. An overdue lock only prompts a
+ * question to the decision owners.
  */
-public final class RecordOwner implements LockService.Listener {
+public final class RecordOwner {
   private static final int MIN_BULK_RECORD_COUNT = 32;
 
   /** A large lock request is probably still queued, and costs far less than a fetch per record. */
   private static final long BULK_FETCH_DELAY_MILLIS = 2_000;
+
+  private static final long MISSING_VERSION_RETRY_MILLIS = 5_000;
 
   private final OwnerContext context;
   private final ReadService reads;
@@ -40,9 +46,10 @@ public final class RecordOwner implements LockService.Listener {
   private final WriteBarriers barriers;
   private final ExportService exports;
   private final ValueCache values;
-  private final EscrowQueue escrow;
+  private final KeyQueues queues;
+  private final LockVoter voter;
   private final LockService locks;
-  private final OverdueLockMonitor monitor;
+  private final LockHolders holders;
   private final RecordRepairer repairer;
   private final DecisionOwner decisions;
   private final ActivityMeter activity = new ActivityMeter();
@@ -50,61 +57,56 @@ public final class RecordOwner implements LockService.Listener {
   /** Creates the record owner and the decision owner of a node. */
   public RecordOwner(OwnerContext context) {
     this.context = context;
-    reads = new ReadService(context);
+    queues = new KeyQueues(context);
+    holders = new LockHolders(context, this::applyOutcome);
+    reads = new ReadService(context, queues, holders);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer());
-    exports = new ExportService(context, barriers);
+    exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
-    escrow = new EscrowQueue(context);
-    locks = new LockService(context, escrow, this);
-    monitor = new OverdueLockMonitor(context, this::applyOutcome);
     repairer = new RecordRepairer(context);
     decisions = new DecisionOwner(context, this::applyOutcome);
+    voter = new LockVoter(context, holders);
+    locks = new LockService(context, queues, holders, voter, repairer, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.roles().addListener(this::handleRoleChange);
   }
 
   /** Watches the stored locks, whose IDs need a receipt even if this node has been replaced. */
   public void start() {
-    context.rows().getPendingRows(0, Shards.POSITION_LIMIT).forEach(this::watchUndecidedLocks);
+    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
+      decisions.getAcceptor().migrateRegisters(row);
+      watchUndecidedLocks(row);
+    }
   }
 
-  /** Handles {@code message} and returns true if it is a request to an owner. */
-  public boolean handleMessage(Peer sender, Message message) {
-    boolean isReply = message.getRequestId() != 0;
-    switch (message.getBodyCase()) {
-      case READ_REQUEST -> reads.handleRequest(sender, message);
-      case PIN_REQUEST -> exports.handlePinRequest(sender, message);
-      case SCAN_REQUEST -> exports.handleScanRequest(sender, message);
-      case WATCH_REQUEST -> watches.handleRequest(sender, message);
-      case BARRIER_REQUEST -> barriers.handleRequest(message.getBarrierRequest());
-      case LOCK_REQUEST -> {
-        LockRequest request = message.getLockRequest();
-        LockService.checkRequest(request);
-        barriers.runAfterBarriers(
-            message,
-            Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),
-            request.getTimestamp(),
-            request.getCommitTimestamp(),
-            () -> handleLockRequest(sender, message));
-      }
-      case ESCROW_REQUEST -> escrow.handleRequest(sender, message);
-      case VALUE_OFFER -> values.handleOffer(sender, message);
-      case VALUE_REQUEST -> values.handleValueRequest(sender, message);
-      case FETCH_REQUEST -> repairer.handleFetchRequest(sender, message);
-      case REPAIR -> repairer.handleRepair(message.getRepair());
-      case ATTEMPT_OUTCOME -> {
-        if (isReply) {
-          return false;
-        }
-        decisions.handleOutcomeSender(sender, message.getAttemptOutcome());
-        applyOutcome(message.getAttemptOutcome());
-      }
-      default -> {
-        return decisions.handleMessage(sender, message);
-      }
-    }
-    return true;
+  /** Returns the handler of each kind of message that an owner receives. */
+  public Map<Message.BodyCase, MessageHandler> getHandlers() {
+    return ImmutableMap.<Message.BodyCase, MessageHandler>builder()
+        .put(Message.BodyCase.LOCK_REQUEST, this::admitLockRequest)
+        .put(
+            Message.BodyCase.BARRIER_REQUEST,
+            (sender, message) -> barriers.handleRequest(message.getBarrierRequest()))
+        .put(Message.BodyCase.ACKNOWLEDGEMENT_REQUEST, holders::handleAcknowledgementRequest)
+        .put(
+            Message.BodyCase.OUTCOME_ANNOUNCEMENT,
+            (sender, message) -> applyOutcome(message.getOutcomeAnnouncement()))
+        .put(Message.BodyCase.PROGRESS, decisions::handleProgress)
+        .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
+        .put(Message.BodyCase.VOTE_COPY, decisions::handleVoteCopy)
+        .put(Message.BodyCase.REGISTER_COPY, decisions::handleRegisterCopy)
+        .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
+        .put(Message.BodyCase.READ_REQUEST, reads::handleRequest)
+        .put(Message.BodyCase.PIN_REQUEST, exports::handlePinRequest)
+        .put(Message.BodyCase.SCAN_REQUEST, exports::handleScanRequest)
+        .put(Message.BodyCase.WATCH_REQUEST, watches::handleRequest)
+        .put(Message.BodyCase.FETCH_REQUEST, repairer::handleFetchRequest)
+        .put(Message.BodyCase.VALUE_OFFER, values::handleOffer)
+        .put(Message.BodyCase.VALUE_REQUEST, values::handleValueRequest)
+        .put(
+            Message.BodyCase.REPAIR,
+            (sender, message) -> repairer.handleRepair(message.getRepair()))
+        .buildOrThrow();
   }
 
   /** Returns how many locks in this node's active shards are undecided or not folded. */
@@ -123,21 +125,16 @@ public final class RecordOwner implements LockService.Listener {
     return activity.getActivity(context.peer().clock().getMillis());
   }
 
-  @Override
-  public void handleLock(LiveRow row, Lock lock, int recoveryDelayMillis) {
-    // The decision owners start recovery after one delay and then tell the voters they know.
-    monitor.watchLock(row.getKey(), lock, recoveryDelayMillis * 5L / 4);
-    reads.handleLock(row, lock);
-    if (Keys.isReceiptKey(row.getKey())) {
-      decisions.handleReceiptLock(row, lock, recoveryDelayMillis);
-    }
-  }
-
-  @Override
-  public void handleLag(LiveRow row, long version) {
-    // If this owner holds the lock of the missing commit, its outcome is usually on the way.
-    long delayMillis = row.getLocks().isEmpty() ? 0 : context.peer().getSlowRoundTripMillis() / 4;
-    repairer.fetchRecord(row.getKey(), version, 0, delayMillis);
+  private void admitLockRequest(Peer sender, Message message) {
+    LockRequest request = message.getLockRequest();
+    LockService.checkRequest(request);
+    holders.observeRequest(request);
+    barriers.runAfterBarriers(
+        message,
+        Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),
+        holders.getStartTimestamp(request),
+        Math.max(request.getTimestamp(), request.getCommitTimestamp()),
+        () -> handleLockRequest(sender, message));
   }
 
   private void handleLockRequest(Peer sender, Message received) {
@@ -156,14 +153,7 @@ public final class RecordOwner implements LockService.Listener {
     if (decision != null && Records.isCommit(decision)) {
       applyLateRequest(request, decision.getCommitTimestamp());
     }
-    if (monitor.exceedsSenderLimit(sender, request.getAttemptId())) {
-      locks.refuseRequest(sender, message);
-    } else {
-      locks.handleRequest(sender, message);
-      monitor.chargeSender(sender, request.getAttemptId());
-      monitor.recordBackups(request);
-      decisions.recordBackups(request);
-    }
+    locks.handleRequest(sender, message);
   }
 
   /** Applies the writes of a request that its own COMMIT has overtaken, which saves their fetch. */
@@ -171,7 +161,7 @@ public final class RecordOwner implements LockService.Listener {
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
       Record record = context.rows().getRow(entry.getKey()).getRecord();
-      if (change.hasReplace() && change.getReplace().getExpectedVersion() == record.getVersion()) {
+      if (change.hasReplace() && Records.canReplace(record, change)) {
         Lock lock =
             Lock.newBuilder().setAttemptId(request.getAttemptId()).setChange(change).build();
         repairer.mergeOwnedRecord(Records.applyLock(record, lock, commitTimestamp));
@@ -182,8 +172,8 @@ public final class RecordOwner implements LockService.Listener {
   private void applyOutcome(AttemptOutcome outcome) {
     ByteString receiptKey = OwnerContext.toReceiptKey(outcome.getTransactionId());
     long attemptId = outcome.getAttemptId();
-    long heldMillis = monitor.getHeldMillis(attemptId);
-    List<ByteString> lockedKeys = monitor.removeAttempt(attemptId);
+    long heldMillis = holders.getHeldMillis(attemptId);
+    List<ByteString> lockedKeys = holders.removeAttempt(attemptId);
     if (!outcome.hasDecision()) {
       lockedKeys.forEach(key -> dropExpiredLock(key, attemptId));
       decisions.finishAttempt(outcome);
@@ -193,6 +183,9 @@ public final class RecordOwner implements LockService.Listener {
     boolean isNew = context.recentDecisions().put(attemptId, decision) == null;
     if (isNew && Records.isCommit(decision)) {
       measureCommit(lockedKeys, attemptId, heldMillis);
+    }
+    if (outcome.getDeclined()) {
+      lockedKeys.forEach(key -> voter.recordDecline(context.rows().getRow(key)));
     }
     Map<ByteString, AttemptOutcome.Entry> entries = new LinkedHashMap<>();
     lockedKeys.forEach(key -> entries.put(key, AttemptOutcome.Entry.getDefaultInstance()));
@@ -211,7 +204,7 @@ public final class RecordOwner implements LockService.Listener {
             : context.peer().getSlowRoundTripMillis() / 2;
     entries.forEach(
         (key, entry) -> {
-          locks.removeWaiter(key, attemptId);
+          queues.removeWaiter(key, attemptId);
           if (context.roles().findLatestRole(context.rows().getPosition(key)) != null) {
             applyDecision(context.rows().getRow(key), attemptId, decision, entry, fetchDelayMillis);
           }
@@ -228,7 +221,7 @@ public final class RecordOwner implements LockService.Listener {
       LiveRow row = context.rows().getRow(key);
       Lock lock = row.getLock(attemptId);
       Role role = context.roles().findLatestRole(row.getPosition());
-      if (lock != null && role != null && !isAbortedReceipt(lock)) {
+      if (lock != null && lock.hasChange() && role != null && !isAbortedReceipt(lock)) {
         activity.recordTransaction(nowMillis, role.getShard(), heldMillis);
         context.peer().countEvent("commits_as_decision_owner");
       }
@@ -252,8 +245,12 @@ public final class RecordOwner implements LockService.Listener {
     Record record = row.getRecord();
     if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
       rows.removeLock(row, attemptId);
-    } else if (lock == null) {
+    } else if (lock == null || !lock.hasChange()) {
       repairer.fetchRecord(row.getKey(), 0, timestamp, fetchDelayMillis);
+      if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
+        // The read lock stays, or this owner would grant the old version to the next attempt.
+        holders.watchLock(row.getKey(), lock, MISSING_VERSION_RETRY_MILLIS);
+      }
     } else if (lock.getChange().hasReplace()
         || (entry.hasBaseVersion() && entry.getBaseVersion() == record.getVersion())) {
       rows.removeLock(row, attemptId);
@@ -297,6 +294,7 @@ public final class RecordOwner implements LockService.Listener {
     if (context.roles().findActiveRole(row.getPosition()) == null) {
       return;
     }
+    removeAppliedLocks(row);
     watchUndecidedLocks(row);
     repairer.scheduleFold(row);
     if (Keys.isReceiptKey(row.getKey())) {
@@ -305,21 +303,31 @@ public final class RecordOwner implements LockService.Listener {
     releaseRow(row);
   }
 
+  /** Ends the read locks that have only waited for the version that their attempt committed. */
+  private void removeAppliedLocks(LiveRow row) {
+    for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
+      Decision decision = context.recentDecisions().get(lock.getAttemptId());
+      if (decision != null
+          && !lock.hasChange()
+          && decision.getCommitTimestamp() <= row.getRecord().getTimestamp()) {
+        context.rows().removeLock(row, lock.getAttemptId());
+        holders.removeLock(lock.getAttemptId(), row.getKey());
+      }
+    }
+  }
+
   private void watchUndecidedLocks(LiveRow row) {
     for (Lock lock : row.getLocks()) {
       if (lock.getCommitTimestamp() == 0) {
         boolean isDecided = context.recentDecisions().containsKey(lock.getAttemptId());
-        monitor.watchLock(
+        holders.watchLock(
             row.getKey(), lock, isDecided ? 0 : OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS / 2);
       }
     }
   }
 
-  /** Held reads go first, so that a stream of locks cannot starve them. */
   private void releaseRow(LiveRow row) {
-    reads.releaseReads(row);
+    queues.retryWaiters(row);
     watches.notifyWatchers(row);
-    locks.recheckWaiters(row);
-    escrow.answerWaiters(row);
   }
 }

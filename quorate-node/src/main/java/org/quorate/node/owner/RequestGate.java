@@ -107,7 +107,7 @@ public final class RequestGate {
       case LOCK_REQUEST ->
           Iterables.any(
               message.getLockRequest().getEntriesList(), entry -> isRecordKey.test(entry.getKey()));
-      case ESCROW_REQUEST, WATCH_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
+      case WATCH_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
       default -> false;
     };
   }

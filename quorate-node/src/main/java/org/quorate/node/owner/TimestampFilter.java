@@ -1,5 +1,6 @@
 package org.quorate.node.owner;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.NetworkClock;
@@ -67,9 +68,12 @@ public final class TimestampFilter {
       case READ_REQUEST -> message.getReadRequest().getTimestamp();
       case PIN_REQUEST -> message.getPinRequest().getTimestamp();
       case LOCK_REQUEST ->
-          Math.max(
+          Longs.max(
               message.getLockRequest().getTimestamp(),
+              message.getLockRequest().getReadBound(),
               message.getLockRequest().getCommitTimestamp());
+      case REGISTER_REQUEST ->
+          message.getRegisterRequest().getProposal().getDecision().getCommitTimestamp();
       case REPAIR ->
           message.getRepair().getRecordsList().stream()
               .mapToLong(Record::getTimestamp)

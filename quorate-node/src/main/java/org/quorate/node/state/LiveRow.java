@@ -73,7 +73,7 @@ public final class LiveRow {
   public Row toRow() {
     Row.Builder row = Row.newBuilder().setRecord(record).addAllRegisters(registers.values());
     for (Lock lock : locks.values()) {
-      row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp());
+      row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp().clearPredecessorIds());
     }
     return row.build();
   }

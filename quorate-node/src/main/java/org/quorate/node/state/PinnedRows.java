@@ -227,7 +227,12 @@ public final class PinnedRows {
     Row.Builder row = Row.newBuilder().setRecord(record);
     for (Lock lock : locks) {
       if (Math.max(lock.getTimestamp(), lock.getCommitTimestamp()) <= pin.timestamp()) {
-        row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp().clearMaxTimestamp());
+        row.addLocks(
+            lock.toBuilder()
+                .clearGrantEpoch()
+                .clearGrantTimestamp()
+                .clearPredecessorIds()
+                .clearMaxTimestamp());
       }
     }
     return row.build();

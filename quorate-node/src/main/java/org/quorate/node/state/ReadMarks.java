@@ -21,6 +21,7 @@ public final class ReadMarks {
   private final Map<Long, Long> marksByPosition = new LinkedHashMap<>(16, 0.75f, true);
   private final long boundAtStart;
   private long floor;
+  private long raisedFloor;
   private long highestMark;
   private long writtenBound;
   private long durableBound;
@@ -43,6 +44,11 @@ public final class ReadMarks {
     return boundAtStart;
   }
 
+  /** Returns an upper bound of the exports' timestamps, in this epoch and earlier ones. */
+  public long getRaisedFloor() {
+    return raisedFloor;
+  }
+
   /** Returns the highest mark of any key. */
   public long getHighestMark() {
     return highestMark;
@@ -61,6 +67,7 @@ public final class ReadMarks {
 
   /** Raises the mark of every key, as when another owner's marks are merged. */
   public void raiseFloor(long timestamp) {
+    raisedFloor = Math.max(raisedFloor, timestamp);
     floor = Math.max(floor, timestamp);
     extendBound(timestamp);
   }
@@ -72,6 +79,7 @@ public final class ReadMarks {
 
   /** Restores the marks of earlier incarnations, before this node resumes one of their roles. */
   public void restoreMarks() {
+    raisedFloor = Math.max(raisedFloor, boundAtStart);
     floor = Math.max(floor, boundAtStart);
     highestMark = Math.max(highestMark, floor);
   }

@@ -244,6 +244,9 @@ public final class RowStore {
                 .setCommitTimestamp(
                     Math.max(local.getCommitTimestamp(), source.getCommitTimestamp()))
                 .build();
+    if (source.hasChange() && !merged.hasChange()) {
+      merged = merged.toBuilder().setChange(source.getChange()).build();
+    }
     if (Records.isObsolete(merged, row.record)) {
       removeLock(row, merged.getAttemptId());
     } else if (!merged.equals(local)) {
@@ -255,10 +258,20 @@ public final class RowStore {
     Register local = row.getRegister(source.getAttemptId());
     Register.Builder merged =
         local.toBuilder()
-            .setPromisedBallot(Math.max(local.getPromisedBallot(), source.getPromisedBallot()));
+            .setPromisedBallot(Math.max(local.getPromisedBallot(), source.getPromisedBallot()))
+            .setAcceptedEpoch(Math.max(local.getAcceptedEpoch(), source.getAcceptedEpoch()))
+            .setEmptyEpoch(Math.max(local.getEmptyEpoch(), source.getEmptyEpoch()));
     if (source.hasAccepted()
         && (!local.hasAccepted() || source.getAcceptedBallot() > local.getAcceptedBallot())) {
-      merged.setAcceptedBallot(source.getAcceptedBallot()).setAccepted(source.getAccepted());
+      merged
+          .setAcceptedBallot(source.getAcceptedBallot())
+          .setAccepted(source.getAccepted())
+          .clearWrites()
+          .addAllWrites(source.getWritesList());
+    }
+    if (merged.getAcceptedEpoch() < merged.getEmptyEpoch()) {
+      // A former owner's disk can hold an accept that a later epoch has proven ABANDON without.
+      merged.clearAccepted().clearAcceptedBallot().clearWrites();
     }
     if (source.hasChosen()) {
       merged.setChosen(source.getChosen());

@@ -70,6 +70,7 @@ final class PageRead {
   private final Map<Long, Decision> decisionsByAttempt = new HashMap<>();
   private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>();
   private long pageEnd;
+  private int rescanCount;
 
   PageRead(
       PeerContext context,
@@ -295,22 +296,45 @@ final class PageRead {
   }
 
   private void finishPage() {
-    locksByKey.forEach(
-        (key, locks) -> {
-          List<Lock> committed = new ArrayList<>();
-          for (Lock lock : locks) {
-            Decision decision = requireNonNull(decisionsByAttempt.get(lock.getAttemptId()));
-            if (Records.isCommit(decision)
-                && decision.getCommitTimestamp() <= pin.getRequest().getTimestamp()) {
-              committed.add(
-                  lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()).build());
-            }
-          }
-          recordsByKey.put(
-              key, Records.foldUpdates(requireNonNull(recordsByKey.get(key)), committed));
-        });
-    recordsByKey.values().removeIf(record -> record.getVersion() == 0);
-    listener.handlePage(ImmutableList.copyOf(recordsByKey.values()), pageEnd);
+    Map<ByteString, Record> page = new LinkedHashMap<>(recordsByKey);
+    for (Map.Entry<ByteString, List<Lock>> entry : locksByKey.entrySet()) {
+      Record record = requireNonNull(page.get(entry.getKey()));
+      Map<Long, Lock> commitsByAttempt = new HashMap<>();
+      for (Lock lock : entry.getValue()) {
+        Decision decision = requireNonNull(decisionsByAttempt.get(lock.getAttemptId()));
+        if (decision.getCommitTimestamp() > record.getTimestamp()
+            && decision.getCommitTimestamp() <= pin.getRequest().getTimestamp()) {
+          commitsByAttempt.merge(
+              lock.getAttemptId(),
+              lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()).build(),
+              (first, second) -> first.hasChange() ? first : second);
+        }
+      }
+      if (!Iterables.all(commitsByAttempt.values(), Lock::hasChange)) {
+        scanAgain();
+        return;
+      }
+      page.put(entry.getKey(), Records.foldUpdates(record, commitsByAttempt.values()));
+    }
+    page.values().removeIf(record -> record.getVersion() == 0);
+    listener.handlePage(ImmutableList.copyOf(page.values()), pageEnd);
+  }
+
+  /** The scan saw only the read lock of a commit. Its change has reached a quorum since. */
+  private void scanAgain() {
+    if (++rescanCount > pin.getOwners().size()) {
+      fail("no owner of the snapshot has the value of a commit");
+      return;
+    }
+    context.countEvent("export_pages_rescanned");
+    pin.demoteOwner(pin.getOwners().get(0));
+    askedOwners.clear();
+    answeredOwners.clear();
+    replies.clear();
+    recordsByKey.clear();
+    locksByKey.clear();
+    pageEnd = end;
+    start();
   }
 
   private void fail(String problem) {

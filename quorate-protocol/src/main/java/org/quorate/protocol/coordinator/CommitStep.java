@@ -6,7 +6,7 @@ public enum CommitStep {
   SENDING_LOCKS,
   /** The attempt has passed its first lock requests to the network. */
   SENT_LOCKS,
-  /** The attempt has sent its next step: a proposal, a confirmation round or its outcome. */
+  /** The attempt has sent its next step: its changes, a proposal, a confirmation or its release. */
   SENT_NEXT_STEP,
   /** A shard answered this transaction in two different epochs. */
   SPANNED_EPOCHS

@@ -3,47 +3,59 @@ package org.quorate.protocol.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.RegisterReply;
 
-/** Asks the decision owners for an attempt's outcome until one of them knows it. */
-public final class OutcomeQuery extends QuorumCall<AttemptOutcome> {
+/** Subscribes to an attempt's outcome until an owner reports it or the replies prove it. */
+public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   /** The owners answer only after their recovery, and a node has few round-trip samples. */
   private static final long MIN_FALLBACK_DELAY_MILLIS = 2_000;
 
+  private static final int EXPECTED_REPLY_BYTES = 400;
+
   private final OutcomeRequest request;
+  private final OutcomeProof proof;
   private final Consumer<AttemptOutcome> callback;
 
-  /** Creates a query that sends {@code request} with the epoch of its route. */
+  /** Creates a query that sends {@code request} to the decision owners. */
   public OutcomeQuery(
       PeerContext context, OutcomeRequest request, Consumer<AttemptOutcome> callback) {
+    this(context, request, new OutcomeProof(), callback);
+  }
+
+  OutcomeQuery(
+      PeerContext context,
+      OutcomeRequest request,
+      OutcomeProof proof,
+      Consumer<AttemptOutcome> callback) {
     super(
-        context, ImmutableList.of(Keys.getReceiptKey(request.getTransactionId())), outcome -> true);
+        context, ImmutableList.of(Keys.getReceiptKey(request.getTransactionId())), reply -> false);
     this.request = request;
+    this.proof = proof;
     this.callback = callback;
   }
 
   /**
-   * Asks {@code likelyOwners} at once, and starts the query only if they do not answer. In a large
+   * Asks {@code learner} at once, and starts the query only if it does not answer. In a large
    * network, that spares a node the lookup of a route that it would use once.
    */
-  public void startThrough(List<Peer> likelyOwners) {
-    if (likelyOwners.isEmpty()) {
-      start();
-      return;
-    }
-    for (int index = 0; index < likelyOwners.size(); index++) {
-      // The epoch 0 makes one owner attach its route, in case the query has to start.
-      OutcomeRequest.Builder body = request.toBuilder().setEpoch(index == 0 ? 0 : Long.MAX_VALUE);
-      context.send(
-          likelyOwners.get(index),
-          Message.newBuilder().setRequestId(getRequestId()).setOutcomeRequest(body));
-    }
+  public void startThrough(Peer learner) {
+    context.send(
+        learner,
+        Message.newBuilder()
+            .setRequestId(getRequestId())
+            .setOutcomeRequest(request.toBuilder().setEpoch(Long.MAX_VALUE)));
     context.schedule(
         Math.max(2 * context.getSlowRoundTripMillis(), MIN_FALLBACK_DELAY_MILLIS),
         () -> {
@@ -53,15 +65,58 @@ public final class OutcomeQuery extends QuorumCall<AttemptOutcome> {
         });
   }
 
+  /**
+   * Asks the owners of {@code positions} for their acknowledgements, once and only by cached
+   * routes. Without them the outcome comes from the learner, one network delay later.
+   */
+  void requestAcknowledgements(List<Long> positions) {
+    Set<Peer> owners = new LinkedHashSet<>();
+    for (long position : positions) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route == null) {
+        return;
+      }
+      owners.addAll(route.owners());
+    }
+    Message message =
+        Message.newBuilder()
+            .setRequestId(getRequestId())
+            .setAcknowledgementRequest(request)
+            .build();
+    owners.forEach(
+        owner -> context.environment().network().send(owner, message, EXPECTED_REPLY_BYTES));
+  }
+
   @Override
-  protected Message.Builder buildRequest(List<Target<AttemptOutcome>> owned) {
+  protected Message.Builder buildRequest(List<Target<RegisterReply>> owned) {
     return Message.newBuilder()
         .setOutcomeRequest(request.toBuilder().setEpoch(owned.get(0).getEpoch()));
   }
 
   @Override
+  protected int estimateReplyBytes(List<Target<RegisterReply>> owned) {
+    return request.hasEvidenceCopyCount() ? EXPECTED_REPLY_BYTES : 0;
+  }
+
+  @Override
   protected void handleReply(Peer sender, Message reply) {
-    AttemptOutcome outcome = reply.getAttemptOutcome();
+    if (reply.hasOutcomeReply()) {
+      finish(reply.getOutcomeReply());
+      return;
+    }
+    if (reply.hasRegisterReply()) {
+      RegisterReply evidence = reply.getRegisterReply();
+      addReply(getTargets().iterator().next(), evidence.getVoter(), evidence);
+      proof.addRegisterReply(evidence);
+    }
+    reply.getVotes().getVotesList().forEach(proof::addVote);
+    Decision decision = proof.findDecision();
+    if (decision != null) {
+      finish(Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision));
+    }
+  }
+
+  private void finish(AttemptOutcome outcome) {
     checkArgument(
         outcome.getAttemptId() == request.getAttemptId(),
         "outcome of attempt %s",

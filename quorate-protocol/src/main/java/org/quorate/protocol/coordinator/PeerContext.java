@@ -23,6 +23,8 @@ public record PeerContext(
     NetworkClock clock,
     ObjLongConsumer<ByteString> epochObserver) {
 
+  private static final long MIN_WIDE_AREA_ROUND_TRIP_MILLIS = 50;
+
   /** Creates a context with no observer. */
   public PeerContext(
       Environment environment,
@@ -56,6 +58,16 @@ public record PeerContext(
     if (copyCount > 1) {
       schedule(1, () -> sendCopies(peer, message, copyCount - 1));
     }
+  }
+
+  /**
+   * Returns how many copies of an urgent message to send. A local network has too little loss and
+   * jitter for a second one to gain anything, and an overloaded one has no room for it.
+   */
+  int getCopyCount() {
+    boolean isWideArea =
+        requester.getRoundTrip().getMeanMillis() >= MIN_WIDE_AREA_ROUND_TRIP_MILLIS;
+    return isWideArea && !requester.hasRecentOverload() ? 2 : 1;
   }
 
   /** Sends {@code reply} under the ID of {@code request}. */

@@ -115,6 +115,11 @@ public abstract class QuorumCall<T> {
     return 0;
   }
 
+  /** Returns how long to wait for the replies to the latest transmission. */
+  protected long computeRetransmitMillis() {
+    return context.requester().getRetransmitMillis(sendCount);
+  }
+
   /** Runs before each retransmission. */
   protected void handleTimeout() {}
 
@@ -204,6 +209,16 @@ public abstract class QuorumCall<T> {
     return quorumCount == targets.size();
   }
 
+  /** Returns whether {@code owner} has rejected a request as overloaded. */
+  final boolean isRejectedBy(Peer owner) {
+    return rejections.hasRejection(owner);
+  }
+
+  /** Returns the time since the first requests. */
+  protected final long getElapsedMillis() {
+    return context.getMonotonicMillis() - startMillis;
+  }
+
   /** Returns how many times the requests were sent. */
   protected final int getSendCount() {
     return sendCount;
@@ -269,7 +284,7 @@ public abstract class QuorumCall<T> {
 
   private void transmit() {
     sendCount++;
-    timer = context.schedule(context.requester().getRetransmitMillis(sendCount), this::retransmit);
+    timer = context.schedule(computeRetransmitMillis(), this::retransmit);
     sendRequests(/* onlyRerouted= */ false);
   }
 

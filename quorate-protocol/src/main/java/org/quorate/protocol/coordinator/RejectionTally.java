@@ -23,6 +23,10 @@ final class RejectionTally {
         : rejectionsByOwner.size();
   }
 
+  boolean hasRejection(Peer owner) {
+    return rejectionsByOwner.containsKey(owner.publicKey());
+  }
+
   /** Returns whether a majority of the owners of {@code target} has sent only rejections. */
   boolean isRejected(QuorumCall.Target<?> target, boolean requiresSustained) {
     List<Peer> owners = target.getOwners();

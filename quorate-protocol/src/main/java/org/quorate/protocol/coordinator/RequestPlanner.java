@@ -2,6 +2,8 @@ package org.quorate.protocol.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -9,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalKind;
@@ -25,29 +28,36 @@ import org.quorate.protocol.wire.Record;
 final class RequestPlanner {
   private RequestPlanner() {}
 
-  /**
-   * Returns the keys that have to be read before {@code request} can be locked.
-   *
-   * @param checksVersions whether the request's expected versions are in doubt
-   * @param doubtedKeys the keys whose guards are in doubt
-   */
-  static Set<ByteString> findKeysToRead(
-      TransactionRequest request, boolean checksVersions, Set<ByteString> doubtedKeys) {
-    Set<ByteString> keys = new LinkedHashSet<>();
-    request
-        .getWrites()
-        .forEach(
-            (key, write) -> {
-              boolean isExpected = request.getExpectedVersions().containsKey(key);
-              ByteString encoded = Keys.encodeKey(key);
-              if (isGuarded(write) ? isExpected || doubtedKeys.contains(encoded) : !isExpected) {
-                keys.add(encoded);
-              }
-            });
-    if (checksVersions) {
-      request.getExpectedVersions().keySet().forEach(key -> keys.add(Keys.encodeKey(key)));
+  /** Returns the keys whose versions or values {@code request} needs. */
+  static Set<ByteString> findKeysToRead(TransactionRequest request) {
+    return selectKeys(
+        request,
+        (key, write) -> isGuarded(write) == request.getExpectedVersions().containsKey(key));
+  }
+
+  /** Returns the keys of guarded updates with an expected version, which need the value. */
+  static Set<ByteString> findKeysToUpdateLocally(TransactionRequest request) {
+    return selectKeys(
+        request,
+        (key, write) -> isGuarded(write) && request.getExpectedVersions().containsKey(key));
+  }
+
+  /** Returns the change of {@code key}, which has not been read, or null if it needs a read. */
+  static @Nullable Change findVotedChange(TransactionRequest request, ByteString key) {
+    String name = Keys.decodeKey(key);
+    Write write = request.getWrites().get(name);
+    Long version = request.getExpectedVersions().get(name);
+    if (findKeysToRead(request).contains(key) || (write == null && version == null)) {
+      return null;
     }
-    return keys;
+    TransactionRequest.Builder part = TransactionRequest.newBuilder();
+    if (write != null) {
+      part.write(name, write);
+    }
+    if (version != null) {
+      part.expect(name, version);
+    }
+    return createChanges(part.build(), ImmutableSet.of(), ImmutableMap.of()).get(key);
   }
 
   /** Describes an expected version of {@code request} that {@code records} contradict, or null. */
@@ -149,6 +159,17 @@ final class RequestPlanner {
     return Change.newBuilder()
         .setReplace(expectVersion(0).setValue(receipt.build().toByteString()))
         .build();
+  }
+
+  private static Set<ByteString> selectKeys(
+      TransactionRequest request, BiPredicate<String, Write> predicate) {
+    Set<ByteString> keys = new LinkedHashSet<>();
+    for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
+      if (predicate.test(entry.getKey(), entry.getValue())) {
+        keys.add(Keys.encodeKey(entry.getKey()));
+      }
+    }
+    return keys;
   }
 
   private static Change.Replace.Builder expectVersion(long version) {

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
@@ -26,6 +23,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
@@ -46,9 +44,7 @@ public final class SnapshotRead {
 
   private final PeerContext context;
   private final Collection<ByteString> keys;
-  private final LockResolver locks;
-  private long ignoredAttemptId;
-  private BooleanSupplier mayIgnoredAttemptCommit = () -> false;
+  private final OutcomeSubscriptions locks;
   private final Consumer<@Nullable Map<ByteString, Record>> callback;
 
   /** The latest timestamps reported so far, for each key that no quorum has answered yet. */
@@ -65,11 +61,7 @@ public final class SnapshotRead {
   /** True if repairs carry even large values, because this peer is an owner that folds updates. */
   private boolean isFold;
 
-  private Set<ByteString> updateKeys = ImmutableSet.of();
-  private ReadRequest.Admission admission = ReadRequest.Admission.getDefaultInstance();
-  private @Nullable ByteString contendedKey;
   private int sheddingRank = SheddingRanks.EXEMPT;
-  private boolean isShed;
   private int maxValueBytes = Integer.MAX_VALUE;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
@@ -80,26 +72,11 @@ public final class SnapshotRead {
     this.context = context;
     this.keys = keys;
     this.locks =
-        new LockResolver(context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
+        new OutcomeSubscriptions(
+            context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
     this.callback = callback;
     this.ages = new VersionAges(context);
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
-  }
-
-  /**
-   * Makes the read pass the locks of {@code attemptId}. The result is then a snapshot only if that
-   * attempt does not commit. While it {@code mayCommit}, a fold could name a version that never
-   * exists, so a read that would need one ends as unavailable.
-   */
-  void ignoreAttempt(long attemptId, BooleanSupplier mayCommit) {
-    ignoredAttemptId = attemptId;
-    mayIgnoredAttemptCommit = mayCommit;
-  }
-
-  /** Submits the reads of {@code keysToUpdate} to their owners' admission control. */
-  void requestAdmission(Set<ByteString> keysToUpdate, ReadRequest.Admission terms) {
-    updateKeys = keysToUpdate;
-    admission = terms;
   }
 
   /** Makes the read end with no records in place of downloading a value over {@code byteCount}. */
@@ -110,35 +87,6 @@ public final class SnapshotRead {
   /** Lets overloaded owners reject this read, unless {@code rank} is exempt. */
   void setSheddingRank(int rank) {
     sheddingRank = rank;
-  }
-
-  /** Returns whether this read has failed because its owners are overloaded. */
-  boolean isShed() {
-    return isShed;
-  }
-
-  /** Returns a key whose owners have queued or rejected this read, or null. */
-  @Nullable ByteString getContendedKey() {
-    return contendedKey;
-  }
-
-  /** Gives up this reader's turn, or its place in the queue, at a contended key. */
-  void releaseAdmission() {
-    if (contendedKey == null || round == null) {
-      return;
-    }
-    QuorumCall.Target<ReadReply.Entry> target = round.getTarget(contendedKey);
-    ReadRequest.Builder request =
-        ReadRequest.newBuilder()
-            .setAdmission(admission.toBuilder().setRelease(true))
-            .addEntries(
-                ReadRequest.Entry.newBuilder().setKey(contendedKey).setEpoch(target.getEpoch()));
-    for (int index = 0; index < target.getOwners().size(); index++) {
-      ReadReply.Entry reply = target.getTally().getReply(target.getEpoch(), index);
-      if (reply != null && reply.getQueuePosition() >= 0) {
-        context.send(target.getOwners().get(index), Message.newBuilder().setReadRequest(request));
-      }
-    }
   }
 
   /** Starts a read that reflects every commit acknowledged so far. */
@@ -152,10 +100,7 @@ public final class SnapshotRead {
     for (ByteString key : keys) {
       freshnessTallies.put(key, new QuorumTally<>(timestamp -> true));
     }
-    // A writer needs the versions of attempts that have just started, whose timestamps lie ahead.
-    long leadMillis =
-        updateKeys.isEmpty() ? 0 : context.requester().getRoundTrip().getMeanMillis() / 3;
-    startAt(Math.max(minTimestamp, context.clock().getTimestamp() + leadMillis * 1_000));
+    startAt(Math.max(minTimestamp, context.clock().getTimestamp()));
   }
 
   /** Starts a read at {@code timestamp} or later, which may be stale, and repairs all owners. */
@@ -172,25 +117,16 @@ public final class SnapshotRead {
     round = new Round(timestamp);
     round.setSheddingRank(sheddingRank);
     round.start();
-    if (!updateKeys.isEmpty()) {
-      round.sendDuplicates();
-    }
-  }
-
-  /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
-  long getTimestamp() {
-    return round == null ? 0 : round.timestamp;
-  }
-
-  /** Returns whether a quorum of the owners of {@code key} has answered with a working disk. */
-  boolean hasWritableQuorum(ByteString key) {
-    return round != null
-        && round.getTarget(key).getTally().hasQuorum(entry -> !entry.getDiskStalled());
   }
 
   /** Returns whether {@code record} is known to have been committed before this read began. */
   boolean precedesStart(Record record) {
     return ages.precedesStart(record);
+  }
+
+  /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
+  long getTimestamp() {
+    return round == null ? 0 : round.timestamp;
   }
 
   /** Ends the read without a callback. */
@@ -221,23 +157,14 @@ public final class SnapshotRead {
 
     @Override
     protected Message.Builder buildRequest(List<Target<ReadReply.Entry>> owned) {
-      ReadRequest.Builder request =
-          ReadRequest.newBuilder()
-              .setTimestamp(timestamp)
-              .setIgnoredAttemptId(ignoredAttemptId)
-              .setReportLocks(true);
+      ReadRequest.Builder request = ReadRequest.newBuilder().setTimestamp(timestamp);
       for (Target<ReadReply.Entry> target : owned) {
-        boolean isForUpdate = updateKeys.contains(target.getKey());
         request.addEntries(
             ReadRequest.Entry.newBuilder()
                 .setKey(target.getKey())
                 .setEpoch(target.getEpoch())
                 .setCheckFreshness(freshnessKeys.contains(target.getKey()))
-                .setInlineValue(inlineKeys.contains(target.getKey()))
-                .setForUpdate(isForUpdate));
-        if (isForUpdate) {
-          request.setAdmission(admission);
-        }
+                .setInlineValue(inlineKeys.contains(target.getKey())));
       }
       return Message.newBuilder().setReadRequest(request);
     }
@@ -278,24 +205,15 @@ public final class SnapshotRead {
       }
       heldEntries.removeIf(
           held -> {
-            ReadReply.Entry completed = locks.completeReply(held, timestamp);
+            ReadReply.Entry completed = completeReply(held);
             return completed != null && entries.add(completed);
           });
       long requiredTimestamp = 0;
       for (ReadReply.Entry entry : entries) {
         Target<ReadReply.Entry> target = getTarget(entry.getRecord().getKey());
         addReply(target, entry.getVoter(), entry);
-        if (entry.hasHoldingLock()) {
-          continue;
-        }
-        if (entry.getQueuePosition() == 0) {
+        if (!entry.hasHoldingLock()) {
           requiredTimestamp = Math.max(requiredTimestamp, computeRequiredTimestamp(entry));
-          continue;
-        }
-        contendedKey = target.getKey();
-        if (target.getTally().hasQuorum(other -> other.getQueuePosition() < 0)) {
-          finish(null);
-          return;
         }
       }
       if (requiredTimestamp > timestamp) {
@@ -303,6 +221,27 @@ public final class SnapshotRead {
       } else if (isComplete() && freshnessTallies.isEmpty()) {
         finishRound();
       }
+    }
+
+    /** Returns what the owner of {@code held} will answer, or null until the reader can tell. */
+    private ReadReply.@Nullable Entry completeReply(ReadReply.Entry held) {
+      Lock lock = held.getHoldingLock();
+      Decision decision = locks.findDecision(lock);
+      if (decision == null) {
+        locks.subscribe(lock, ImmutableList.of());
+        return null;
+      }
+      ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock();
+      if (decision.getCommitTimestamp() > timestamp) {
+        return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
+      }
+      if (Records.isCommit(decision)) {
+        if (!lock.hasChange()) {
+          return null;
+        }
+        reply.setRecord(Records.applyLock(held.getRecord(), lock, decision.getCommitTimestamp()));
+      }
+      return reply.clearIncomplete().build();
     }
 
     private long computeRequiredTimestamp(ReadReply.Entry entry) {
@@ -337,16 +276,11 @@ public final class SnapshotRead {
 
     @Override
     protected void handleOverload() {
-      isShed = true;
       finish(null);
     }
 
     private void finishRound() {
       close();
-      if (mayIgnoredAttemptCommit.getAsBoolean() && Iterables.any(getTargets(), Round::needsFold)) {
-        finish(null);
-        return;
-      }
       finishIfDownloaded();
     }
 
@@ -375,10 +309,6 @@ public final class SnapshotRead {
         records.put(target.getKey(), mergeReplies(target));
       }
       finish(records);
-    }
-
-    private static boolean needsFold(Target<ReadReply.Entry> target) {
-      return target.getTally().countReplies(entry -> entry.getUpdatesCount() > 0) > 0;
     }
 
     private static ReadReply.Entry findNewestReply(Target<ReadReply.Entry> target) {

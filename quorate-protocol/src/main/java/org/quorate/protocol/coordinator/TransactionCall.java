@@ -1,79 +1,100 @@
 package org.quorate.protocol.coordinator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.coordinator.AttemptFailure.Kind;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
-import org.quorate.protocol.wire.Claim;
-import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ValueReference;
 
-/** One call that runs a transaction: executions of its body, their attempts, and the result. */
+/**
+ * One call that runs a transaction, in the order of its steps: execute the body, read for it,
+ * commit its request, retry after a failed attempt, and report the result.
+ *
+ * <p>A failed attempt does not rerun the body. The next one locks the same keys, and the body runs
+ * again only if a record that it has read has changed.
+ */
 final class TransactionCall implements Attempt.Listener {
   private static final int MIN_RECOVERY_DELAY_MILLIS = 400;
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
-  private static final int BACKUP_COUNT = 4;
-
-  /** What a turn at a contended record allows for the transaction function itself. */
-  private static final int TURN_SLACK_MILLIS = 20;
 
   private final PeerContext context;
   private final TransactionId id;
-  private final ByteString encodedId;
-  private final ByteString receiptKey;
   private final TransactionBody body;
   private final Consumer<TransactionResult> callback;
   private final long deadlineMillis;
-  private final CallSnapshots snapshots;
   private final Map<ByteString, Long> firstEpochs = new HashMap<>();
+
+  /** The latest version read of each key whose value was needed. It spares a second download. */
+  private final Map<ByteString, Record> knownRecords = new HashMap<>();
 
   /** R9: true while this client created the ID and no other call of it has used the ID. */
   private boolean isOnlyUse;
 
+  /** A call is exempt once owners have worked for it, so that none of that work is wasted. */
   private int sheddingRank = SheddingRanks.EXEMPT;
+
   private long priority;
-  private int attemptCount;
+  private int conflictCount;
   private int recoveryCount;
   private long abandonedAttemptId;
-  private Attempt.@Nullable Failure lastFailure;
-  private Set<ByteString> doubtedKeys = ImmutableSet.of();
+  private long minReadBound;
+  private long snapshotTimestamp;
+
+  /** The latest failure that makes the next attempts wait for one key first. */
+  private @Nullable AttemptFailure contention;
+
+  /** True while the body reads snapshots, and locks its keys only when it commits. */
+  private boolean readsWithoutLocks;
+
   private boolean spannedEpochs;
   private boolean hasUploaded;
   private boolean isOutOfTime;
-  private boolean finished;
+  private boolean isFinished;
 
   /** Set once the call only seeks an aborted receipt. */
   private TransactionResult.@Nullable Refused refusal;
 
-  private @Nullable Execution execution;
+  private @Nullable BodyExecution execution;
   private @Nullable Attempt attempt;
-  private @Nullable ValueUpload upload;
-  private @Nullable EscrowWait escrowWait;
+
+  /** The read or commit that a failed attempt interrupts; null while the body or an upload runs. */
+  private @Nullable Runnable pendingStep;
+
+  /** Stops the snapshot, upload or backoff in progress. */
+  private Timer operation = Timer.NONE;
+
   private Timer deadlineTimer = Timer.NONE;
-  private Timer retryTimer = Timer.NONE;
 
   TransactionCall(
       PeerContext context,
@@ -83,14 +104,11 @@ final class TransactionCall implements Attempt.Listener {
       TransactionBody body,
       Consumer<TransactionResult> callback) {
     this.id = id;
-    this.encodedId = ByteString.copyFrom(id.toByteArray());
-    this.receiptKey = Keys.getReceiptKey(encodedId);
     this.isOnlyUse = isOnlyUse;
     this.body = body;
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     this.context = context.withEpochObserver(this::observeEpoch);
-    this.snapshots = new CallSnapshots(this.context, receiptKey, this);
   }
 
   /** Lets overloaded owners reject the first requests of this call. */
@@ -98,11 +116,9 @@ final class TransactionCall implements Attempt.Listener {
     sheddingRank = rank;
   }
 
-  /** A call is exempt once owners have worked for it, so that none of that work is wasted. */
-  int getSheddingRank() {
-    boolean isNew =
-        attemptCount == 0 && snapshots.getTimestamp() == 0 && !hasUploaded && refusal == null;
-    return isNew ? sheddingRank : SheddingRanks.EXEMPT;
+  /** Records that another call of this client uses the same ID. */
+  void markShared() {
+    isOnlyUse = false;
   }
 
   /** Starts the call; {@code isConnected} is false if no node answered within the timeout. */
@@ -115,14 +131,336 @@ final class TransactionCall implements Attempt.Listener {
               : new TransactionResult.Unknown(id));
       return;
     }
-    // The random microseconds make a priority identify its transaction in the owners' queues.
-    priority = context.clock().getTimestamp() + context.environment().random().nextInt(1_000);
+    priority = context.clock().getTimestamp();
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.
     long reserveMillis = Math.min(remainingMillis / 4, 3 * context.getSlowRoundTripMillis());
     deadlineTimer =
         context.schedule(remainingMillis - reserveMillis, () -> enterReserve(reserveMillis));
     executeBody();
+  }
+
+  private void executeBody() {
+    discardExecution();
+    execution = new BodyExecution();
+    body.execute(execution);
+  }
+
+  /** One run of the body. All of its reads belong to one snapshot. */
+  private final class BodyExecution implements TransactionContext {
+    private final Map<ByteString, Record> readRecords = new LinkedHashMap<>();
+    private Runnable onDiscarded = () -> {};
+    private @Nullable TransactionRequest request;
+
+    // The latest upload, which a retry with the same values reuses if no attempt has used it.
+    private Map<ByteString, ByteString> uploadedValues = ImmutableMap.of();
+    private Map<ByteString, ValueReference> references = ImmutableMap.of();
+
+    @Override
+    public void read(
+        List<String> keys, Consumer<Map<String, VersionedValue>> onRecords, Runnable onDiscarded) {
+      if (execution != this || request != null) {
+        onDiscarded.run();
+        return;
+      }
+      Set<ByteString> allKeys = addReadKeys(Coordinator.encodeKeys(keys));
+      if (allKeys.size() == readRecords.size()) {
+        onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
+        return;
+      }
+      this.onDiscarded = onDiscarded;
+      Consumer<Map<ByteString, Record>> deliverRecords =
+          records -> {
+            pendingStep = null;
+            this.onDiscarded = () -> {};
+            allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
+            onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
+          };
+      runStep(
+          () -> {
+            if (readsWithoutLocks) {
+              readSnapshot(allKeys, deliverRecords);
+            } else {
+              lockRecords(allKeys, allKeys, deliverRecords);
+            }
+          });
+    }
+
+    @Override
+    public void commit(TransactionRequest submitted) {
+      if (execution == this && request == null) {
+        request = submitted;
+        readsWithoutLocks = false;
+        runStep(() -> lockRequest(submitted));
+      }
+    }
+
+    @Override
+    public void cancel() {
+      if (execution == this && request == null) {
+        releaseAttempt(/* isDeclined= */ pendingStep == null);
+        refuse(RefusalReason.ABORTED, "the application cancelled the transaction");
+      }
+    }
+
+    /** Makes the attempt hold the read locks that {@code request} needs, and no others. */
+    private void lockRequest(TransactionRequest request) {
+      Set<ByteString> keys = addReadKeys(RequestPlanner.findKeysToRead(request));
+      Set<ByteString> valueKeys = addReadKeys(RequestPlanner.findKeysToUpdateLocally(request));
+      Attempt open = attempt;
+      if (open != null && !keys.containsAll(open.getRecords().keySet())) {
+        releaseAttempt(/* isDeclined= */ false);
+        lockRequest(request);
+      } else if (Iterables.all(keys, key -> open != null && open.hasRecord(key, valueKeys))) {
+        uploadValues(request, open == null ? ImmutableMap.of() : open.getRecords());
+      } else {
+        lockRecords(keys, valueKeys, records -> uploadValues(request, records));
+      }
+    }
+
+    private void uploadValues(TransactionRequest request, Map<ByteString, Record> records) {
+      if (refuseIfCheckFails(request, records)) {
+        return;
+      }
+      Map<ByteString, Change> changes =
+          RequestPlanner.createChanges(request, readRecords.keySet(), records);
+      Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
+      if (values.isEmpty() || values.equals(uploadedValues)) {
+        commitChanges(changes, Maps.filterKeys(references, values::containsKey));
+        return;
+      }
+      hasUploaded = true;
+      sheddingRank = SheddingRanks.EXEMPT;
+      pendingStep = null;
+      ValueUpload upload =
+          new ValueUpload(
+              context,
+              values,
+              uploaded -> {
+                if (uploaded == null) {
+                  refuse(
+                      RefusalReason.UNAVAILABLE, "a quorum of owners did not take a value in time");
+                  return;
+                }
+                uploadedValues = values;
+                references = uploaded;
+                runStep(() -> lockRequest(request));
+              });
+      operation = upload::close;
+      upload.start();
+    }
+
+    private void commitChanges(
+        Map<ByteString, Change> changes, Map<ByteString, ValueReference> valueReferences) {
+      uploadedValues = ImmutableMap.of();
+      Receipt.Builder receipt =
+          Receipt.newBuilder()
+              .setRequestFingerprint(
+                  RequestFingerprint.computeFingerprint(requireNonNull(request)));
+      openAttempt(ImmutableSet.of(), open -> open.commit(receipt, changes, valueReferences));
+    }
+
+    /** Reads under locks, and continues unless an earlier read is stale. */
+    private void lockRecords(
+        Set<ByteString> keys, Set<ByteString> valueKeys, Consumer<Map<ByteString, Record>> next) {
+      openAttempt(
+          keys,
+          open ->
+              open.readRecords(
+                  // A rerun under the locks of an earlier execution checks that they still hold.
+                  readRecords.isEmpty()
+                      ? Sets.union(keys, ImmutableSet.of(open.getReceiptKey()))
+                      : keys,
+                  valueKeys,
+                  knownRecords,
+                  records -> validateReads(records, valueKeys, next)));
+    }
+
+    /** Reads without locks, and continues unless an earlier read is stale. */
+    private void readSnapshot(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
+      OrderedRead read =
+          new OrderedRead(
+              context,
+              keys,
+              records -> {
+                if (records == null) {
+                  refuse(
+                      RefusalReason.UNAVAILABLE,
+                      "a quorum of owners did not answer a read in time");
+                  return;
+                }
+                snapshotTimestamp = Records.findNewestTimestamp(records.values()) + 1;
+                validateReads(records, keys, next);
+              });
+      operation = read::cancel;
+      read.start(sheddingRank);
+    }
+
+    private void validateReads(
+        Map<ByteString, Record> records,
+        Set<ByteString> valueKeys,
+        Consumer<Map<ByteString, Record>> next) {
+      sheddingRank = SheddingRanks.EXEMPT;
+      knownRecords.putAll(Maps.filterKeys(records, valueKeys::contains));
+      if (records.entrySet().containsAll(readRecords.entrySet())) {
+        next.accept(records);
+      } else {
+        context.countEvent("executions_revalidated_stale");
+        if (attempt != null && attempt.hasQueuedChange()) {
+          releaseAttempt(/* isDeclined= */ false);
+        }
+        executeBody();
+      }
+    }
+
+    /** Checks the reads and the request on a snapshot with {@code key}, before any new lock. */
+    private void retryAfterSnapshot(ByteString key) {
+      TransactionRequest submitted = request;
+      if (submitted == null) {
+        readsWithoutLocks = true;
+        retryStep();
+        return;
+      }
+      readSnapshot(
+          addReadKeys(ImmutableList.of(key)),
+          records -> {
+            if (!refuseIfCheckFails(submitted, records)) {
+              retryStep();
+            }
+          });
+    }
+
+    private boolean refuseIfCheckFails(
+        TransactionRequest request, Map<ByteString, Record> records) {
+      FailedCondition mismatch = RequestPlanner.findVersionMismatch(request, records);
+      FailedCondition failed =
+          mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
+      if (failed != null) {
+        releaseAttempt(/* isDeclined= */ true);
+        refuse(failed.createRefusal(id));
+      }
+      return failed != null;
+    }
+
+    /**
+     * Passes the open attempt, or a new one that is about to read-lock {@code keysToRead}. A new
+     * one first waits for the key that stopped an earlier one.
+     */
+    private void openAttempt(Set<ByteString> keysToRead, Consumer<Attempt> next) {
+      if (attempt != null) {
+        next.accept(attempt);
+        return;
+      }
+      Attempt created = createAttempt();
+      attempt = created;
+      LockRequest.Entry entry =
+          contention == null ? null : findQueueEntry(contention.key(), keysToRead);
+      if (contention == null || entry == null) {
+        next.accept(created);
+      } else {
+        created.waitForKey(entry, contention.kind() == Kind.BLOCKED, () -> next.accept(created));
+      }
+    }
+
+    /** Returns the lock that this execution needs on {@code key}, or null if it may need none. */
+    private LockRequest.@Nullable Entry findQueueEntry(ByteString key, Set<ByteString> keysToRead) {
+      if (keysToRead.contains(key) || Keys.isReceiptKey(key)) {
+        return LockRequest.Entry.newBuilder().setKey(key).build();
+      }
+      Change change = request == null ? null : RequestPlanner.findVotedChange(request, key);
+      return change == null
+          ? null
+          : WriteSet.createEntry(key, LockRequest.Mode.VOTE, change, references.get(key));
+    }
+
+    private Set<ByteString> addReadKeys(Collection<ByteString> keys) {
+      return ImmutableSet.<ByteString>builder().addAll(readRecords.keySet()).addAll(keys).build();
+    }
+  }
+
+  private Attempt createAttempt() {
+    long delayMillis =
+        Math.max(context.getSlowRoundTripMillis(), MIN_RECOVERY_DELAY_MILLIS)
+            << Math.min(recoveryCount, 4);
+    AttemptPlan plan =
+        new AttemptPlan(
+            ByteString.copyFrom(id.toByteArray()),
+            priority,
+            context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis(),
+            (int) Math.min(delayMillis, MAX_RECOVERY_DELAY_MILLIS),
+            abandonedAttemptId,
+            minReadBound,
+            snapshotTimestamp,
+            sheddingRank);
+    return new Attempt(context, plan, this);
+  }
+
+  @Override
+  public void handleStep(CommitStep step) {
+    body.observeStep(step);
+  }
+
+  @Override
+  public void handleOutcome(AttemptOutcome outcome, AttemptFailure failure) {
+    minReadBound = Math.max(minReadBound, requireNonNull(attempt).getMinTimestamp());
+    attempt = null;
+    abandonedAttemptId = outcome.getAttemptId();
+    if (Records.isCommit(outcome.getDecision())) {
+      finish(refusal != null ? refusal : new TransactionResult.Committed(id));
+    } else if (outcome.hasReceiptAborted()) {
+      finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
+    } else if (outcome.getExpired() || failure.kind() == Kind.EXPIRED) {
+      finish(new TransactionResult.Expired(id));
+    } else {
+      retryAfterFailure(failure);
+    }
+  }
+
+  private void retryAfterFailure(AttemptFailure failure) {
+    if (failure.kind() == Kind.RECOVERED) {
+      recoveryCount++;
+    }
+    if (refusal != null) {
+      retryAfterBackoff();
+      return;
+    }
+    if (isOutOfTime) {
+      refuseOutOfTime();
+      return;
+    }
+    switch (failure.kind()) {
+      case DENIED, BLOCKED -> {
+        contention = failure;
+        retryStep();
+      }
+      case CHECK_FAILED, NEEDS_SNAPSHOT ->
+          requireNonNull(execution).retryAfterSnapshot(failure.key());
+      case CONFLICT -> retryAfterBackoff();
+      case QUEUE_TOO_LONG -> refuseContended(failure.key());
+      case UNAVAILABLE ->
+          refuse(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
+      case OVERLOADED ->
+          refuse(RefusalReason.UNAVAILABLE, "the owners are overloaded or cannot write to disk");
+      default -> retryStep();
+    }
+  }
+
+  /** The first retry is immediate, because it queues behind whichever attempt has won. */
+  private void retryAfterBackoff() {
+    long maxMillis =
+        context.getSlowRoundTripMillis() * Math.min(conflictCount++, MAX_BACKOFF_FACTOR) / 2;
+    operation = context.schedule(context.drawDelayMillis(maxMillis), this::retryStep);
+  }
+
+  private void runStep(Runnable step) {
+    pendingStep = step;
+    step.run();
+  }
+
+  private void retryStep() {
+    if (pendingStep != null) {
+      pendingStep.run();
+    }
   }
 
   /** A call that has uploaded large values may use half of the reserve to finish its commit. */
@@ -134,11 +472,6 @@ final class TransactionCall implements Attempt.Listener {
     }
   }
 
-  /** Records that another call of this client uses the same ID. */
-  void markShared() {
-    isOnlyUse = false;
-  }
-
   private void stopRetrying(long reserveMillis) {
     isOutOfTime = true;
     deadlineTimer =
@@ -147,288 +480,76 @@ final class TransactionCall implements Attempt.Listener {
       return;
     }
     if (attempt != null) {
-      attempt.abandon(Attempt.Failure.UNAVAILABLE);
+      conflictCount += attempt.isBlocked() ? 1 : 0;
+      attempt.abandon(new AttemptFailure(Kind.UNAVAILABLE));
     } else {
       refuseOutOfTime();
     }
   }
 
   private void refuseOutOfTime() {
-    if (snapshots.isQueued()) {
-      snapshots.refuseUnanswered();
-    } else if (attemptCount > 1 || lastFailure == Attempt.Failure.CONFLICT || escrowWait != null) {
-      refuse(RefusalReason.CONFLICT, "timeout after " + attemptCount + " contended attempts");
+    if (contention != null && contention.kind() == Kind.DENIED) {
+      refuseContended(contention.key());
+    } else if (conflictCount > 0) {
+      refuse(RefusalReason.CONFLICT, "timeout after " + conflictCount + " contended attempts");
     } else {
       refuse(RefusalReason.UNAVAILABLE, "timeout before the transaction could commit");
     }
   }
 
-  private void executeBody() {
-    discardExecution();
-    execution = new Execution(this);
-    body.execute(execution);
+  private void refuseContended(ByteString key) {
+    refuse(
+        new FailedCondition(
+                RefusalKind.CONTENDED,
+                key.toStringUtf8(),
+                "more transactions wait for key \""
+                    + key.toStringUtf8()
+                    + "\" than it can commit within the timeout")
+            .createRefusal(id));
   }
 
-  private void discardExecution() {
-    if (escrowWait != null) {
-      escrowWait.close();
-      escrowWait = null;
-    }
-    if (upload != null) {
-      upload.close();
-      upload = null;
-    }
-    Execution discarded = execution;
-    execution = null;
-    if (discarded != null) {
-      discarded.discard();
-    }
-  }
-
-  boolean isCurrent(Execution candidate) {
-    return execution == candidate;
-  }
-
-  boolean hasAttempt() {
-    return attempt != null;
-  }
-
-  @Nullable Attempt getAttempt() {
-    return attempt;
-  }
-
-  /** Returns the terms on which this call waits for its turn to read a contended record. */
-  ReadRequest.Admission createAdmission() {
-    long maxWaitMillis = (deadlineMillis - context.getMonotonicMillis()) / 2;
-    return ReadRequest.Admission.newBuilder()
-        .setPriority(priority)
-        .setTurnMillis(computeTurnMillis())
-        .setMaxWaitMillis(Ints.saturatedCast(Math.max(maxWaitMillis, 0)))
-        .build();
-  }
-
-  boolean isUploading() {
-    return upload != null;
-  }
-
-  /** Runs the body again, because a record that it has read has changed. */
-  void restartStaleExecution() {
-    context.countEvent("executions_revalidated_stale");
-    executeBody();
-  }
-
-  /** Returns the keys that the next attempt of {@code request} needs in its snapshot. */
-  Collection<ByteString> findKeysToRead(TransactionRequest request) {
-    return RequestPlanner.findKeysToRead(request, attemptCount > 0, doubtedKeys);
-  }
-
-  /** Passes a snapshot of {@code keys} and the receipt, from the prefetch if it covers them. */
-  void fetchRecords(
-      Set<ByteString> keys,
-      Set<ByteString> updateKeys,
-      Consumer<Map<ByteString, Record>> consumer) {
-    snapshots.fetchRecords(keys, updateKeys, abandonedAttemptId, consumer);
-  }
-
-  /** Starts an attempt of {@code request}, unless {@code records} show that it cannot commit. */
-  void lockRequest(
-      TransactionRequest request, Set<ByteString> readKeys, Map<ByteString, Record> records) {
-    snapshots.cancelFetch();
-    FailedCondition mismatch = RequestPlanner.findVersionMismatch(request, records);
-    if (mismatch != null) {
-      refuse(mismatch);
-      return;
-    }
-    FailedCondition brokenGuard = RequestPlanner.findBrokenGuard(request, records);
-    if (brokenGuard != null) {
-      refuse(brokenGuard);
-      return;
-    }
-    Map<ByteString, Change> changes = RequestPlanner.createChanges(request, readKeys, records);
-    changes.put(
-        receiptKey,
-        RequestPlanner.createReceiptChange(
-            Receipt.newBuilder()
-                .setRequestFingerprint(RequestFingerprint.computeFingerprint(request))));
-
-    uploadAndStartAttempt(changes, snapshots.getTimestamp() + 1);
-  }
-
-  void refuse(RefusalReason reason, String detail) {
+  private void refuse(RefusalReason reason, String detail) {
     refuse(new TransactionResult.Refused(id, reason, detail));
-  }
-
-  void refuse(FailedCondition condition) {
-    refuse(condition.createRefusal(id));
   }
 
   /** Ends the call as refused, after committing an aborted receipt if R9 requires one. */
   private void refuse(TransactionResult.Refused refused) {
-    snapshots.releaseAdmission();
+    checkState(attempt == null, "transaction %s has an attempt that may commit", id);
     if (isOnlyUse) {
       finish(refused);
       return;
     }
     refusal = refused;
-    retryTimer.cancel();
-    snapshots.cancelFetch();
+    sheddingRank = SheddingRanks.EXEMPT;
     discardExecution();
-    startAbortAttempt();
+    runStep(this::commitAbortedReceipt);
   }
 
-  private void startAbortAttempt() {
+  private void commitAbortedReceipt() {
     context.countEvent("abort_attempts");
-    Change change = RequestPlanner.createReceiptChange(Receipt.newBuilder().setAborted(true));
-    startAttempt(ImmutableMap.of(receiptKey, change), ImmutableMap.of(), 0, 0);
+    attempt = createAttempt();
+    attempt.commit(Receipt.newBuilder().setAborted(true), ImmutableMap.of(), ImmutableMap.of());
   }
 
-  private void uploadAndStartAttempt(Map<ByteString, Change> changes, long minTimestamp) {
-    Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
-    if (values.isEmpty()) {
-      startAttempt(changes, ImmutableMap.of(), minTimestamp, BACKUP_COUNT);
-      return;
-    }
-    hasUploaded = true;
-    upload =
-        new ValueUpload(
-            context,
-            values,
-            references -> {
-              upload = null;
-              if (references == null) {
-                refuse(
-                    RefusalReason.UNAVAILABLE, "a quorum of owners did not take a value in time");
-              } else {
-                startAttempt(changes, references, minTimestamp, BACKUP_COUNT);
-              }
-            });
-    upload.start();
-  }
-
-  private void startAttempt(
-      Map<ByteString, Change> changes,
-      Map<ByteString, ValueReference> valueReferences,
-      long minTimestamp,
-      int backupCount) {
-    int rank = getSheddingRank();
-    attemptCount++;
-    long baseDelayMillis =
-        Math.max(context.getSlowRoundTripMillis() * 9 / 8, MIN_RECOVERY_DELAY_MILLIS);
-    long delayMillis = baseDelayMillis << Math.min(recoveryCount, 4);
-    attempt =
-        new Attempt(
-            context,
-            new AttemptPlan(
-                encodedId,
-                changes,
-                valueReferences,
-                priority,
-                minTimestamp,
-                context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis(),
-                (int) Math.min(delayMillis, MAX_RECOVERY_DELAY_MILLIS),
-                backupCount,
-                abandonedAttemptId,
-                snapshots.isDecisionShardReachable(),
-                rank),
-            this);
-    attempt.start();
-  }
-
-  @Override
-  public void handleStep(CommitStep step) {
-    body.observeStep(step);
-  }
-
-  @Override
-  public void handleContention() {
-    if (attempt == null || snapshots.hasFetch() || refusal != null) {
-      return;
-    }
-    Set<ByteString> keys =
-        new LinkedHashSet<>(Maps.filterValues(attempt.getChanges(), Change::hasReplace).keySet());
-    keys.addAll(attempt.getGuardFailures().doubtedKeys());
-    if (keys.size() > 1) {
-      context.countEvent("prefetches");
-      snapshots.startFetch(
-          keys,
-          execution == null ? ImmutableSet.of() : execution.getReadKeys(),
-          attempt.getAttemptId());
+  private void releaseAttempt(boolean isDeclined) {
+    if (attempt != null) {
+      abandonedAttemptId = attempt.release(isDeclined).getAttemptId();
+      attempt = null;
     }
   }
 
-  @Override
-  public void handleOutcome(AttemptOutcome outcome, Attempt.@Nullable Failure failure) {
-    GuardFailures guardFailures = requireNonNull(attempt).getGuardFailures();
-    doubtedKeys = guardFailures.doubtedKeys();
-    attempt = null;
-    abandonedAttemptId = outcome.getAttemptId();
-    lastFailure = failure;
-    if (Records.isCommit(outcome.getDecision())) {
-      finish(refusal != null ? refusal : new TransactionResult.Committed(id));
-    } else if (outcome.hasReceiptAborted()) {
-      finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
-    } else if (!outcome.hasDecision() || failure == Attempt.Failure.EXPIRED) {
-      finish(new TransactionResult.Expired(id));
-    } else {
-      retryAfterAbandon(failure, guardFailures.unfitClaims());
+  private void discardExecution() {
+    operation.cancel();
+    pendingStep = null;
+    BodyExecution discarded = execution;
+    execution = null;
+    if (discarded != null) {
+      discarded.onDiscarded.run();
     }
-  }
-
-  private void retryAfterAbandon(
-      Attempt.@Nullable Failure failure, Map<ByteString, Claim> unfitClaims) {
-    if (failure == null) {
-      recoveryCount++;
-    }
-    long backoffMillis =
-        context.drawDelayMillis(
-            context.getSlowRoundTripMillis() * Math.min(attemptCount, MAX_BACKOFF_FACTOR) / 2);
-    if (refusal != null) {
-      retryTimer = context.schedule(backoffMillis, this::startAbortAttempt);
-    } else if (isOutOfTime) {
-      refuseOutOfTime();
-    } else if (failure == Attempt.Failure.UNAVAILABLE) {
-      refuse(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
-    } else if (failure == Attempt.Failure.OVERLOADED) {
-      refuse(RefusalReason.UNAVAILABLE, "the owners are overloaded or cannot write to disk");
-    } else if (failure == Attempt.Failure.GUARD && doubtedKeys.isEmpty()) {
-      waitForEscrow(unfitClaims);
-    } else if (attemptCount == 1
-        || failure == Attempt.Failure.GUARD
-        || (failure == Attempt.Failure.CONFLICT && hasReads())) {
-      // A read waits at the owners for whichever attempt won.
-      executeBody();
-    } else {
-      snapshots.cancelFetch();
-      retryTimer = context.schedule(backoffMillis, this::executeBody);
-    }
-  }
-
-  private void waitForEscrow(Map<ByteString, Claim> claims) {
-    context.countEvent("escrow_waits");
-    snapshots.cancelFetch();
-    escrowWait =
-        new EscrowWait(
-            context,
-            claims,
-            priority,
-            computeTurnMillis(),
-            keys -> {
-              doubtedKeys = keys;
-              executeBody();
-            });
-    escrowWait.start();
-  }
-
-  private int computeTurnMillis() {
-    return (int) (4 * context.requester().getRoundTrip().getMeanMillis() + TURN_SLACK_MILLIS);
-  }
-
-  private boolean hasReads() {
-    return execution != null && !execution.getReadKeys().isEmpty();
   }
 
   /** Ends the call with a receipt that another call has written. */
-  void finishWithReceipt(boolean aborted, long fingerprint) {
+  private void finishWithReceipt(boolean aborted, long fingerprint) {
     if (!aborted) {
       body.observeEarlierCommit(fingerprint);
       finish(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
@@ -442,13 +563,11 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void finish(TransactionResult result) {
-    if (finished) {
+    if (isFinished) {
       return;
     }
-    finished = true;
+    isFinished = true;
     deadlineTimer.cancel();
-    retryTimer.cancel();
-    snapshots.cancelFetch();
     if (attempt != null) {
       attempt.close();
     }

@@ -32,16 +32,21 @@ final class VersionAges {
 
   /** Adds the ages in {@code reply}, which has just arrived. */
   void addReply(ReadReply reply) {
+    for (ReadReply.Entry entry : reply.getEntriesList()) {
+      addAge(entry.getRecord(), entry.getAgeMillis(), reply.getNetworkTimeMillis());
+    }
+  }
+
+  /** Adds the age of {@code record} from a reply of {@code networkMillis} that has just arrived. */
+  void addAge(Record record, long ageMillis, long networkMillis) {
     // Sleep stops the monotonic clock, and a suspended virtual machine stops both local clocks.
     long elapsedMillis =
         Longs.max(
             scheduler.getMonotonicMillis() - monotonicStartMillis,
             scheduler.getWallClockMillis() - wallClockStartMillis,
-            reply.getNetworkTimeMillis() - networkStartMillis);
-    for (ReadReply.Entry entry : reply.getEntriesList()) {
-      if (entry.getAgeMillis() / MAX_CLOCK_RATE_RATIO - 1 > elapsedMillis) {
-        oldVersions.merge(entry.getRecord().getKey(), entry.getRecord().getVersion(), Math::max);
-      }
+            networkMillis - networkStartMillis);
+    if (ageMillis / MAX_CLOCK_RATE_RATIO - 1 > elapsedMillis) {
+      oldVersions.merge(record.getKey(), record.getVersion(), Math::max);
     }
   }
 

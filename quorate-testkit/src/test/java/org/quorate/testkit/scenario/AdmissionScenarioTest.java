@@ -2,14 +2,11 @@ package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
-import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
-import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getCount;
-import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -21,8 +18,8 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Records;
 import org.quorate.testkit.simulation.SimulatedClient;
-import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
@@ -30,11 +27,8 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class AdmissionScenarioTest extends Scenario {
   private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(22);
 
-  /** How many readers an owner admits before it queues the next. */
-  private static final int UNCONTENDED_LIMIT = 3;
-
   @Test
-  void commitsOldestFirstWithOneAttemptEach() {
+  void commitsOldestFirstWithOneQueuedAttemptEach() {
     startSteadyCluster();
     List<SimulatedClient> clients = addClients(20);
     MessageRule outcomes = blockRecord(20);
@@ -42,7 +36,7 @@ class AdmissionScenarioTest extends Scenario {
     List<Call> commits = new ArrayList<>();
     List<MessageRule> reads = new ArrayList<>();
     for (SimulatedClient client : clients) {
-      reads.add(holdMessages(READ_REQUEST.and(matchSenders(client))));
+      reads.add(holdMessages(LOCK_REQUEST.and(matchSenders(client))));
       Call call = startPurchase(client);
       call.result().addCallback(result -> commits.add(call));
       calls.add(call);
@@ -58,17 +52,16 @@ class AdmissionScenarioTest extends Scenario {
 
     calls.forEach(Scenario::assertCommitted);
     assertThat(Lists.transform(commits, calls::indexOf)).isSorted();
-    assertThat(clients).extracting(client -> getCount(client, "attempts")).containsOnly(1L);
+    assertThat(clients).extracting(client -> getCount(client, "attempts")).containsOnly(2L);
     verifyRecord(22, "0");
   }
 
   @Test
-  void queuedTransactionsHoldNoLocks() {
+  void queuedTransactionsHoldNoOtherLocks() {
     startSteadyCluster();
     writeRecords(Map.of("reserve", "10"));
     List<SimulatedClient> clients = addClients(10);
     MessageRule outcomes = blockRecord(10);
-    List<Envelope> lockRequests = watchMessages(LOCK_REQUEST.and(FROM_NODE.negate()));
     List<Call> calls = new ArrayList<>();
     for (SimulatedClient client : clients) {
       calls.add(startTransaction(client, TransferLoad.createTransfer(KEY, "reserve", read -> {})));
@@ -76,8 +69,9 @@ class AdmissionScenarioTest extends Scenario {
 
     runSeconds(1);
 
-    assertThat(getCount(nodeA, "reads_queued")).isGreaterThanOrEqualTo(clients.size());
-    assertThat(lockRequests).isEmpty();
+    assertThat(clients).extracting(client -> getCount(client, "queue_waits")).containsOnly(1L);
+    assertThat(cluster.getOwners("reserve"))
+        .allMatch(owner -> countStoredLocks(owner, "reserve") == 0);
     assertCommitted(
         startCommit(
             TransactionRequest.newBuilder().expect("reserve", 1).put("reserve", "0").build()));
@@ -90,14 +84,14 @@ class AdmissionScenarioTest extends Scenario {
   void refusesTransactionsWhoseTurnWouldComeTooLate() {
     startSteadyCluster();
     List<SimulatedClient> clients = addClients(50);
-    clients.forEach(client -> client.setTimeout(Duration.ofSeconds(6)));
+    clients.forEach(client -> client.setTimeout(Duration.ofMillis(2_800)));
     MessageRule outcomes = blockRecord(50);
     List<Call> calls = startPurchases(clients);
 
     List<Call> refused = calls.stream().filter(call -> call.result().isDone()).toList();
     outcomes.release();
 
-    // Half of the timeout holds 27 to 32 turns of four round trips and 20 ms.
+    // Half of the timeout holds 27 to 32 commits of 4/3 round trips and 20 ms.
     assertThat(refused).hasSizeBetween(18, 23).doesNotContainAnyElementsOf(calls.subList(0, 27));
     for (Call call : refused) {
       assertRefused(call, RefusalReason.CONFLICT);
@@ -139,7 +133,7 @@ class AdmissionScenarioTest extends Scenario {
     List<SimulatedClient> clients = addClients(60);
     MessageRule outcomes = blockRecord(3);
     List<Call> calls = startPurchases(clients);
-    assertThat(getCount(nodeA, "reads_queued")).isEqualTo(clients.size());
+    assertThat(clients).extracting(client -> getCount(client, "queue_waits")).containsOnly(1L);
 
     outcomes.release();
     waitUntil(() -> calls.stream().filter(call -> call.result().isDone()).count() >= 3);
@@ -150,28 +144,27 @@ class AdmissionScenarioTest extends Scenario {
     verifyRecord(5, "0");
   }
 
-  /** With little jitter, no turn ends before its transaction has taken the lock. */
+  /** With little jitter, all owners see the requests in one order. */
   private void startSteadyCluster() {
     LinkModel links = LinkModel.createUniform(Duration.ofMillis(9), MAX_ROUND_TRIP.dividedBy(2));
     startCluster(7, createSettings().withLinks(links));
   }
 
   /**
-   * Commits {@code stock} as version 2, whose lock stays until the returned rule is released.
-   * Readers that crash take the free turns, so every later transaction is queued.
+   * Commits {@code stock} as version 2, and fills its lock slots with orphans. Every later
+   * transaction is queued until the returned rule is released.
    */
   private MessageRule blockRecord(int stock) {
-    List<SimulatedClient> readers = addClients(UNCONTENDED_LIMIT);
-    Call call = startCommit(createCheckedPut(Integer.toString(stock)));
-    MessageRule outcomes = holdMessages(ANNOUNCEMENT.or(RECOVERY).and(matchTransaction(call.id())));
-    assertCommitted(call);
-    for (SimulatedClient reader : readers) {
-      startPurchase(reader);
-      awaitMessage(READ_REQUEST.and(matchSenders(reader)));
-      reader.crash();
+    writeRecords(Map.of(KEY, Integer.toString(stock)));
+    List<SimulatedClient> holders = addClients(Records.MAX_PREDECESSOR_COUNT + 1);
+    MessageRule recovery = holdMessages(RECOVERY);
+    for (SimulatedClient holder : holders) {
+      startPurchase(holder);
+
+      holder.crash();
     }
-    cluster.runFor(MAX_ROUND_TRIP);
-    return outcomes;
+    runSeconds(1);
+    return recovery;
   }
 
   /** Starts purchases of distinct ages, and waits until the owners have answered their reads. */
@@ -181,7 +174,7 @@ class AdmissionScenarioTest extends Scenario {
       calls.add(startPurchase(client));
       cluster.runFor(Duration.ofMillis(5));
     }
-    cluster.runFor(MAX_ROUND_TRIP);
+    cluster.runFor(MAX_ROUND_TRIP.multipliedBy(2));
     return calls;
   }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.NetworkClock;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -39,13 +38,6 @@ class AppendOrderScenarioTest extends ShardedScenario {
 
     assertCommitted(callA);
     verifyRecords(Map.of(KEY, createValue(3, "10ab"), otherKey, createValue(3, "10ac")));
-  }
-
-  /** Raises the timestamp of the next attempt of {@code client} by {@code offsetMillis}. */
-  private void advanceNetworkTime(SimulatedClient client, long offsetMillis) {
-    NetworkClock clock = client.getSession().getContext().clock();
-    long wrongMillis = clock.getMillis() + offsetMillis;
-    cluster.getNodes().forEach(node -> clock.addSample(node.getHost().getPeer(), wrongMillis, 0));
   }
 
   private static TransactionRequest createAppend(String suffix, String... keys) {

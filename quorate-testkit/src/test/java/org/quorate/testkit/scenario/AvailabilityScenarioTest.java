@@ -56,7 +56,9 @@ class AvailabilityScenarioTest extends ShardedScenario {
     Call call = startCommit(client, createRemoteId(client), request);
 
     assertRefused(call, RefusalReason.UNAVAILABLE);
-    assertThat(getCount(client, "attempts")).isEqualTo(outage.hasReadRound ? 0 : 1);
+    // A locking read frees its other keys, and then waits for the silent one alone.
+    assertThat(getCount(client, "attempts"))
+        .isEqualTo(outage == Outage.DECISION_SHARD_WITH_READ ? 2 : 1);
     stopped.forEach(SimulatedNode::start);
     cluster.waitUntilSettled();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
@@ -64,7 +66,7 @@ class AvailabilityScenarioTest extends ShardedScenario {
     verifyRecord(2, "9");
   }
 
-  /** An attempt that has delegated cannot be abandoned until the decision owners can write. */
+  /** An attempt that has proposed cannot be abandoned until the decision owners can write. */
   @Test
   void refusesNewTransactionOnceMajorityHasFailedToWrite() {
     startCluster(3);
@@ -79,7 +81,7 @@ class AvailabilityScenarioTest extends ShardedScenario {
 
     assertRefused(call, RefusalReason.UNAVAILABLE);
     assertRefused(firstCall, RefusalReason.UNAVAILABLE);
-    assertThat(getCount(client, "attempts")).isOne();
+    assertThat(getCount(client, "attempts_released")).isEqualTo(getCount(client, "attempts"));
     nodeA.setDiskFull(false);
     nodeB.setDiskFull(false);
     verifyRecord(1, "10");

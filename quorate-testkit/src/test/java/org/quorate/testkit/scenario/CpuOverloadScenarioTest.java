@@ -55,7 +55,7 @@ class CpuOverloadScenarioTest extends Scenario {
     dropMessages(
         envelope ->
             envelope.recipient().equals(nodeC.getHost())
-                && !envelope.message().hasAttemptOutcome()
+                && !envelope.message().hasOutcomeAnnouncement()
                 && !envelope.message().hasHeartbeat()
                 && !envelope.message().hasFetchReply());
     List<Envelope> fetches = watchMessages(envelope -> envelope.message().hasFetchRequest());

@@ -2,22 +2,23 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
+import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
 import static org.quorate.testkit.scenario.Messages.COMMIT_PROTOCOL;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.OUTCOME;
+import static org.quorate.testkit.scenario.Messages.OUTCOME_REQUEST;
 import static org.quorate.testkit.scenario.Messages.PREPARE;
 import static org.quorate.testkit.scenario.Messages.PROGRESS;
 import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
-import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
 import static org.quorate.testkit.scenario.Messages.VOTES;
-import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -99,14 +100,14 @@ class DecisionScenarioTest extends Scenario {
   }
 
   @Test
-  void delegatedCoordinatorDoesNotReleaseAlone() {
+  void coordinatorDoesNotReleaseAloneAfterItsProposal() {
     startCluster(3);
-    dropMessages(REGISTER_REQUEST.or(RECOVERY).or(OUTCOME));
-    MessageRule grants = holdMessages(VOTES);
+    dropMessages(OUTCOME_REQUEST.or(RECOVERY).or(OUTCOME));
+    MessageRule grants = holdMessages(VOTES.and(matchKey(KEY)));
     SimulatedClient client = addClient();
     client.setTimeout(Duration.ofSeconds(1));
-    Call call = startCommit(client, createBlindPut("9"));
-    awaitMessage(matchMessage(message -> message.getProgress().hasDelegation()));
+    Call call = startTransaction(client, createReadAndCommit("other", createCheckedPut("9")));
+    awaitMessage(BALLOT_ZERO);
 
     assertUnknown(call);
     grants.release();
@@ -116,7 +117,7 @@ class DecisionScenarioTest extends Scenario {
   }
 
   @Test
-  void backupsWithoutDelegationDoNotCommitReleasedAttempt() {
+  void backupsWithoutProposalDoNotCommitReleasedAttempt() {
     startCluster(3);
     dropMessages(OUTCOME.or(RECOVERY));
     MessageRule locks = holdMessages(LOCK_REQUEST);
@@ -132,7 +133,7 @@ class DecisionScenarioTest extends Scenario {
   }
 
   @Test
-  void delayedGrantsAndDelegationDoNotReviveAttemptAfterHandoff() {
+  void delayedGrantsAndProgressDoNotReviveAttemptAfterHandoff() {
     startCluster(3);
     dropMessages(RECOVERY);
     MessageRule delayed = holdMessages(VOTES.or(PROGRESS));

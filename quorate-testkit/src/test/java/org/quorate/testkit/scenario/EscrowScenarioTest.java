@@ -1,13 +1,13 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
 import java.time.Duration;
@@ -51,7 +51,7 @@ class EscrowScenarioTest extends Scenario {
     oldest.forEach(Scenario::assertCommitted);
     youngest.forEach(call -> assertRefused(call, RefusalReason.GUARD));
     assertThat(oldest).extracting(call -> getCount(call.client(), "attempts")).containsOnly(2L);
-    assertThat(youngest).extracting(call -> getCount(call.client(), "attempts")).containsOnly(1L);
+    assertThat(youngest).extracting(call -> getCount(call.client(), "attempts")).containsOnly(2L);
     verifyRecord(11, "0");
   }
 
@@ -71,14 +71,12 @@ class EscrowScenarioTest extends Scenario {
   }
 
   @Test
-  void waitersHoldAndRequestNoLocks() {
+  void waitersHoldAndRequestNoOtherLocks() {
     PendingUpdate pending = startPendingUpdate();
     TransactionRequest purchase =
         TransactionRequest.newBuilder().add(KEY, -1, 0, 10).add("sold", 1, 0, 10).build();
     List<Call> calls = startWaiters(5, purchase);
-    List<Envelope> lockRequests =
-        watchMessages(
-            LOCK_REQUEST.and(FROM_NODE.or(matchTransaction(pending.call().id())).negate()));
+    List<Envelope> lockRequests = watchMessages(LOCK_REQUEST.and(matchKey("sold")));
 
     runSeconds(2);
 
@@ -151,7 +149,7 @@ class EscrowScenarioTest extends Scenario {
       cluster.runFor(MAX_ROUND_TRIP);
     }
     cluster.runFor(MAX_ROUND_TRIP.multipliedBy(4));
-    assertThat(getCount(nodeA, "escrow_requests_queued")).isEqualTo(callCount);
+    assertThat(calls).extracting(call -> getCount(call.client(), "queue_waits")).containsOnly(1L);
     return calls;
   }
 

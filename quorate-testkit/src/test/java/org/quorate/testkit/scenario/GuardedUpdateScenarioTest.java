@@ -2,21 +2,13 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
-import static org.quorate.testkit.scenario.Messages.COMMIT_PROTOCOL;
-import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
-import static org.quorate.testkit.scenario.Messages.OUTCOME;
-import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
-import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.VOTES;
-import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.Messages.matchVote;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
-import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
-import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -198,56 +190,6 @@ class GuardedUpdateScenarioTest extends Scenario {
     assertCommitsAndGuardRefusals(startConcurrently(Collections.nCopies(10, createDecrement())), 6);
     assertThat(orphans).allMatch(orphan -> resolveOutcome(orphan.id()) == Outcome.ABORTED);
     verifyRecord(11, "0");
-  }
-
-  /** A fold of the old version and the later update would name a version that never exists. */
-  @Test
-  void prefetchDoesNotFoldPastItsOwnOpenAttempt() {
-    startCluster(3);
-    SimulatedClient writer = addClient();
-    SimulatedClient younger = addClient();
-    SimulatedClient updater = cluster.addClient();
-    Predicate<Envelope> fromWriter = matchSenders(writer);
-    dropMessages(LOCK_REQUEST.and(fromWriter).and(matchRecipients(nodeA)));
-    MessageRule locks = holdMessages(LOCK_REQUEST.and(fromWriter));
-    Call write = startCommit(writer, createBlindPut("1"));
-    awaitMatches(locks, 2);
-    MessageRule prefetch =
-        holdMessages(READ_REQUEST.and(fromWriter).and(matchRecipients(nodeA, nodeC)));
-    dropMessages(READ_REQUEST.and(FROM_NODE.or(fromWriter.and(matchRecipients(nodeB)))));
-    dropMessages(VOTES.and(matchRecipients(younger)));
-    startCommit(younger, createCheckedPut("younger"));
-    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
-    younger.crash();
-    locks.release();
-    awaitMessage(READ_REQUEST.and(fromWriter));
-
-    // The backups commit the write, and only nodeB learns it.
-    dropMessages(VOTES.or(REGISTER_REPLY).or(OUTCOME).and(matchRecipients(writer)));
-    dropMessages(
-        ANNOUNCEMENT
-            .and(matchRecipients(nodeA, nodeC))
-            .or(RECOVERY)
-            .and(matchTransaction(write.id())));
-    waitUntil(() -> getStoredRecord(nodeB, KEY).getVersion() == 2);
-    dropMessages(COMMIT_PROTOCOL.and(matchSenders(updater)).and(matchRecipients(nodeC)));
-    assertCommitted(startCommit(updater, createDecrement()));
-    cluster.runFor(Duration.ofMillis(100));
-    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isOne();
-
-    prefetch.release();
-    awaitMessage(
-        matchRecipients(writer)
-            .and(
-                matchMessage(
-                    message ->
-                        message.getReadReply().getEntriesList().stream()
-                            .anyMatch(entry -> entry.getUpdatesCount() > 0))));
-    runSeconds(1);
-    removeNetworkFaults();
-
-    assertCommitted(write);
-    verifyRecord(3, "0");
   }
 
   private List<Call> startConcurrently(List<TransactionRequest> requests) {

@@ -266,7 +266,7 @@ class HandoffScenarioTest extends Scenario {
         .flatMap(envelope -> envelope.message().getVotes().getVotesList())
         .filteredOn(vote -> !Keys.isReceiptKey(vote.getKey()))
         .extracting(Vote::getKind)
-        .containsOnly(Vote.Kind.WAITING, Vote.Kind.BLOCKED);
+        .containsOnly(Vote.Kind.WAITING, Vote.Kind.WAITING);
     removeNetworkFaults();
     assertThat(countCommits(calls)).isOne();
     verifyRecord(2, "9");
@@ -284,7 +284,8 @@ class HandoffScenarioTest extends Scenario {
     ballotZeroToA.deliverHeldMessages();
     awaitMessage(REGISTER_REPLY.and(matchSenders(nodeA)).and(matchRecipients(call.client())));
     Envelope proposal = awaitMessage(RECOVERY.and(REGISTER_REQUEST).and(PREPARE.negate()));
-    assertThat(proposal.message().getRegisterRequest().getDecision()).isEqualTo(Records.ABANDON);
+    assertThat(proposal.message().getRegisterRequest().getProposal().getDecision())
+        .isEqualTo(Records.ABANDON);
     dropMessages(PREPARE);
 
     restartThroughHandoff(proposal.sender().equals(nodeC.getHost()) ? nodeB : nodeC);

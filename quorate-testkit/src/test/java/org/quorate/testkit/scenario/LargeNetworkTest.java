@@ -31,7 +31,7 @@ class LargeNetworkTest {
           return !envelope.recipient().equals(client.getHost())
               && (message.hasRouteUpdate()
                   || message.getFindPeersReply().hasRoute()
-                  || (message.hasAttemptOutcome() && message.getRequestId() == 0));
+                  || (message.hasOutcomeAnnouncement() && message.getRequestId() == 0));
         });
 
     TransactionResult result = client.startCommit(id, request.build()).awaitResult();

@@ -186,7 +186,7 @@ final class LargeValueScenarioTest extends Scenario {
     MessageRule heldLocks = holdMessages(matchKind(BodyCase.LOCK_REQUEST));
     SimulatedClient client = addClient();
     client.setTimeout(Duration.ofSeconds(90));
-    Call call = startCommit(client, createBlindPut(LARGE_VALUE));
+    Call call = startCommit(client, createCheckedPut(LARGE_VALUE));
     awaitMatches(heldLocks, 3);
     client.pause();
     runSeconds(45);

@@ -4,6 +4,8 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -18,11 +20,16 @@ final class Messages {
   static final Predicate<Envelope> READ_REQUEST = matchKind(Message.BodyCase.READ_REQUEST);
   static final Predicate<Envelope> READ_REPLY = matchKind(Message.BodyCase.READ_REPLY);
   static final Predicate<Envelope> LOCK_REQUEST = matchKind(Message.BodyCase.LOCK_REQUEST);
-  static final Predicate<Envelope> VOTES = matchKind(Message.BodyCase.VOTES);
+  static final Predicate<Envelope> VOTES =
+      matchKind(Message.BodyCase.VOTES).or(matchKind(Message.BodyCase.VOTE_COPY));
   static final Predicate<Envelope> PROGRESS = matchKind(Message.BodyCase.PROGRESS);
   static final Predicate<Envelope> REGISTER_REQUEST = matchKind(Message.BodyCase.REGISTER_REQUEST);
-  static final Predicate<Envelope> REGISTER_REPLY = matchKind(Message.BodyCase.REGISTER_REPLY);
-  static final Predicate<Envelope> OUTCOME = matchKind(Message.BodyCase.ATTEMPT_OUTCOME);
+  static final Predicate<Envelope> REGISTER_REPLY =
+      matchKind(Message.BodyCase.REGISTER_REPLY).or(matchKind(Message.BodyCase.REGISTER_COPY));
+  static final Predicate<Envelope> OUTCOME =
+      matchKind(Message.BodyCase.OUTCOME_REPLY)
+          .or(matchKind(Message.BodyCase.OUTCOME_ANNOUNCEMENT));
+  static final Predicate<Envelope> OUTCOME_REQUEST = matchKind(Message.BodyCase.OUTCOME_REQUEST);
   static final Predicate<Envelope> REPAIR = matchKind(Message.BodyCase.REPAIR);
   static final Predicate<Envelope> HEARTBEAT = matchKind(Message.BodyCase.HEARTBEAT);
   static final Predicate<Envelope> RANGE_REPLY = matchKind(Message.BodyCase.RANGE_REPLY);
@@ -39,15 +46,30 @@ final class Messages {
       REGISTER_REQUEST.and(matchMessage(message -> message.getRegisterRequest().getBallot() == 0));
 
   static final Predicate<Envelope> PREPARE =
-      REGISTER_REQUEST.and(matchMessage(message -> !message.getRegisterRequest().hasDecision()));
+      REGISTER_REQUEST.and(matchMessage(message -> !message.getRegisterRequest().hasProposal()));
+
+  /** Round 2 at a record owner. */
+  static final Predicate<Envelope> CHANGE =
+      matchMessage(
+          message ->
+              message.getLockRequest().getEntriesList().stream()
+                  .anyMatch(LockRequest.Entry::hasChange));
+
+  /** The promise that a decision owner sends unasked once the coordinator is silent. */
+  static final Predicate<Envelope> UNASKED_PROMISE =
+      matchMessage(
+          message ->
+              (message.hasRegisterCopy() ? message.getRegisterCopy() : message.getRegisterReply())
+                      .getBallot()
+                  == Ballots.FIRST_RECOVERY);
 
   /** Without these, owners neither recover an attempt nor abort a transaction ID. */
-  static final Predicate<Envelope> RECOVERY = FROM_NODE.and(REGISTER_REQUEST.or(LOCK_REQUEST));
+  static final Predicate<Envelope> RECOVERY =
+      FROM_NODE.and(REGISTER_REQUEST.or(LOCK_REQUEST).or(UNASKED_PROMISE));
 
   /** Everything from which a node learns the outcome of an attempt that it is not recovering. */
   static final Predicate<Envelope> ANNOUNCEMENT =
-      TO_NODE.and(
-          OUTCOME.or(REGISTER_REPLY.and(matchMessage(message -> message.getRequestId() == 0))));
+      TO_NODE.and(OUTCOME.or(matchKind(Message.BodyCase.REGISTER_COPY)));
 
   /** Every message of the commit protocol, and read repair. */
   static final Predicate<Envelope> COMMIT_PROTOCOL =

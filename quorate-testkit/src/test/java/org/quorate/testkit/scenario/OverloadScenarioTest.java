@@ -1,7 +1,11 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 
@@ -16,6 +20,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Nodes that measure a long inbound queue while four clients start a transaction every 20 ms. */
@@ -32,6 +37,7 @@ class OverloadScenarioTest extends Scenario {
     SimulatedClient client = addClient();
     startSustainedOverload();
 
+    List<Envelope> votes = watchMessages(VOTES.and(matchRecipients(client)));
     Call withRead = startCommit(client, createBlindPut("8"));
     Call withoutRead = startCommit(client, createCheckedPut("8"));
     var snapshot = client.startSnapshot(List.of(KEY));
@@ -44,8 +50,8 @@ class OverloadScenarioTest extends Scenario {
     assertOverloaded(withRead);
     assertOverloaded(withoutRead);
     assertThat(snapshot.awaitResult()).isEmpty();
-    assertThat(getCount(client, "attempts")).isOne();
-    assertThat(cluster.countLocks()).isZero();
+    assertThat(getCount(client, "attempts")).isEqualTo(2);
+    assertThat(votes).isEmpty();
 
     setQueueDelay(cluster.getNodes(), Duration.ZERO);
     runSeconds(1);
@@ -76,7 +82,7 @@ class OverloadScenarioTest extends Scenario {
     SimulatedClient bulkClient = addClient();
     bulkClient.execute(() -> bulkClient.getSession().getCoordinator().exemptFromShedding());
     SimulatedClient client = addClient();
-    MessageRule locks = holdMessages(LOCK_REQUEST.and(matchSenders(client)));
+    MessageRule locks = holdMessages(CHANGE.or(BALLOT_ZERO).and(matchSenders(client)));
     Call admitted = startCommit(client, createBlindPut("9"));
     awaitMatches(locks, 1);
     startSustainedOverload();
@@ -96,7 +102,8 @@ class OverloadScenarioTest extends Scenario {
     startLoadedCluster();
     setQueueDelay(cluster.getNodes(), Duration.ofMillis(110));
     runLoad(4_500);
-    long previousAttemptCount = countAttempts();
+    List<Envelope> proposals =
+        watchMessages(BALLOT_ZERO.and(FROM_NODE.negate()).and(matchRecipients(nodeA)));
 
     List<Call> calls = runLoad(2_000);
 
@@ -105,7 +112,7 @@ class OverloadScenarioTest extends Scenario {
     assertThat(calls)
         .filteredOn(call -> !(call.awaitResult() instanceof TransactionResult.Committed))
         .allSatisfy(OverloadScenarioTest::assertOverloaded);
-    assertThat(countAttempts() - previousAttemptCount).isLessThan(calls.size() / 2L);
+    assertThat(proposals).hasSizeLessThan(calls.size() / 2);
   }
 
   @Test
@@ -153,10 +160,6 @@ class OverloadScenarioTest extends Scenario {
       cluster.runFor(Duration.ofMillis(CALL_INTERVAL_MILLIS));
     }
     return calls;
-  }
-
-  private long countAttempts() {
-    return loadClients.stream().mapToLong(client -> getCount(client, "attempts")).sum();
   }
 
   private static void setQueueDelay(List<SimulatedNode> nodes, Duration delay) {

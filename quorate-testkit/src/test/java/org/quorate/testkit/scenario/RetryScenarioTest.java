@@ -92,7 +92,7 @@ class RetryScenarioTest extends Scenario {
     secondClient.setTimeout(Duration.ofSeconds(3));
 
     Call second = startCommit(secondClient, first.id(), createCheckedPut("9"));
-    awaitMessage(matchVote(Vote.Kind.BLOCKED).and(matchRecipients(secondClient)));
+    awaitMessage(matchVote(Vote.Kind.WAITING).and(matchRecipients(secondClient)));
     assertRefused(second, RefusalReason.CONFLICT);
     recovery.remove();
     awaitLocks(KEY, 0, nodeA, nodeB, nodeC);

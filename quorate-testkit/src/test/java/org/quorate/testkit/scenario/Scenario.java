@@ -23,6 +23,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
@@ -104,14 +105,20 @@ abstract class Scenario {
     runSeconds(5);
   }
 
-  /** Returns a request that needs no read round, and so delegates only after its first votes. */
+  /** Returns a request that needs no read round, so that its key is a voted key. */
   static TransactionRequest createCheckedPut(String value) {
     return TransactionRequest.newBuilder().expect(KEY, 1).put(KEY, value).build();
   }
 
-  /** Returns a request that starts with a read round, and so delegates with its lock requests. */
+  /** Returns a request that starts with a read round, which read-locks its key. */
   static TransactionRequest createBlindPut(String value) {
     return TransactionRequest.newBuilder().put(KEY, value).build();
+  }
+
+  /** Returns a function that reads {@code key}, and then commits {@code request}. */
+  static TransactionBody createReadAndCommit(String key, TransactionRequest request) {
+    return transaction ->
+        transaction.read(List.of(key), records -> transaction.commit(request), () -> {});
   }
 
   static TransactionRequest createDecrement() {
@@ -221,6 +228,13 @@ abstract class Scenario {
     assertThat(cluster.pollUntil(condition, POLL_INTERVAL, SETTLE_BOUND))
         .as(() -> "the awaited condition, in " + cluster.getShardMap())
         .isTrue();
+  }
+
+  /** Raises the timestamp of the next attempt of {@code client} by {@code offsetMillis}. */
+  final void advanceNetworkTime(SimulatedClient client, long offsetMillis) {
+    NetworkClock clock = client.getSession().getContext().clock();
+    long wrongMillis = clock.getMillis() + offsetMillis;
+    cluster.getNodes().forEach(node -> clock.addSample(node.getHost().getPeer(), wrongMillis, 0));
   }
 
   final void runSeconds(long seconds) {

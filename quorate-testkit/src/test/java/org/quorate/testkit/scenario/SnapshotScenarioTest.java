@@ -2,6 +2,8 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
+import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.OUTCOME;
 import static org.quorate.testkit.scenario.Messages.READ_REPLY;
@@ -12,7 +14,7 @@ import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.containsHost;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
-import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
+import static org.quorate.testkit.scenario.Messages.matchVote;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
@@ -38,6 +40,7 @@ import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -51,7 +54,7 @@ class SnapshotScenarioTest extends ShardedScenario {
   void refusedRivalNeverReadsHalfOfTransaction() {
     startShardedCluster(createSettings());
     SimulatedClient rival = addClient();
-    MessageRule rivalLocks = holdMessages(LOCK_REQUEST.and(matchSenders(rival)));
+    MessageRule rivalLocks = holdMessages(CHANGE.or(BALLOT_ZERO).and(matchSenders(rival)));
     List<Map<String, VersionedValue>> reads = new ArrayList<>();
     Call rivalCall =
         startTransaction(
@@ -68,8 +71,8 @@ class SnapshotScenarioTest extends ShardedScenario {
     PendingResult<Optional<Map<String, VersionedValue>>> snapshot =
         addClient().startSnapshot(List.of(KEY, otherKey));
     runSeconds(2);
-    assertThat(otherOwners).allMatch(owner -> countStoredLocks(owner, otherKey) == 1);
-    assertThat(getCount(rival, "attempts_superseded")).isOne();
+    assertThat(outcomes.getMatchCount()).isGreaterThanOrEqualTo(otherOwners.size());
+    assertThat(getCount(rival, "locks_followed")).isPositive();
     outcomes.release();
 
     assertCommitted(rivalCall);
@@ -93,6 +96,7 @@ class SnapshotScenarioTest extends ShardedScenario {
         LockRequest.newBuilder()
             .setTransactionId(ByteString.copyFrom(reader.createTransactionId().toByteArray()))
             .setAttemptId(1)
+            .setPriority(1)
             .setTimestamp(1)
             .setExpiresAtMillis(Long.MAX_VALUE)
             .setRecoveryDelayMillis(5_000)
@@ -100,6 +104,7 @@ class SnapshotScenarioTest extends ShardedScenario {
                 LockRequest.Entry.newBuilder()
                     .setKey(key)
                     .setEpoch(getRoute().getEpoch())
+                    .setMode(LockRequest.Mode.VOTE)
                     .setChange(
                         Change.newBuilder()
                             .setReplace(Change.Replace.newBuilder().setExpectedVersion(1))));
@@ -109,7 +114,6 @@ class SnapshotScenarioTest extends ShardedScenario {
     ReadRequest.Builder read =
         ReadRequest.newBuilder()
             .setTimestamp(recordTimestamp - 1)
-            .setReportLocks(true)
             .addEntries(ReadRequest.Entry.newBuilder().setKey(key).setEpoch(getRoute().getEpoch()));
     requester.call(owner, Message.newBuilder().setReadRequest(read), 1_000, reply -> {});
     waitUntil(() -> !replies.isEmpty());
@@ -147,7 +151,11 @@ class SnapshotScenarioTest extends ShardedScenario {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     MessageRule replies =
-        dropMessages(VOTES.or(REGISTER_REPLY).or(OUTCOME).and(matchRecipients(client)));
+        dropMessages(
+            matchVote(Vote.Kind.ACKNOWLEDGED)
+                .or(REGISTER_REPLY)
+                .or(OUTCOME)
+                .and(matchRecipients(client)));
     Call call = startCommit(client, createRemoteId(client), createBlindPut("9"));
     waitUntil(() -> getStoredRecord(nodeA, KEY).getVersion() == 2);
     writeRecords(Map.of(KEY, "overwritten"));
@@ -159,7 +167,7 @@ class SnapshotScenarioTest extends ShardedScenario {
                 && envelope.recipient().equals(client.getHost()));
     replies.remove();
 
-    awaitMessage(VOTES.and(matchSenders(nodeA)).and(matchRecipients(client)));
+    awaitMessage(VOTES.and(matchKey(KEY)).and(matchRecipients(client)));
     runSeconds(1);
 
     removeNetworkFaults();

@@ -1,15 +1,17 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.OUTCOME;
-import static org.quorate.testkit.scenario.Messages.PROGRESS;
-import static org.quorate.testkit.scenario.Messages.READ_REPLY;
-import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
+import static org.quorate.testkit.scenario.Messages.OUTCOME_REQUEST;
+import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
+import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
@@ -20,6 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message.BodyCase;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -33,72 +38,102 @@ final class TrafficScenarioTest extends Scenario {
   private static final Duration ONE_WAY_DELAY = Duration.ofMillis(100);
 
   @Test
-  void answersOneOfTwoCopiesOfRead() {
-    SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
-    List<Envelope> requests = watchMessages(READ_REQUEST.and(matchSenders(client)));
-    List<Envelope> replies = watchMessages(READ_REPLY.and(matchRecipients(client)));
-
-    assertCommitted(startReadAndWrite(client));
-
-    assertThat(requests).hasSize(2 * Shards.OWNER_COUNT);
-    assertThat(replies).hasSize(Shards.OWNER_COUNT);
-    verifyRecord(2, "9");
-  }
-
-  @Test
   void retransmitsReadOnceWithoutRouteLookupIfSomeOwnerHasReplied() {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
-    List<Envelope> requests = watchMessages(READ_REQUEST.and(matchRecipients(nodeB)));
+    List<Envelope> requests =
+        watchMessages(LOCK_REQUEST.and(CHANGE.negate()).and(matchRecipients(nodeB)));
     List<Envelope> routeRequests = watchMessages(matchKind(BodyCase.ROUTE_REQUEST));
-    MessageRule loss = dropMessages(READ_REPLY.and(matchSenders(nodeA).negate()));
+    MessageRule loss = dropMessages(VOTES.and(matchSenders(nodeA).negate()));
 
-    Call call = startReadAndWrite(client);
+    Call call = startCommit(client, createBlindPut("9"));
     awaitMatches(loss, Shards.OWNER_COUNT - 1);
     loss.remove();
 
     assertCommitted(call);
-    assertThat(requests).hasSize(3);
+    assertThat(requests).hasSize(2);
     assertThat(routeRequests).isEmpty();
     verifyRecord(2, "9");
   }
 
   @Test
-  void commitsWithoutProposalWhenFirstCopyOfEachDelegationAndAcceptIsLost() {
+  void commitsUncontendedBookingInTwoRoundTripsWithNoCopy() {
+    SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
+    List<Envelope> requests = watchMessages(LOCK_REQUEST.or(REGISTER_REQUEST));
+
+    Call call = startTransaction(client, createReadAndCommit(KEY, createBlindPut("9")));
+    cluster.runFor(ONE_WAY_DELAY.multipliedBy(9).dividedBy(2));
+
+    assertThat(call.result().isDone()).isTrue();
+    assertCommitted(call);
+    assertThat(requests).hasSize(3 * Shards.OWNER_COUNT);
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void commitsVotedKeyWithoutRetransmissionWhenFirstCopiesAreLost() {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
     List<Envelope> proposals = watchMessages(REGISTER_REQUEST);
     Set<SimulatedHost> acceptors = new HashSet<>();
-    Set<SimulatedHost> delegates = new HashSet<>();
-    dropMessages(PROGRESS.and(envelope -> delegates.add(envelope.recipient())));
+    Set<SimulatedHost> recipients = new HashSet<>();
+    dropMessages(REGISTER_REQUEST.and(envelope -> recipients.add(envelope.recipient())));
     dropMessages(OUTCOME.and(matchRecipients(client)));
     dropMessages(
         REGISTER_REPLY
             .and(matchRecipients(client))
             .and(envelope -> acceptors.add(envelope.sender())));
 
-    assertCommitted(startReadAndWrite(client));
+    assertCommitted(startTransaction(client, createReadAndCommit("other", createDecrement())));
 
-    assertThat(delegates).as("owners that lost a delegation").isNotEmpty();
     assertThat(acceptors).as("owners whose accept was lost").isNotEmpty();
-    assertThat(proposals).isEmpty();
+    assertThat(proposals).hasSize(2 * Shards.OWNER_COUNT);
     verifyRecord(2, "9");
   }
 
-  @Test
-  void releasesAllLocksOfVanishedCoordinatorWithAcceptsAmongFiveOwners() {
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 5"})
+  void releasesAllLocksOfCoordinatorThatVanishesAfterItsProposal(
+      boolean isVoted, int learnerCount) {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
-    List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(FROM_NODE).and(TO_NODE));
-    List<Envelope> recoveryRequests =
-        watchMessages(REGISTER_REQUEST.or(matchKind(BodyCase.OUTCOME_REQUEST)));
+    List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(TO_NODE));
+    List<Envelope> recoveryRequests = watchMessages(RECOVERY.or(OUTCOME_REQUEST));
 
-    startReadAndWrite(client);
-    awaitMessage(LOCK_REQUEST);
+    startTransaction(client, createReadAndCommit(isVoted ? "other" : KEY, createDecrement()));
+    awaitMessage(BALLOT_ZERO);
     client.crash();
     runSeconds(5);
 
-    assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(5);
+    assertThat(accepts.stream().map(Envelope::recipient).distinct()).hasSize(learnerCount);
     assertThat(recoveryRequests).isEmpty();
     assertThat(cluster.countLocks()).isZero();
     verifyRecord(2, "9");
+  }
+
+  /** The weakening DelegateSeveralAppends of model/Ordering.tla shows why. */
+  @Test
+  void attemptWithSeveralAppendsHasNoBackups() {
+    SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
+    List<Envelope> conditional =
+        watchMessages(
+            matchMessage(
+                message -> message.getRegisterRequest().getProposal().getConditionsCount() > 0));
+    byte[] suffix = {'a'};
+
+    assertCommitted(
+        startTransaction(
+            client,
+            createReadAndCommit(
+                KEY,
+                TransactionRequest.newBuilder()
+                    .append("log/1", suffix)
+                    .append("log/2", suffix)
+                    .build())));
+    assertThat(conditional).isEmpty();
+    assertCommitted(
+        startTransaction(
+            client,
+            createReadAndCommit(
+                KEY, TransactionRequest.newBuilder().append("log/3", suffix).build())));
+    assertThat(conditional).isNotEmpty();
   }
 
   @Test
@@ -117,13 +152,5 @@ final class TrafficScenarioTest extends Scenario {
     startCluster(nodeCount);
     cluster.getNetwork().setLinkModel(LinkModel.createUniform(ONE_WAY_DELAY, ONE_WAY_DELAY));
     return addClient();
-  }
-
-  private static Call startReadAndWrite(SimulatedClient client) {
-    return startTransaction(
-        client,
-        transaction ->
-            transaction.read(
-                List.of(KEY), records -> transaction.commit(createBlindPut("9")), () -> {}));
   }
 }

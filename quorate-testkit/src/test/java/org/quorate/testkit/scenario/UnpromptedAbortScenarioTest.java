@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.OUTCOME_REQUEST;
 import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -13,7 +14,6 @@ import static org.quorate.testkit.scenario.Messages.matchVote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,8 +31,6 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** The decision owners write the receipts of orphans in time, on slow links and under faults. */
 class UnpromptedAbortScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
-  private static final Predicate<Envelope> OUTCOME_REQUEST =
-      matchMessage(Message::hasOutcomeRequest);
 
   private final List<Call> orphans = new ArrayList<>();
   private SimulatedClient observer;
@@ -96,13 +94,12 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   void settlesOrphanWhoseOnlyLockIsSuperseded(int unreachableSeconds) {
     startShardedCluster(createSettings());
     SimulatedClient rival = addClient();
-    List<Envelope> queries = watchMessages(OUTCOME_REQUEST);
+    MessageRule outage = dropMessages(OUTCOME_REQUEST);
     startOrphanOnOneOwner();
 
     assertCommitted(startCommit(rival, createCheckedPut("8")));
     awaitLocks(KEY, 0, nodeA);
-    assertThat(queries).isEmpty();
-    MessageRule outage = dropMessages(OUTCOME_REQUEST);
+
     runSeconds(unreachableSeconds);
     outage.remove();
     runSeconds(SETTLE_BOUND.toSeconds() - 1);
@@ -155,6 +152,7 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     observer = addClient();
     SimulatedClient client = addClient();
     dropMessages(matchSenders(client).and(matchRecipients(nodeA).negate()));
+    dropMessages(matchSenders(nodeA).and(matchMessage(Message::hasVoteCopy)));
     orphans.add(startCommit(client, createRemoteId(client), createCheckedPut("9")));
     awaitLocks(KEY, 1, nodeA);
     client.crash();

@@ -25,18 +25,19 @@ public final class DecisionInvariant implements MessageObserver {
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
-    if (message.getAttemptOutcome().hasDecision()) {
-      AttemptOutcome outcome = message.getAttemptOutcome();
+    AttemptOutcome outcome =
+        message.hasOutcomeReply() ? message.getOutcomeReply() : message.getOutcomeAnnouncement();
+    if (outcome.hasDecision()) {
       checkDecision(
           new Attempt(outcome.getTransactionId(), outcome.getAttemptId()),
           outcome.getDecision(),
           sender);
-    } else if (message.getRegisterRequest().hasDecision()) {
+    } else if (message.getRegisterRequest().hasProposal()) {
       RegisterRequest request = message.getRegisterRequest();
       Attempt attempt = new Attempt(request.getTransactionId(), request.getAttemptId());
       proposals.checkValue(
           new Ballot(attempt, request.getBallot()),
-          request.getDecision().getCommitTimestamp(),
+          request.getProposal().getDecision().getCommitTimestamp(),
           sender);
     } else if (message.hasRegisterReply()) {
       checkReply(message.getRegisterReply(), sender);

@@ -21,7 +21,7 @@ final class FaultInjector implements MessageObserver {
           Message.BodyCase.VOTES,
           Message.BodyCase.REGISTER_REQUEST,
           Message.BodyCase.REGISTER_REPLY,
-          Message.BodyCase.ATTEMPT_OUTCOME,
+          Message.BodyCase.OUTCOME_ANNOUNCEMENT,
           Message.BodyCase.STAGE_REPLY,
           Message.BodyCase.SUCCESSOR_REQUEST,
           Message.BodyCase.SUCCESSOR_REPLY,

@@ -47,10 +47,10 @@ final class LockGrantObserver implements MessageObserver {
           idsByAttempt.put(
               message.getLockRequest().getAttemptId(), message.getLockRequest().getTransactionId());
       case VOTES -> recordVotes(new NodeProcess(sender), message.getVotes());
-      case ATTEMPT_OUTCOME -> {
+      case OUTCOME_ANNOUNCEMENT -> {
         if (sender.isOutboundOnly()
-            && !Records.isCommit(message.getAttemptOutcome().getDecision())) {
-          releasedAttempts.add(message.getAttemptOutcome().getAttemptId());
+            && !Records.isCommit(message.getOutcomeAnnouncement().getDecision())) {
+          releasedAttempts.add(message.getOutcomeAnnouncement().getAttemptId());
         }
       }
       default -> {}
@@ -73,9 +73,7 @@ final class LockGrantObserver implements MessageObserver {
   private void recordVotes(NodeProcess sender, Votes votes) {
     long attemptId = votes.getAttemptId();
     for (Vote vote : votes.getVotesList()) {
-      if (vote.getKind() == Vote.Kind.SUPERSEDED) {
-        releasedAttempts.add(attemptId);
-      } else if (vote.getKind() == Vote.Kind.GRANTED) {
+      if (vote.getKind() == Vote.Kind.GRANTED) {
         attemptsByGranter.put(sender, attemptId);
         if (grants.addVote(new LockId(attemptId, vote.getKey()), vote.getVoter())) {
           (Keys.isReceiptKey(vote.getKey()) ? attemptsWithReceiptLock : attemptsWithRecordLock)

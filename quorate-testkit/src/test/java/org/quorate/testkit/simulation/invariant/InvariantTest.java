@@ -129,7 +129,7 @@ class InvariantTest {
 
   private static Message.Builder createOutcome(long attemptId, long commitTimestamp) {
     return Message.newBuilder()
-        .setAttemptOutcome(
+        .setOutcomeAnnouncement(
             AttemptOutcome.newBuilder()
                 .setTransactionId(ID)
                 .setAttemptId(attemptId)

@@ -1,0 +1,183 @@
+package org.quorate.protocol.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.coordinator.AttemptFailure.Kind;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * One round of an attempt's lock requests. It turns refusals, silence and long waits into the
+ * attempt's failure, and leaves the grants to a subclass.
+ */
+abstract class LockRound extends QuorumCall<Vote> {
+  /** After this many recovery delays, an attempt stops holding some keys while it waits for one. */
+  private static final int MAX_BLOCKED_DELAY_COUNT = 3;
+
+  /** What each commit in a key's queue takes besides its round trip. */
+  private static final long COMMIT_OVERHEAD_MILLIS = 20;
+
+  protected final Attempt attempt;
+
+  LockRound(Attempt attempt, Collection<ByteString> keys) {
+    super(attempt.getContext(), keys, LockRound::isFinal);
+    this.attempt = attempt;
+  }
+
+  /** Returns the request without its entries. */
+  protected abstract LockRequest.Builder createRequest();
+
+  protected abstract LockRequest.Entry.Builder createEntry(ByteString key);
+
+  /** Sees each vote before it is counted. */
+  protected void observeVote(Peer sender, Vote vote, long networkMillis) {}
+
+  /** Ends the round if the votes so far suffice. */
+  protected abstract void evaluateVotes();
+
+  /** Returns whether {@code target} needs no further vote. */
+  protected boolean isSatisfied(Target<Vote> target) {
+    return target.getTally().hasQuorum();
+  }
+
+  /** Runs when {@code target} has kept the attempt's other keys locked for too long. */
+  protected void handleLongWait(Target<Vote> target) {}
+
+  /** Returns whether some key waits for another attempt. */
+  final boolean isBlocked() {
+    return !isClosed() && Iterables.any(getTargets(), this::isBlocked);
+  }
+
+  final boolean isBlocked(Target<Vote> target) {
+    return !isSatisfied(target) && target.getTally().countReplies(LockRound::isWaiting) > 0;
+  }
+
+  /** Returns whether a majority of some key's owners has this attempt behind {@code attemptId}. */
+  final boolean isBlockedBy(long attemptId) {
+    Predicate<Vote> isBehind =
+        vote ->
+            Iterables.any(
+                vote.getPredecessorsList(), other -> other.getLock().getAttemptId() == attemptId);
+    return !isClosed()
+        && Iterables.any(
+            getTargets(), target -> !isSatisfied(target) && target.getTally().hasQuorum(isBehind));
+  }
+
+  @Override
+  protected final Message.Builder buildRequest(List<Target<Vote>> owned) {
+    LockRequest.Builder request = createRequest();
+    for (Target<Vote> target : owned) {
+      request.addEntries(
+          createEntry(target.getKey())
+              .setKey(target.getKey())
+              .setEpoch(target.getEpoch())
+              .setOverdue(getSendCount() > 1 && isBlocked(target)));
+    }
+    return Message.newBuilder().setLockRequest(request);
+  }
+
+  @Override
+  protected final void handleReply(Peer sender, Message message) {
+    if (message.hasOutcomeReply()) {
+      attempt.handleOutcome(message.getOutcomeReply());
+      return;
+    }
+    sampleTimes(sender, message.getVotes().getNetworkTimeMillis(), 0);
+    for (Vote vote : message.getVotes().getVotesList()) {
+      Target<Vote> target = getTarget(vote.getKey());
+      attempt.observeVote(sender, vote);
+      observeVote(sender, vote, message.getVotes().getNetworkTimeMillis());
+      addReply(target, vote.getVoter(), vote);
+      if (isRefusal(vote) && target.getTally().hasQuorum(this::isRefusal)) {
+        abandonRefused(vote);
+        return;
+      }
+    }
+    evaluateVotes();
+    attempt.evaluateReplies();
+  }
+
+  @Override
+  protected final void handleTimeout() {
+    boolean isLongWait =
+        getElapsedMillis() > (long) MAX_BLOCKED_DELAY_COUNT * attempt.getRecoveryDelayMillis();
+    boolean isQueued = false;
+    for (Target<Vote> target : getTargets()) {
+      if (isClosed() || isSatisfied(target)) {
+        continue;
+      }
+      QuorumTally<Vote> tally = target.getTally();
+      isQueued |= tally.hasQuorum(vote -> vote.getKind() == Vote.Kind.WAITING);
+      List<Vote> refusals = tally.getReplies(this::isRefusal);
+      // Split votes and silent owners can leave a record with neither kind of quorum.
+      if (getSendCount() > 1
+          && tally.hasQuorum(vote -> true)
+          && !tally.hasQuorum(vote -> !isRefusal(vote))) {
+        abandonRefused(refusals.get(0));
+      } else if (isLongWait) {
+        handleLongWait(target);
+      }
+    }
+    if (!isClosed() && isStalled()) {
+      attempt.abandon(new AttemptFailure(isQueued ? Kind.CONFLICT : Kind.UNAVAILABLE));
+    }
+  }
+
+  @Override
+  protected final void handleOverload() {
+    attempt.abandon(new AttemptFailure(Kind.OVERLOADED));
+  }
+
+  final boolean isRefusal(Vote vote) {
+    return findFailure(vote) != null;
+  }
+
+  final void abandonRefused(Vote refusal) {
+    attempt.abandon(new AttemptFailure(requireNonNull(findFailure(refusal)), refusal.getKey()));
+  }
+
+  static boolean isGrant(Vote vote) {
+    return vote.getKind() == Vote.Kind.GRANTED;
+  }
+
+  private @Nullable Kind findFailure(Vote vote) {
+    return switch (vote.getKind()) {
+      case GRANTED, ACKNOWLEDGED, LAGGING -> null;
+      case WAITING -> getSendCount() == 1 && isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : null;
+      case DENIED -> isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : Kind.DENIED;
+      case ESCROW_FULL -> Kind.DENIED;
+      case GUARD, STALE -> Kind.CHECK_FAILED;
+      case DECLINED -> Kind.NEEDS_SNAPSHOT;
+      case RECOVERING -> Kind.RECOVERED;
+      case OVERLOADED -> Kind.OVERLOADED;
+      case EXPIRED -> Kind.EXPIRED;
+      case LATE, UNRECOGNIZED -> Kind.CONFLICT;
+    };
+  }
+
+  /** Returns whether the older requests would take more than half of the remaining timeout. */
+  private boolean isQueueTooLong(Vote vote) {
+    long commitMillis =
+        context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS;
+    long remainingMillis = attempt.getPlan().expiresAtMillis() - context.clock().getMillis();
+    return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
+  }
+
+  private static boolean isWaiting(Vote vote) {
+    return vote.getKind() == Vote.Kind.WAITING || vote.getPredecessorsCount() > 0;
+  }
+
+  /** An owner replaces any other vote when the record changes. */
+  private static boolean isFinal(Vote vote) {
+    return vote.getKind() == Vote.Kind.ACKNOWLEDGED || (isGrant(vote) && !isWaiting(vote));
+  }
+}

@@ -1,0 +1,74 @@
+package org.quorate.protocol.coordinator;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.OutcomeRequest;
+
+/** The outcomes of the other attempts that one read waits for. */
+final class OutcomeSubscriptions {
+  private static final int MAX_QUERY_COUNT = 256;
+
+  private final PeerContext context;
+  private final Runnable onDecision;
+  private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>(2);
+  private final Map<Long, Decision> decisionsByAttempt = new HashMap<>(2);
+
+  OutcomeSubscriptions(PeerContext context, Runnable onDecision) {
+    this.context = context;
+    this.onDecision = onDecision;
+  }
+
+  /** Returns the outcome of the attempt that holds {@code lock}, or null. Expired is no outcome. */
+  @Nullable Decision findDecision(Lock lock) {
+    return lock.getCommitTimestamp() != 0
+        ? Records.createCommit(lock.getCommitTimestamp())
+        : decisionsByAttempt.get(lock.getAttemptId());
+  }
+
+  boolean isEmpty() {
+    return queriesByAttempt.isEmpty();
+  }
+
+  /** Subscribes, once, to the attempt that holds {@code lock} and keys at {@code positions}. */
+  void subscribe(Lock lock, List<Long> positions) {
+    if (findDecision(lock) != null
+        || queriesByAttempt.containsKey(lock.getAttemptId())
+        || queriesByAttempt.size() == MAX_QUERY_COUNT) {
+      return;
+    }
+    context.countEvent("locks_followed");
+    OutcomeQuery query =
+        new OutcomeQuery(
+            context,
+            OutcomeRequest.newBuilder()
+                .setTransactionId(lock.getTransactionId())
+                .setAttemptId(lock.getAttemptId())
+                .setEvidenceCopyCount(context.getCopyCount())
+                .build(),
+            this::handleOutcome);
+    queriesByAttempt.put(lock.getAttemptId(), query);
+    query.start();
+    if (context.getCopyCount() > 1) {
+      query.sendDuplicates();
+    }
+    query.requestAcknowledgements(positions);
+  }
+
+  void close() {
+    queriesByAttempt.values().forEach(OutcomeQuery::close);
+  }
+
+  private void handleOutcome(AttemptOutcome outcome) {
+    if (outcome.hasDecision()) {
+      decisionsByAttempt.put(outcome.getAttemptId(), outcome.getDecision());
+      onDecision.run();
+    }
+  }
+}

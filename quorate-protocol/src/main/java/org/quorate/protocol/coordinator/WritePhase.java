@@ -1,0 +1,245 @@
+package org.quorate.protocol.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.protocol.Escrow;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.coordinator.AttemptFailure.Kind;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Claim;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * Round 2 at the record owners: brings each change to a quorum. If the votes on a key that is not
+ * read-locked are contended or need a higher timestamp, confirmation rounds follow.
+ */
+final class WritePhase {
+  private final PeerContext context;
+  private final Attempt attempt;
+  private final WriteSet writeSet;
+  private final Set<ByteString> keys;
+  private final LockRequest request;
+  private final AppendOrder appends;
+
+  /** The version that each uncontended guarded update directly follows. */
+  private final Map<ByteString, Long> baseVersions = new HashMap<>();
+
+  private Round round;
+  private Timer roundTimer = Timer.NONE;
+  private boolean waitsForSharedLock;
+
+  /**
+   * Creates the phase.
+   *
+   * @param keys the keys of {@code writeSet}, and the receipt's if it is not locked yet
+   * @param request the first round's request without its entries
+   */
+  WritePhase(Attempt attempt, WriteSet writeSet, Set<ByteString> keys, LockRequest request) {
+    this.context = attempt.getContext();
+    this.attempt = attempt;
+    this.writeSet = writeSet;
+    this.keys = keys;
+    this.request = request;
+    this.appends = new AppendOrder(writeSet.getChanges());
+    this.round = new Round(request);
+  }
+
+  WriteSet getWriteSet() {
+    return writeSet;
+  }
+
+  /** Returns the first round's request without its entries. */
+  LockRequest getRequest() {
+    return request;
+  }
+
+  LockRound getRound() {
+    return round;
+  }
+
+  /** Returns whether a confirmation has had to wait for another attempt's shared lock. */
+  boolean waitsForSharedLock() {
+    return waitsForSharedLock;
+  }
+
+  /** Returns what the owners of {@code key} need in order to apply {@code decision}. */
+  AttemptOutcome.Entry createOutcomeEntry(ByteString key, Decision decision) {
+    AttemptOutcome.Entry.Builder entry = AttemptOutcome.Entry.newBuilder().setKey(key);
+    Long baseVersion = baseVersions.get(key);
+    if (baseVersion != null && decision.getCommitTimestamp() == request.getTimestamp()) {
+      entry.setBaseVersion(baseVersion);
+    }
+    return entry.build();
+  }
+
+  void close() {
+    roundTimer.cancel();
+    round.close();
+  }
+
+  private void startConfirmation(long commitTimestamp, boolean exactClaims) {
+    context.countEvent("confirmation_rounds");
+    close();
+    round =
+        new Round(
+            request.toBuilder()
+                .clearBackups()
+                .setCommitTimestamp(commitTimestamp)
+                .setExactClaims(exactClaims)
+                .build());
+    round.start();
+    attempt.prepareConfirmation();
+  }
+
+  private static boolean hasSummedClaims(Vote vote) {
+    return Iterables.any(vote.getClaimsList(), claim -> claim.getAttemptId() == 0);
+  }
+
+  /** The requests, or their repetition with a commit timestamp as a confirmation. */
+  private final class Round extends LockRound {
+    private final LockRequest header;
+    private boolean mayFail;
+    private boolean isWaitingForMoreVotes;
+
+    Round(LockRequest header) {
+      super(WritePhase.this.attempt, keys);
+      this.header = header;
+    }
+
+    @Override
+    protected LockRequest.Builder createRequest() {
+      return header.toBuilder();
+    }
+
+    @Override
+    protected LockRequest.Entry.Builder createEntry(ByteString key) {
+      return writeSet.getEntry(key).toBuilder().setReady(isConfirmation() && appends.isReady(key));
+    }
+
+    @Override
+    protected boolean isUploading() {
+      return true;
+    }
+
+    @Override
+    protected void observeVote(Peer sender, Vote vote, long networkMillis) {
+      mayFail |= isRefusal(vote) || vote.getKind() == Vote.Kind.WAITING;
+    }
+
+    @Override
+    protected void evaluateVotes() {
+      ByteString receiptKey = attempt.getReceiptKey();
+      if (isComplete()) {
+        evaluateTimestamps();
+      } else if (!mayFail
+          && !isConfirmation()
+          && keys.contains(receiptKey)
+          && isSatisfied(getTarget(receiptKey))) {
+        attempt.proposeBeforeVotes();
+      }
+    }
+
+    @Override
+    protected void handleLongWait(Target<Vote> target) {
+      if (isBlocked(target) && attempt.holdsOtherRecord(target.getKey())) {
+        attempt.abandon(new AttemptFailure(Kind.BLOCKED, target.getKey()));
+      }
+    }
+
+    private boolean isConfirmation() {
+      return header.hasCommitTimestamp();
+    }
+
+    private boolean isUsable(Vote vote) {
+      return Escrow.permitsFirstProposal(vote)
+          || (isConfirmation()
+              && isGrant(vote)
+              && vote.getMinTimestamp() <= header.getCommitTimestamp());
+    }
+
+    private void evaluateTimestamps() {
+      boolean hasUsableQuorums = true;
+      for (Target<Vote> target : getTargets()) {
+        if (target.getTally().hasQuorum(vote -> !isUsable(vote))) {
+          raiseTimestamp();
+          return;
+        }
+        hasUsableQuorums &= target.getTally().hasQuorum(this::isUsable);
+      }
+      if (hasUsableQuorums) {
+        evaluateGuards();
+      } else if (!isWaitingForMoreVotes) {
+        // The outstanding votes are closer than another round.
+        isWaitingForMoreVotes = true;
+        roundTimer = context.schedule(context.getSlowRoundTripMillis() / 4, this::raiseTimestamp);
+      }
+    }
+
+    private void raiseTimestamp() {
+      if (!appends.permitsHigherTimestamp()) {
+        attempt.abandon(new AttemptFailure(Kind.CONFLICT));
+        return;
+      }
+      appends.resetOrder();
+      long timestamp =
+          Longs.max(
+              header.getCommitTimestamp(),
+              header.getTimestamp() + 1,
+              attempt.computeVoteTimestamp());
+      for (Target<Vote> target : getTargets()) {
+        for (Vote grant : target.getTally().getPositiveReplies()) {
+          timestamp = Math.max(timestamp, grant.getMinTimestamp());
+        }
+      }
+      startConfirmation(timestamp, header.getExactClaims());
+    }
+
+    private void evaluateGuards() {
+      boolean waitsForYounger = false;
+      for (ByteString key : Maps.filterValues(writeSet.getChanges(), Records::isShared).keySet()) {
+        List<Vote> grants = getTarget(key).getTally().getReplies(this::isUsable);
+        if (isConfirmation() && !Iterables.any(grants, Vote::getFollowsUnreadyAppend)) {
+          appends.markOrdered(key);
+        }
+        Claim own = Escrow.createClaim(requireNonNull(writeSet.getChanges().get(key))).build();
+        if (Escrow.permitsGrants(grants, own, claim -> true)) {
+          if (!isConfirmation()) {
+            baseVersions.put(key, Escrow.findNewestBase(grants).getVersion());
+          }
+        } else if (!header.getExactClaims() && Iterables.any(grants, WritePhase::hasSummedClaims)) {
+          startConfirmation(header.getCommitTimestamp(), /* exactClaims= */ true);
+          return;
+        } else if (Escrow.permitsGrants(grants, own, claim -> !claim.getYounger())) {
+          waitsForYounger = true;
+        } else {
+          boolean fitsAlone = Escrow.permitsGrants(grants, own, claim -> false);
+          attempt.abandon(new AttemptFailure(fitsAlone ? Kind.DENIED : Kind.CHECK_FAILED, key));
+          return;
+        }
+      }
+      WritePhase.this.close();
+      waitsForSharedLock = waitsForYounger || (isConfirmation() && !appends.isComplete());
+      if (waitsForSharedLock) {
+        roundTimer =
+            context.schedule(
+                context.getSlowRoundTripMillis() / 4,
+                () -> startConfirmation(header.getCommitTimestamp(), header.getExactClaims()));
+      } else {
+        attempt.proposeAfterVotes(
+            isConfirmation() ? header.getCommitTimestamp() : header.getTimestamp());
+      }
+    }
+  }
+}
