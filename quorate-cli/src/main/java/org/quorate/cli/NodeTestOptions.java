@@ -47,7 +47,7 @@ final class NodeTestOptions {
     }
     var model = new NetworkConditions(NetworkProfile.parse(networkProfile), networkSeed);
     return triggerFile == null
-        ? new InjectedConditions(model, () -> true)
+        ? InjectedConditions.createPermanent(model)
         : InjectedConditions.createTriggered(model, triggerFile);
   }
 

@@ -111,7 +111,8 @@ public final class BenchmarkRun {
   public ShareResult runPhases(OptionalLong startMicros) throws IOException {
     formNetwork();
     loadRecords();
-    LOGGER.info("Turning delay and loss on; every client downloads the routes");
+ageStores();
+LOGGER.info("Turning delay and loss on; every client downloads the routes");
     testbed.setNetworkConditionsEnabled(true);
     long downloadMicros = testbed.getMicros();
     runOnAllLoops(index -> generators.get(index).warmUpClients());
@@ -207,6 +208,28 @@ public final class BenchmarkRun {
     if (share.count() > 1) {
       waitForShares("ready");
     }
+  }
+
+  private void ageStores() throws IOException {
+    Profile profile = settings.profile();
+    double outcomesPerSecond = profile.repair().agedRateFraction() * profile.load().bookingsPerSecond();
+    if (outcomesPerSecond == 0) {
+      return;
+    }
+    LOGGER.info("Writing a retention period of outcomes into the stores");
+    List<StatusReply> statuses = loops.runOnFirstLoop(() -> observer.pollStatuses(this::isComplete, RESTART_TIMEOUT));
+    long rowCount =
+        testbed.installOutcomes(
+            AgedOutcomes.createBefore(statuses, outcomesPerSecond),
+            statuses,
+            () -> {
+              waitForShares("aged");
+              loops.waitUntil(testbed.getMicros() + (share.count() > 1 ? LINGER_MICROS : 0));
+            });
+    results.getMeasurements().addCount("aged_outcomes", rowCount);
+    LOGGER.info("Restarted the nodes with {} outcomes", rowCount);
+    testbed.waitUntilReady();
+    waitForShares("restarted");
   }
 
   private Interval scheduleInterval(OptionalLong requestedMicros) throws IOException {

@@ -1,5 +1,11 @@
 package org.quorate.testkit.bench;
 
+import org.quorate.testkit.workload.PeerSample;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.io.IOException;
+import com.google.common.base.Suppliers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
@@ -7,55 +13,44 @@ import java.util.function.BooleanSupplier;
 import org.quorate.protocol.Peer;
 import org.quorate.testkit.profile.NetworkConditions;
 
-/** Applies the delay and loss model to the datagrams that an endpoint sends. */
+/** Applies the delay and loss model, and a partition, to the datagrams that an endpoint sends. */
 public final class InjectedConditions implements org.quorate.transport.NetworkConditions {
-  private final NetworkConditions model;
-  private final BooleanSupplier enabled;
+  private static final long FILE_CHECK_MILLIS = 500;
 
-  /** Creates conditions that apply while {@code enabled} holds. */
-  public InjectedConditions(NetworkConditions model, BooleanSupplier enabled) {
+  private final NetworkConditions model;
+  private final Supplier<Optional<PeerSample>> partition;
+
+  /** Creates conditions that apply while {@code partition} gives a side, even an empty one. */
+  InjectedConditions(NetworkConditions model, Supplier<Optional<PeerSample>> partition) {
     this.model = model;
-    this.enabled = enabled;
+    this.partition = partition;
   }
 
-  /** Returns conditions that apply while {@code triggerFile} exists. */
+  /** Returns conditions that always apply. */
+  public static InjectedConditions createPermanent(NetworkConditions model) {
+    return new InjectedConditions(model, () -> Optional.of(PeerSample.EMPTY));
+  }
+
+  /** Returns conditions that apply while {@code triggerFile} exists. It holds the partition. */
   public static InjectedConditions createTriggered(NetworkConditions model, Path triggerFile) {
-    return new InjectedConditions(model, new FileTrigger(triggerFile));
+    return new InjectedConditions(model, Suppliers.memoizeWithExpiration(() -> readPartition(triggerFile), FILE_CHECK_MILLIS, TimeUnit.MILLISECONDS)::get);
   }
 
   @Override
   public long getDelayMillis(Peer local, Peer remote, int datagramBytes) {
-    if (!enabled.getAsBoolean()) {
+    Optional<PeerSample> side = partition.get();
+    if (side.isEmpty()) {
       return 0;
     }
-    long delayMillis =
-        model.sampleDelayMillis(
-            local.publicKey(),
-            remote.publicKey(),
-            System.currentTimeMillis(),
-            ThreadLocalRandom.current());
-    return delayMillis == NetworkConditions.LOST ? DROP : delayMillis;
+    long delayMillis = model.sampleDelayMillis(local.publicKey(), remote.publicKey(), System.currentTimeMillis(), ThreadLocalRandom.current());
+    return delayMillis == NetworkConditions.LOST || side.get().separatesPeers(local.publicKey(), remote.publicKey()) ? DROP : delayMillis;
   }
 
-  /** Tells whether a file existed at a recent check. Used on one event loop. */
-  private static final class FileTrigger implements BooleanSupplier {
-    private static final long CHECK_INTERVAL_NANOS = 500_000_000;
-
-    private final Path file;
-    private long nextCheckNanos = System.nanoTime();
-    private boolean triggered;
-
-    FileTrigger(Path file) {
-      this.file = file;
-    }
-
-    @Override
-    public boolean getAsBoolean() {
-      if (System.nanoTime() - nextCheckNanos >= 0) {
-        triggered = Files.exists(file);
-        nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
-      }
-      return triggered;
+  private static Optional<PeerSample> readPartition(Path triggerFile) {
+    try {
+      return Optional.of(PeerSample.parse(Files.readString(triggerFile).strip()));
+    } catch (IOException exception) {
+      return Optional.empty();
     }
   }
 }

@@ -111,7 +111,7 @@ final class LongRunReport {
     return samples.stream().mapToLong(field).sum();
   }
 
-  private static void addBookings(ObjectNode target, LatencyHistogram latency) {
+  static void addBookings(ObjectNode target, LatencyHistogram latency) {
     target.put("result_count", latency.getCount());
     target.put("committed_fraction", Report.divide(latency.getFiniteCount(), latency.getCount()));
     Report.addQuantiles(target, "booking", latency);

@@ -1,5 +1,11 @@
 package org.quorate.testkit.bench;
 
+import org.quorate.protocol.wire.StatusReply;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.quorate.protocol.files.DurableFiles;
+import org.quorate.testkit.workload.PeerSample;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -52,7 +58,8 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   private volatile Consumer<Throwable> failureHandler = failure::completeExceptionally;
-  private volatile boolean conditionsEnabled;
+  /** Empty while the network conditions are off. */
+private volatile Optional<PeerSample> partition = Optional.empty();
 
   private interface ClusterAction {
     void apply(LocalCluster cluster) throws IOException;
@@ -67,7 +74,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
     NetworkConditions model = settings.createNetworkConditions();
     this.cluster = cluster;
     invitePeers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
-    InjectedConditions conditions = new InjectedConditions(model, () -> conditionsEnabled);
+    InjectedConditions conditions = new InjectedConditions(model, () -> partition);
     AtomicInteger socketCount = new AtomicInteger();
     Supplier<InetSocketAddress> clientAddresses =
         () ->
@@ -158,7 +165,28 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
     } else if (cluster != null) {
       Files.deleteIfExists(getTriggerFile(cluster.getLayout()));
     }
-    conditionsEnabled = enabled;
+    partition = enabled ? Optional.of(PeerSample.EMPTY) : Optional.empty(); }
+
+  @Override
+  public void setPartition(PeerSample side) {
+    partition = Optional.of(side);
+    changeCluster(target -> DurableFiles.replaceFile(getTriggerFile(target.getLayout()).toAbsolutePath(), side.formatNumbers().getBytes(UTF_8)));
+  }
+
+  @Override
+  public void restartNode(int index) {
+    changeCluster(target -> target.restartNode(index));
+  }
+
+  @Override
+  public void setPaused(int index, boolean isPaused) {
+    changeCluster(isPaused ? target -> target.pauseNode(index) : target -> target.resumeNode(index));
+  }
+
+  @Override
+  public long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier) throws IOException {
+    checkArgument(cluster != null, "a profile with aged stores needs nodes of its own");
+    return AgedStores.replaceStores(cluster, outcomes, statuses, barrier);
   }
 
   @Override

@@ -1,5 +1,11 @@
 package org.quorate.testkit.bench;
 
+import org.quorate.node.state.NodeStore;
+import org.quorate.testkit.simulation.disk.SimulatedStorage;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Maps;
+import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testkit.workload.PeerSample;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
@@ -44,6 +50,10 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   private static final long MIN_DELAY_MICROS = 50;
   private static final int FIRST_WAVE_NODE_COUNT = 100;
   private static final int WAVE_DIVISOR = 50;
+
+  /** Simulated stores are in the heap. This rate gives about 600,000 aged outcomes. */
+  private static final double MAX_AGED_OUTCOMES_PER_SECOND = 1;
+
   private static final Duration WAVE_INTERVAL = Duration.ofMillis(20);
 
   /** Large enough that no packet is dropped or queued, as on loopback. */
@@ -57,7 +67,8 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   private final List<SimulatedNode> nodes;
   private @Nullable Map<Integer, Peer> cachedRunningNodes;
   private List<Route> installedRoutes = List.of();
-  private boolean installsRoutes;
+  private PeerSample partition = PeerSample.EMPTY;
+private boolean installsRoutes;
   private int clientCount;
   private long eligibleMillis;
 
@@ -207,7 +218,43 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   }
 
   @Override
-  public Scheduler getScheduler() {
+  public void restartNode(int index) {
+    nodes.get(index).restart();
+    cachedRunningNodes = null;
+  }
+
+  @Override
+  public void setPaused(int index, boolean isPaused) {
+    if (isPaused) { nodes.get(index).pause(); } else { nodes.get(index).resume(); }
+  }
+
+  @Override
+  public void setPartition(PeerSample side) {
+    partition = side;
+  }
+
+  @Override
+  public long installOutcomes(AgedOutcomes outcomes, List<StatusReply> unusedStatuses, Barrier barrier) {
+    AgedOutcomes limited = new AgedOutcomes(Math.min(outcomes.outcomesPerSecond(), MAX_AGED_OUTCOMES_PER_SECOND), outcomes.retentionMillis(), outcomes.endMillis());
+    List<StatusReply> statuses = nodes.stream().map(SimulatedNode::getStatus).toList();
+    for (SimulatedNode node : nodes) {
+      SimulatedStorage storage = node.getStorage();
+      Map.copyOf(Maps.filterKeys(storage.getVisibleEntries(), NodeStore.Table.ROLES::containsKey))
+          .forEach((key, value) -> node.execute(() -> { storage.put(key, limited.ageValue(key, value)); storage.sync(() -> {}); }));
+    }
+    long rowCount = 0;
+    for (int sliceIndex = 0; sliceIndex < limited.countSlices(); sliceIndex++) {
+      List<List<Map.Entry<ByteString, ByteString>>> slice = limited.createSlice(sliceIndex, statuses);
+      Streams.forEachPair(nodes.stream(), slice.stream(), (node, entries) -> entries.forEach(entry -> node.getStorage().installEntry(entry.getKey(), entry.getValue())));
+      rowCount += slice.stream().mapToLong(List::size).sum();
+    }
+    cluster.runFor(Duration.ofMillis(100));
+    nodes.forEach(SimulatedNode::restart);
+cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityMillis()));
+    return rowCount;
+  }
+
+  @Override public Scheduler getScheduler() {
     return loop;
   }
 
@@ -224,7 +271,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
     Counters counters = new Counters();
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, loop, counters);
     endpoint.listen(handler);
-    return new Socket(endpoint, counters, () -> endpoint.listen((sender, message) -> {}));
+    return new Socket(host.getPublicKey(), endpoint, counters, () -> endpoint.listen((sender, message) -> {}));
   }
 
   @Override
@@ -277,7 +324,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
             cluster.getQueue().getMillis(),
             source);
     // A closed loop would never advance the simulated time over links without any delay.
-    return delayMillis == NetworkConditions.LOST
+    return delayMillis == NetworkConditions.LOST || partition.separatesPeers(sender.getPublicKey(), recipient.getPublicKey())
         ? LinkModel.LOST
         : Math.max(MIN_DELAY_MICROS, delayMillis * EventQueue.MICROS_PER_MILLI);
   }

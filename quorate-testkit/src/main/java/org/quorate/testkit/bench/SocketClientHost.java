@@ -54,7 +54,7 @@ final class SocketClientHost implements ClientHost {
           UdpEndpoint.open(loop, bindAddresses.get(), Identity.generate(), networkSecret, counters);
       endpoint.setNetworkConditions(conditions);
       endpoint.start(handler);
-      return new Socket(endpoint, counters, endpoint::close);
+      return new Socket(endpoint.getLocalPeer().publicKey(), endpoint, counters, endpoint::close);
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot open a client's socket; each client needs one open file: "

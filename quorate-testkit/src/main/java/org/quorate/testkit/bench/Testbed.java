@@ -1,5 +1,6 @@
 package org.quorate.testkit.bench;
 
+import org.quorate.protocol.wire.StatusReply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -34,6 +35,20 @@ public interface Testbed {
   default boolean installRecords(Dataset dataset) {
     return false;
   }
+
+  /** Waits until every share has reached the same step. */
+  interface Barrier {
+    /** Blocks until then. */
+    void awaitShares() throws IOException;
+  }
+
+  /**
+   * Restarts the nodes with {@code outcomes} in their stores, and returns the number of rows.
+   *
+   * @param statuses those of all running nodes
+   * @param barrier passed just before the nodes stop
+   */
+  long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier) throws IOException;
 
   /** Turns the profile's delay and loss on or off. They are off at first. */
   void setNetworkConditionsEnabled(boolean enabled) throws IOException;

@@ -18,7 +18,7 @@ public record Profile(
     Popularity popularity,
     List<BusyRecords> busyRecords,
     Sale sale,
-    AppProfile app,
+    AppProfile app, RepairProfile repair,
     NetworkProfile network,
     Churn churn,
     Coordinators coordinators) {
@@ -208,7 +208,7 @@ public record Profile(
             popularity,
             busyRecords,
             sale,
-            app,
+            app, repair,
             network,
             churn,
             coordinators)
@@ -228,7 +228,7 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
-        app,
+        app, repair,
         network,
         churn,
         coordinators);
@@ -252,7 +252,7 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
-        app,
+        app, repair,
         network,
         churn,
         coordinators);

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -54,7 +55,8 @@ final class Booking implements TransactionBody {
 
   private @Nullable VanishPoint vanishPoint;
   private @Nullable Call call;
-  private boolean hasSlowLink;
+  private ByteString clientKey = ByteString.EMPTY;
+private boolean hasSlowLink;
   private boolean vanished;
   private boolean firstCallHadGrant;
   private boolean isCancelled;
@@ -85,7 +87,8 @@ final class Booking implements TransactionBody {
       context.pending().decrement();
       return;
     }
-    hasSlowLink = client.getLink().isSlow();
+    clientKey = client.getPublicKey();
+hasSlowLink = client.getLink().isSlow();
     if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
       // The duration of this booking is not known yet. If it is shorter, the result is lost.
       long delayMillis =
@@ -331,6 +334,7 @@ final class Booking implements TransactionBody {
         answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
     arrival.incrementCount("result." + resultName);
     arrival.addLatency("latency", millis);
+workload.outages().recordBooking(arrival, clientKey, keys, millis);
     if (answered) {
       context.latestDurationMillis().set(millis);
     }

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import org.quorate.testkit.profile.RepairProfile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class ChurnDriver {
   private final ClusterObserver observer;
   private final Interval interval;
   private final Random random;
+private final Share share;
 
   /** A spare owner covers a kill by another machine during the probe. */
   private final int spareOwnerCount;
@@ -67,6 +69,7 @@ public final class ChurnDriver {
     this.observer = observer;
     this.interval = interval;
     this.random = random;
+this.share = share;
     originalIndexes = new TreeSet<>(nodes.getRunningNodes().keySet());
     survivingOriginalIndexes = new TreeSet<>(originalIndexes);
   }
@@ -102,6 +105,14 @@ public final class ChurnDriver {
     if (churn.massKillFraction() > 0 && nodeCount > 0 && interval.containsTime(massKillMicros)) {
       MassKill massKill = new MassKill(workload, nodes, observer, measurements, this::killNode);
       scheduleFault(massKillMicros, () -> massKill.killVictims(new Random(sharedSeed)));
+    }
+    List<RepairProfile.Outage> outages = workload.profile().repair().outages();
+    for (int index = 0; index < outages.size() && nodeCount > 0; index++) {
+      int startSeconds = outages.get(index).startSeconds();
+      if (interval.containsTime(interval.getMicrosAt(startSeconds))) {
+        OutageDriver driver = new OutageDriver(workload, scheduler, nodes, observer, measurements, index, sharedSeed);
+        scheduleFault(interval.getMicrosAt(startSeconds - OutageDriver.LEAD_SECONDS), () -> driver.runOutage(interval, share));
+      }
     }
     measurements.addCount("original_nodes", nodeCount);
     return CompletableFuture.allOf(pendingFaults.toArray(CompletableFuture[]::new))

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,8 +74,9 @@ final class Client {
   }
 
   Counters getTransportCounters() {
-    return socket.counters();
-  }
+    return socket.counters(); }
+
+ByteString getPublicKey() { return socket.publicKey(); }
 
   /** Replaces the session, as a restart of the app does. Only the route cache is kept. */
   void restartSession() {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.workload;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -16,7 +17,7 @@ public interface ClientHost {
    * @param counters the transport's counts of this socket
    * @param closer releases the socket
    */
-  record Socket(Network network, Counters counters, Runnable closer) {}
+  record Socket(ByteString publicKey, Network network, Counters counters, Runnable closer) {}
 
   /** Returns the loop's scheduler. */
   Scheduler getScheduler();

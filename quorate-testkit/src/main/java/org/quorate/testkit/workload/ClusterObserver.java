@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import org.quorate.protocol.wire.RolePhase;
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import org.quorate.protocol.wire.StatusReply;
 public final class ClusterObserver {
 
   private static final long POLL_INTERVAL_MILLIS = 1_000;
+private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
 
   private final Workload workload;
   private final Scheduler scheduler;
@@ -117,7 +120,28 @@ public final class ClusterObserver {
             });
   }
 
-  Client getClient() {
+  /** Returns the time until the running nodes' shards have all their owners, and no victim. */
+  CompletableFuture<Integer> measureRepairMillis(Set<Peer> victims) {
+    return measureMillisUntil(role -> isRepaired(role, victims), MAX_REPAIR_TIME);
+  }
+
+  /** Returns the time until all roles satisfy {@code condition}; infinite after {@code timeout}. */
+  CompletableFuture<Integer> measureMillisUntil(Predicate<StatusReply.Role> condition, Duration timeout) {
+    long startMicros = workload.getMicros();
+    Predicate<List<StatusReply>> isSatisfied = statuses -> statuses.stream().flatMap(status -> status.getRolesList().stream()).allMatch(condition);
+    return pollStatuses(isSatisfied, timeout)
+        .thenApply(statuses -> isSatisfied.test(statuses) ? workload.getElapsedMillis(startMicros) : LatencyHistogram.INFINITE);
+  }
+
+  private static boolean isRepaired(StatusReply.Role role, Set<Peer> victims) {
+    if (role.getPhase() != RolePhase.ROLE_ACTIVE) {
+      return role.getPhase() != RolePhase.ROLE_JOINING;
+    }
+    List<Peer> owners = ShardRoute.decode(role.getConfiguration().getRoute()).owners();
+    return role.getActiveOwnerCount() == owners.size() && Collections.disjoint(owners, victims);
+  }
+
+Client getClient() {
     return client;
   }
 

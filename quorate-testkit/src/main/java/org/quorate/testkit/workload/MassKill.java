@@ -19,7 +19,7 @@ import org.quorate.protocol.wire.StatusReply;
 
 /** Kills many nodes at once, leaving every shard a quorum, and measures the time to repair. */
 final class MassKill {
-  private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
+  
 
   private final Workload workload;
   private final NodeControl nodes;
@@ -61,7 +61,7 @@ final class MassKill {
               }
               return victims;
             })
-        .thenCompose(this::measureRepairTime);
+        .thenCompose(observer::measureRepairMillis).thenAccept(millis -> measurements.getHistogram("mass_kill_repair").addLatency(millis));
   }
 
   private Set<Peer> pickVictims(List<ShardRoute> routes, Random sharedRandom) {
@@ -89,30 +89,4 @@ final class MassKill {
     return survivorCount >= Shards.getQuorumSize(route.owners().size());
   }
 
-  private CompletableFuture<?> measureRepairTime(Set<Peer> victims) {
-    long killMicros = workload.getMicros();
-    Predicate<List<StatusReply>> repaired =
-        statuses ->
-            statuses.stream()
-                .flatMap(status -> status.getRolesList().stream())
-                .allMatch(role -> isRepaired(role, victims));
-    return observer
-        .pollStatuses(repaired, MAX_REPAIR_TIME)
-        .thenAccept(
-            statuses ->
-                measurements
-                    .getHistogram("mass_kill_repair")
-                    .addLatency(
-                        repaired.test(statuses)
-                            ? workload.getElapsedMillis(killMicros)
-                            : LatencyHistogram.INFINITE));
-  }
-
-  private static boolean isRepaired(StatusReply.Role role, Set<Peer> victims) {
-    if (role.getPhase() != RolePhase.ROLE_ACTIVE) {
-      return role.getPhase() != RolePhase.ROLE_JOINING;
-    }
-    List<Peer> owners = ShardRoute.decode(role.getConfiguration().getRoute()).owners();
-    return role.getActiveOwnerCount() == owners.size() && Collections.disjoint(owners, victims);
-  }
 }

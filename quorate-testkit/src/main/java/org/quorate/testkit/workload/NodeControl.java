@@ -41,4 +41,13 @@ public interface NodeControl {
 
   /** Starts a killed node with its old disk and a new address. */
   void restartAtNewAddress(int index);
+
+  /** Starts a killed node with its old disk and address. */
+  void restartNode(int index);
+
+  /** Stops or continues the process of a node. */
+  void setPaused(int index, boolean isPaused);
+
+  /** Drops all traffic between {@code side} and the other peers; an empty side ends that. */
+  void setPartition(PeerSample side);
 }
