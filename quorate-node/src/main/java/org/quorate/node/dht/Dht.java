@@ -190,6 +190,7 @@ public final class Dht implements PeerDirectory {
   }
 
   /** Returns the number of peers in the routing table. */
+  @Override
   public int countRoutingEntries() {
     return table.getEntries().size();
   }

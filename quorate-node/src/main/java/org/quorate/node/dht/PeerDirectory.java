@@ -17,6 +17,9 @@ public interface PeerDirectory extends RouteResolver {
   /** Returns this node as others should see it. */
   PeerInfo getSelf();
 
+  /** Returns the number of peers in the local table. */
+  int countRoutingEntries();
+
   /**
    * Returns up to {@code maxCount} eligible peers from the local table, this node included if
    * eligible, closest to {@code position} first. They may have failed since they were last heard.

@@ -72,6 +72,9 @@ public final class Role {
   /** True once a lookup for a later route of this suspended role has ended. */
   boolean isRouteChecked;
 
+  /** When the latest such lookup started; negative infinity if none has. */
+  long routeLookupMillis = Long.MIN_VALUE / 2;
+
   /** When a member last reported a route at least two epochs later; negative infinity if never. */
   long reportedOutlivedMillis = Long.MIN_VALUE / 2;
 

@@ -112,6 +112,7 @@ final class RoleResumer {
       return;
     }
     Attempt attempt = attempts.computeIfAbsent(role.id, id -> startAttempt(role));
+    lookUpLaterRoute(role);
     boolean isMerged = true;
     for (int index = 0; index < role.views.size(); index++) {
       Role.OwnerView view = role.views.get(index);
@@ -159,9 +160,11 @@ final class RoleResumer {
     boolean isNewNetwork =
         role.id.getEpoch() == RoleTable.FIRST_EPOCH
             && context.lineage().isFirstRestartOf(getNamedIncarnation(role));
+    if (isNewNetwork) {
+      return 0;
+    }
     boolean needsProbe =
-        !isNewNetwork
-            && Configurations.isSmall(role.route.wire())
+        Configurations.isSmall(role.route.wire())
             && !role.state.hasSuccessors()
             && !context.lineage().isAdopted(getNamedIncarnation(role));
     if ((needsProbe && !isComplete)
@@ -177,7 +180,6 @@ final class RoleResumer {
   }
 
   private Attempt startAttempt(Role role) {
-    lookUpLaterRoute(role);
     return new Attempt(
         context.getMonotonicMillis(),
         new ResumptionMerge(context, role, () -> resumeIfNeeded(role)));
@@ -214,8 +216,17 @@ final class RoleResumer {
         && !context.lineage().isAdopted(getNamedIncarnation(role));
   }
 
-  /** If every owner was lost or restored, only the DHT knows that the shard has other owners. */
+  /**
+   * If every owner was lost or restored, only the DHT knows that the shard has other owners. The
+   * lookup repeats, because a node that has just started has few contacts.
+   */
   private void lookUpLaterRoute(Role role) {
+    long nowMillis = context.getMonotonicMillis();
+    if (context.directory().countRoutingEntries() == 0
+        || nowMillis - role.routeLookupMillis < EpochProber.INTERVAL_MILLIS) {
+      return;
+    }
+    role.routeLookupMillis = nowMillis;
     long position = Shards.computePoint(role.getShard());
     context
         .directory()

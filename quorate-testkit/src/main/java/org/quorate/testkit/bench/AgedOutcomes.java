@@ -44,8 +44,12 @@ public record AgedOutcomes(double outcomesPerSecond, long retentionMillis, long 
             .flatMap(role -> role.getConfiguration().getRoute().getResumptionsList().stream())
             .mapToLong(Resumption::getClockMillis)
             .min()
-            .orElseThrow(() -> new IllegalArgumentException("aged stores need an owner on every machine, in a network of at least 3 nodes"));
-    return new AgedOutcomes(outcomesPerSecond, Invite.DEFAULT_GENESIS.getRetentionMillis(), foundedMillis);
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "aged stores need an owner on every machine, in a network of at least 3 nodes"));
+    return new AgedOutcomes(
+        outcomesPerSecond, Invite.DEFAULT_GENESIS.getRetentionMillis(), foundedMillis);
   }
 
   int countSlices() {
@@ -53,31 +57,44 @@ public record AgedOutcomes(double outcomesPerSecond, long retentionMillis, long 
   }
 
   /** Returns the stored entries of one hour for each of the nodes of {@code statuses}, by key. */
-  List<List<Map.Entry<ByteString, ByteString>>> createSlice(int sliceIndex, List<StatusReply> statuses) {
+  List<List<Map.Entry<ByteString, ByteString>>> createSlice(
+      int sliceIndex, List<StatusReply> statuses) {
     ListMultimap<Long, Integer> nodeIndexesByShard = ArrayListMultimap.create();
     List<List<Map.Entry<ByteString, ByteString>>> entries = new ArrayList<>();
     for (StatusReply status : statuses) {
       status.getRolesList().stream()
           .filter(role -> role.getPhase() == RolePhase.ROLE_ACTIVE)
-          .forEach(role -> nodeIndexesByShard.put(role.getConfiguration().getRoute().getShard(), entries.size()));
+          .forEach(
+              role ->
+                  nodeIndexesByShard.put(
+                      role.getConfiguration().getRoute().getShard(), entries.size()));
       entries.add(new ArrayList<>());
     }
-    List<Long> shards = nodeIndexesByShard.keySet().stream().sorted(Comparator.comparingLong(Shards::getStart)).toList();
+    List<Long> shards =
+        nodeIndexesByShard.keySet().stream()
+            .sorted(Comparator.comparingLong(Shards::getStart))
+            .toList();
     long[] starts = shards.stream().mapToLong(Shards::getStart).toArray();
     Random random = new Random(new SplittableRandom(sliceIndex).nextLong());
     long startMillis = endMillis - (countSlices() - sliceIndex) * SLICE_MILLIS;
     for (long count = Math.round(outcomesPerSecond * SLICE_MILLIS / 1_000); count > 0; count--) {
       long millis = startMillis + random.nextInt((int) SLICE_MILLIS);
-      ByteString key = Keys.getReceiptKey(ByteString.copyFrom(TransactionId.create(millis, random).toByteArray()));
+      ByteString key =
+          Keys.getReceiptKey(
+              ByteString.copyFrom(TransactionId.create(millis, random).toByteArray()));
       long position = Keys.computePosition(key);
       int found = Arrays.binarySearch(starts, position);
       int shardIndex = found >= 0 ? found : -found - 2;
       if (shardIndex >= 0 && Shards.containsPosition(shards.get(shardIndex), position)) {
         Map.Entry<ByteString, ByteString> entry = encodeOutcome(key, millis, position);
-        nodeIndexesByShard.get(shards.get(shardIndex)).forEach(index -> entries.get(index).add(entry));
+        nodeIndexesByShard
+            .get(shards.get(shardIndex))
+            .forEach(index -> entries.get(index).add(entry));
       }
     }
-    entries.forEach(list -> list.sort(Map.Entry.comparingByKey(ByteString.unsignedLexicographicalComparator())));
+    entries.forEach(
+        list ->
+            list.sort(Map.Entry.comparingByKey(ByteString.unsignedLexicographicalComparator())));
     return entries;
   }
 
@@ -87,11 +104,19 @@ public record AgedOutcomes(double outcomesPerSecond, long retentionMillis, long 
       return value;
     }
     RoleState state = NodeStore.parseValue(RoleState.parser(), value);
-    ClockInterval elapsed = ClockInterval.newBuilder().setDurationMillis(retentionMillis).setEndMillis(endMillis).build();
-    return state.toBuilder().setConfiguration(state.getConfiguration().toBuilder().addClockHistory(elapsed)).build().toByteString();
+    ClockInterval elapsed =
+        ClockInterval.newBuilder()
+            .setDurationMillis(retentionMillis)
+            .setEndMillis(endMillis)
+            .build();
+    return state.toBuilder()
+        .setConfiguration(state.getConfiguration().toBuilder().addClockHistory(elapsed))
+        .build()
+        .toByteString();
   }
 
-  private static Map.Entry<ByteString, ByteString> encodeOutcome(ByteString key, long millis, long position) {
+  private static Map.Entry<ByteString, ByteString> encodeOutcome(
+      ByteString key, long millis, long position) {
     SplittableRandom random = new SplittableRandom(position);
     Record record =
         Record.newBuilder()
@@ -99,7 +124,11 @@ public record AgedOutcomes(double outcomesPerSecond, long retentionMillis, long 
             .setVersion(1)
             .setTimestamp(millis * 1_000 + random.nextInt(1_000_000))
             .setWriter(random.nextLong())
-            .setValue(Receipt.newBuilder().setRequestFingerprint(random.nextLong()).build().toByteString())
+            .setValue(
+                Receipt.newBuilder()
+                    .setRequestFingerprint(random.nextLong())
+                    .build()
+                    .toByteString())
             .build();
     return Map.entry(RecordCodec.createStorageKey(key), RecordCodec.encodeValue(record));
   }

@@ -1,6 +1,7 @@
 package org.quorate.testkit.bench;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
@@ -42,14 +43,17 @@ final class AgedStores {
   private record OfflineStore(EventLoop loop, SqliteStorage storage) implements Closeable {
     static OfflineStore openStore(Path directory) throws IOException {
       EventLoop loop = EventLoop.start("aged-store");
-      StoreOptions options = new StoreOptions(new JdbcSqliteEngine(), CHECKPOINT_BYTES, Long.MAX_VALUE);
+      StoreOptions options =
+          new StoreOptions(new JdbcSqliteEngine(), CHECKPOINT_BYTES, Long.MAX_VALUE);
       return new OfflineStore(loop, SqliteStorage.open(directory, options, loop, loop));
     }
 
     synchronized void writeEntries(List<Map.Entry<ByteString, ByteString>> entries) {
-      for (List<Map.Entry<ByteString, ByteString>> batch : Lists.partition(entries, BATCH_ENTRY_COUNT)) {
+      for (List<Map.Entry<ByteString, ByteString>> batch :
+          Lists.partition(entries, BATCH_ENTRY_COUNT)) {
         CompletableFuture<Void> synced = new CompletableFuture<>();
-        loop.submit(() -> {
+        loop.submit(
+                () -> {
                   batch.forEach(entry -> storage.put(entry.getKey(), entry.getValue()));
                   storage.sync(() -> synced.complete(null));
                   return true;
@@ -62,8 +66,13 @@ final class AgedStores {
 
     List<Map.Entry<ByteString, ByteString>> readBatch(ByteString start) {
       List<Map.Entry<ByteString, ByteString>> batch = new ArrayList<>();
-      return loop.submit(() -> {
-                storage.scan(start, KEY_LIMIT, (key, value) -> batch.add(Map.entry(key, value)) && batch.size() < BATCH_ENTRY_COUNT);
+      return loop.submit(
+              () -> {
+                storage.scan(
+                    start,
+                    KEY_LIMIT,
+                    (key, value) ->
+                        batch.add(Map.entry(key, value)) && batch.size() < BATCH_ENTRY_COUNT);
                 return batch;
               })
           .join();
@@ -79,11 +88,21 @@ final class AgedStores {
   private AgedStores() {}
 
   /** Implements {@link Testbed#installOutcomes}. */
-  static long replaceStores(LocalCluster cluster, AgedOutcomes outcomes, List<StatusReply> statuses, Testbed.Barrier barrier) throws IOException {
+  static long replaceStores(
+      LocalCluster cluster,
+      AgedOutcomes outcomes,
+      List<StatusReply> statuses,
+      Testbed.Barrier barrier)
+      throws IOException {
     Map<InetSocketAddress, Integer> indexesByAddress = new HashMap<>();
     cluster.getRunningNodes().forEach((index, peer) -> indexesByAddress.put(peer.address(), index));
     List<Integer> indexes =
-        statuses.stream().map(status -> requireNonNull(indexesByAddress.get(Peer.decode(status.getNode().getPeer()).address()))).toList();
+        statuses.stream()
+            .map(
+                status ->
+                    requireNonNull(
+                        indexesByAddress.get(Peer.decode(status.getNode().getPeer()).address())))
+            .toList();
     List<Path> directories = Lists.transform(indexes, cluster.getLayout()::getNodeDirectory);
     long rowCount = writeOutcomes(directories, outcomes, statuses);
     barrier.awaitShares();
@@ -97,7 +116,9 @@ final class AgedStores {
     return rowCount;
   }
 
-  private static long writeOutcomes(List<Path> directories, AgedOutcomes outcomes, List<StatusReply> statuses) throws IOException {
+  private static long writeOutcomes(
+      List<Path> directories, AgedOutcomes outcomes, List<StatusReply> statuses)
+      throws IOException {
     try (Closer closer = Closer.create()) {
       List<OfflineStore> stores = new ArrayList<>();
       for (Path directory : directories) {
@@ -106,8 +127,10 @@ final class AgedStores {
       }
       return IntStream.range(0, outcomes.countSlices())
           .parallel()
-          .mapToLong(sliceIndex -> {
-                List<List<Map.Entry<ByteString, ByteString>>> slice = outcomes.createSlice(sliceIndex, statuses);
+          .mapToLong(
+              sliceIndex -> {
+                List<List<Map.Entry<ByteString, ByteString>>> slice =
+                    outcomes.createSlice(sliceIndex, statuses);
                 Streams.forEachPair(stores.stream(), slice.stream(), OfflineStore::writeEntries);
                 return slice.stream().mapToLong(List::size).sum();
               })
@@ -124,8 +147,15 @@ final class AgedStores {
           OfflineStore target = OfflineStore.openStore(aged)) {
         List<Map.Entry<ByteString, ByteString>> batch = source.readBatch(ByteString.EMPTY);
         while (!batch.isEmpty()) {
-          target.writeEntries(Lists.transform(batch, entry -> Map.entry(entry.getKey(), outcomes.ageValue(entry.getKey(), entry.getValue()))));
-          batch = source.readBatch(batch.get(batch.size() - 1).getKey().concat(ByteString.copyFrom(new byte[1])));
+          target.writeEntries(
+              Lists.transform(
+                  batch,
+                  entry ->
+                      Map.entry(
+                          entry.getKey(), outcomes.ageValue(entry.getKey(), entry.getValue()))));
+          batch =
+              source.readBatch(
+                  batch.get(batch.size() - 1).getKey().concat(ByteString.copyFrom(new byte[1])));
         }
       }
       Files.move(store.resolve("marker"), aged.resolve("marker"));

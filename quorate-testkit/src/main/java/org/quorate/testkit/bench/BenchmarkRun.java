@@ -111,8 +111,8 @@ public final class BenchmarkRun {
   public ShareResult runPhases(OptionalLong startMicros) throws IOException {
     formNetwork();
     loadRecords();
-ageStores();
-LOGGER.info("Turning delay and loss on; every client downloads the routes");
+    ageStores();
+    LOGGER.info("Turning delay and loss on; every client downloads the routes");
     testbed.setNetworkConditionsEnabled(true);
     long downloadMicros = testbed.getMicros();
     runOnAllLoops(index -> generators.get(index).warmUpClients());
@@ -212,12 +212,14 @@ LOGGER.info("Turning delay and loss on; every client downloads the routes");
 
   private void ageStores() throws IOException {
     Profile profile = settings.profile();
-    double outcomesPerSecond = profile.repair().agedRateFraction() * profile.load().bookingsPerSecond();
+    double outcomesPerSecond =
+        profile.repair().agedRateFraction() * profile.load().bookingsPerSecond();
     if (outcomesPerSecond == 0) {
       return;
     }
     LOGGER.info("Writing a retention period of outcomes into the stores");
-    List<StatusReply> statuses = loops.runOnFirstLoop(() -> observer.pollStatuses(this::isComplete, RESTART_TIMEOUT));
+    List<StatusReply> statuses =
+        loops.runOnFirstLoop(() -> observer.pollStatuses(this::isComplete, RESTART_TIMEOUT));
     long rowCount =
         testbed.installOutcomes(
             AgedOutcomes.createBefore(statuses, outcomesPerSecond),

@@ -1,17 +1,16 @@
 package org.quorate.testkit.bench;
 
-import org.quorate.testkit.workload.PeerSample;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.io.IOException;
 import com.google.common.base.Suppliers;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.quorate.protocol.Peer;
 import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.workload.PeerSample;
 
 /** Applies the delay and loss model, and a partition, to the datagrams that an endpoint sends. */
 public final class InjectedConditions implements org.quorate.transport.NetworkConditions {
@@ -33,7 +32,11 @@ public final class InjectedConditions implements org.quorate.transport.NetworkCo
 
   /** Returns conditions that apply while {@code triggerFile} exists. It holds the partition. */
   public static InjectedConditions createTriggered(NetworkConditions model, Path triggerFile) {
-    return new InjectedConditions(model, Suppliers.memoizeWithExpiration(() -> readPartition(triggerFile), FILE_CHECK_MILLIS, TimeUnit.MILLISECONDS)::get);
+    return new InjectedConditions(
+        model,
+        Suppliers.memoizeWithExpiration(
+                () -> readPartition(triggerFile), FILE_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+            ::get);
   }
 
   @Override
@@ -42,8 +45,16 @@ public final class InjectedConditions implements org.quorate.transport.NetworkCo
     if (side.isEmpty()) {
       return 0;
     }
-    long delayMillis = model.sampleDelayMillis(local.publicKey(), remote.publicKey(), System.currentTimeMillis(), ThreadLocalRandom.current());
-    return delayMillis == NetworkConditions.LOST || side.get().separatesPeers(local.publicKey(), remote.publicKey()) ? DROP : delayMillis;
+    long delayMillis =
+        model.sampleDelayMillis(
+            local.publicKey(),
+            remote.publicKey(),
+            System.currentTimeMillis(),
+            ThreadLocalRandom.current());
+    return delayMillis == NetworkConditions.LOST
+            || side.get().separatesPeers(local.publicKey(), remote.publicKey())
+        ? DROP
+        : delayMillis;
   }
 
   private static Optional<PeerSample> readPartition(Path triggerFile) {

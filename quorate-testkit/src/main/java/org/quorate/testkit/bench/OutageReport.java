@@ -17,7 +17,8 @@ final class OutageReport {
 
   private OutageReport() {}
 
-  static void addOutages(ArrayNode rows, List<RepairProfile.Outage> outages, Measurements measurements) {
+  static void addOutages(
+      ArrayNode rows, List<RepairProfile.Outage> outages, Measurements measurements) {
     for (int index = 0; index < outages.size(); index++) {
       String name = OutageLog.formatName(index);
       Integer endMillis = measurements.getHistogram(name + ".end").computeQuantile(1);
@@ -25,20 +26,32 @@ final class OutageReport {
         continue;
       }
       int startSecond = outages.get(index).startSeconds();
-      int nextSecond = index + 1 < outages.size() ? outages.get(index + 1).startSeconds() : Integer.MAX_VALUE;
+      int nextSecond =
+          index + 1 < outages.size() ? outages.get(index + 1).startSeconds() : Integer.MAX_VALUE;
       int endSecond = endMillis / 1_000;
       ObjectNode row =
           rows.addObject()
               .put("kind", outages.get(index).kind().name().toLowerCase(Locale.ROOT))
               .put("node_count", measurements.getCount(name + ".nodes"))
-              .put("shards_without_quorum", measurements.counts().keySet().stream().filter(key -> key.startsWith(name + ".lost_shard.")).count())
+              .put(
+                  "shards_without_quorum",
+                  measurements.counts().keySet().stream()
+                      .filter(key -> key.startsWith(name + ".lost_shard."))
+                      .count())
               .put("start_second", startSecond)
               .put("end_second", endMillis / 1e3)
               .put("repair_ms", measurements.getHistogram(name + ".repair").computeQuantile(1));
-      LongRunReport.addBookings(row.putObject("with_quorum"), measurements.getHistogram("booking." + name));
-      LongRunReport.addBookings(row.putObject("after"),
-          measurements.sumTimeline(second -> second >= endSecond + RECOVERY_SECONDS && second < Math.min(nextSecond, endSecond + OBSERVED_SECONDS)));
-      LongRunReport.addBookings(row.putObject("until_next"), measurements.sumTimeline(second -> second >= startSecond && second < nextSecond));
+      LongRunReport.addBookings(
+          row.putObject("with_quorum"), measurements.getHistogram("booking." + name));
+      LongRunReport.addBookings(
+          row.putObject("after"),
+          measurements.sumTimeline(
+              second ->
+                  second >= endSecond + RECOVERY_SECONDS
+                      && second < Math.min(nextSecond, endSecond + OBSERVED_SECONDS)));
+      LongRunReport.addBookings(
+          row.putObject("until_next"),
+          measurements.sumTimeline(second -> second >= startSecond && second < nextSecond));
     }
   }
 }

@@ -1,11 +1,7 @@
 package org.quorate.testkit.bench;
 
-import org.quorate.protocol.wire.StatusReply;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.quorate.protocol.files.DurableFiles;
-import org.quorate.testkit.workload.PeerSample;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -18,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +27,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.files.DurableFiles;
+import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.cluster.AddressRange;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.LocalCluster;
@@ -37,6 +36,7 @@ import org.quorate.testkit.cluster.NodeLauncher;
 import org.quorate.testkit.profile.NetworkConditions;
 import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.NodeControl;
+import org.quorate.testkit.workload.PeerSample;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
 
@@ -58,8 +58,9 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   private volatile Consumer<Throwable> failureHandler = failure::completeExceptionally;
+
   /** Empty while the network conditions are off. */
-private volatile Optional<PeerSample> partition = Optional.empty();
+  private volatile Optional<PeerSample> partition = Optional.empty();
 
   private interface ClusterAction {
     void apply(LocalCluster cluster) throws IOException;
@@ -165,12 +166,17 @@ private volatile Optional<PeerSample> partition = Optional.empty();
     } else if (cluster != null) {
       Files.deleteIfExists(getTriggerFile(cluster.getLayout()));
     }
-    partition = enabled ? Optional.of(PeerSample.EMPTY) : Optional.empty(); }
+    partition = enabled ? Optional.of(PeerSample.EMPTY) : Optional.empty();
+  }
 
   @Override
   public void setPartition(PeerSample side) {
     partition = Optional.of(side);
-    changeCluster(target -> DurableFiles.replaceFile(getTriggerFile(target.getLayout()).toAbsolutePath(), side.formatNumbers().getBytes(UTF_8)));
+    changeCluster(
+        target ->
+            DurableFiles.replaceFile(
+                getTriggerFile(target.getLayout()).toAbsolutePath(),
+                side.formatNumbers().getBytes(UTF_8)));
   }
 
   @Override
@@ -180,11 +186,13 @@ private volatile Optional<PeerSample> partition = Optional.empty();
 
   @Override
   public void setPaused(int index, boolean isPaused) {
-    changeCluster(isPaused ? target -> target.pauseNode(index) : target -> target.resumeNode(index));
+    changeCluster(
+        isPaused ? target -> target.pauseNode(index) : target -> target.resumeNode(index));
   }
 
   @Override
-  public long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier) throws IOException {
+  public long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier)
+      throws IOException {
     checkArgument(cluster != null, "a profile with aged stores needs nodes of its own");
     return AgedStores.replaceStores(cluster, outcomes, statuses, barrier);
   }

@@ -185,9 +185,12 @@ public final class Report {
 
   private void addFaults() {
     addCounts(root.putObject("faults"), "faults.", 1);
-    root.put("aged_outcomes_per_node", divide(measurements.getCount("aged_outcomes"), measurements.getCount("original_nodes")));
-OutageReport.addOutages(root.putArray("outages"), result.settings().profile().repair().outages(), measurements);
-root.put("original_node_count", measurements.getCount("original_nodes"));
+    root.put(
+        "aged_outcomes_per_node",
+        divide(measurements.getCount("aged_outcomes"), measurements.getCount("original_nodes")));
+    OutageReport.addOutages(
+        root.putArray("outages"), result.settings().profile().repair().outages(), measurements);
+    root.put("original_node_count", measurements.getCount("original_nodes"));
     root.put("original_nodes_replaced", measurements.getCount("original_nodes_replaced"));
     root.put(
         "mass_kill_repair_ms", measurements.getHistogram("mass_kill_repair").computeQuantile(1));

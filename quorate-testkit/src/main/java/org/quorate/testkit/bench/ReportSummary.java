@@ -98,8 +98,12 @@ public final class ReportSummary {
           report.path("original_node_count"));
     }
     for (JsonNode outage : report.path("outages")) {
-      addLine("  " + outage.path("kind").asText(), "%s nodes; committed: %s of bookings with a quorum, %s from 10 s after it", outage.path("node_count"),
-          formatPercent(outage.at("/with_quorum/committed_fraction")), formatPercent(outage.at("/after/committed_fraction")));
+      addLine(
+          "  " + outage.path("kind").asText(),
+          "%s nodes; committed: %s of bookings with a quorum, %s from 10 s after it",
+          outage.path("node_count"),
+          formatPercent(outage.at("/with_quorum/committed_fraction")),
+          formatPercent(outage.at("/after/committed_fraction")));
     }
     if (!report.path("mass_kill_repair_ms").isNull()) {
       addLine(

@@ -1,13 +1,9 @@
 package org.quorate.testkit.bench;
 
-import org.quorate.node.state.NodeStore;
-import org.quorate.testkit.simulation.disk.SimulatedStorage;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Maps;
-import org.quorate.protocol.wire.StatusReply;
-import org.quorate.testkit.workload.PeerSample;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.Socket;
@@ -20,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -28,11 +25,13 @@ import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.profile.NetworkConditions;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.SimulatedStorage;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.SimulatedEndpoint;
@@ -42,6 +41,7 @@ import org.quorate.testkit.simulation.runtime.SimulatedProcess;
 import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.Dataset;
 import org.quorate.testkit.workload.NodeControl;
+import org.quorate.testkit.workload.PeerSample;
 import org.quorate.transport.Identity;
 
 /** A simulated cluster. All clients share one event loop, and each has its own host. */
@@ -68,7 +68,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   private @Nullable Map<Integer, Peer> cachedRunningNodes;
   private List<Route> installedRoutes = List.of();
   private PeerSample partition = PeerSample.EMPTY;
-private boolean installsRoutes;
+  private boolean installsRoutes;
   private int clientCount;
   private long eligibleMillis;
 
@@ -225,7 +225,11 @@ private boolean installsRoutes;
 
   @Override
   public void setPaused(int index, boolean isPaused) {
-    if (isPaused) { nodes.get(index).pause(); } else { nodes.get(index).resume(); }
+    if (isPaused) {
+      nodes.get(index).pause();
+    } else {
+      nodes.get(index).resume();
+    }
   }
 
   @Override
@@ -234,27 +238,45 @@ private boolean installsRoutes;
   }
 
   @Override
-  public long installOutcomes(AgedOutcomes outcomes, List<StatusReply> unusedStatuses, Barrier barrier) {
-    AgedOutcomes limited = new AgedOutcomes(Math.min(outcomes.outcomesPerSecond(), MAX_AGED_OUTCOMES_PER_SECOND), outcomes.retentionMillis(), outcomes.endMillis());
+  public long installOutcomes(
+      AgedOutcomes outcomes, List<StatusReply> unusedStatuses, Barrier barrier) {
+    AgedOutcomes limited =
+        new AgedOutcomes(
+            Math.min(outcomes.outcomesPerSecond(), MAX_AGED_OUTCOMES_PER_SECOND),
+            outcomes.retentionMillis(),
+            outcomes.endMillis());
     List<StatusReply> statuses = nodes.stream().map(SimulatedNode::getStatus).toList();
     for (SimulatedNode node : nodes) {
       SimulatedStorage storage = node.getStorage();
       Map.copyOf(Maps.filterKeys(storage.getVisibleEntries(), NodeStore.Table.ROLES::containsKey))
-          .forEach((key, value) -> node.execute(() -> { storage.put(key, limited.ageValue(key, value)); storage.sync(() -> {}); }));
+          .forEach(
+              (key, value) ->
+                  node.execute(
+                      () -> {
+                        storage.put(key, limited.ageValue(key, value));
+                        storage.sync(() -> {});
+                      }));
     }
     long rowCount = 0;
     for (int sliceIndex = 0; sliceIndex < limited.countSlices(); sliceIndex++) {
-      List<List<Map.Entry<ByteString, ByteString>>> slice = limited.createSlice(sliceIndex, statuses);
-      Streams.forEachPair(nodes.stream(), slice.stream(), (node, entries) -> entries.forEach(entry -> node.getStorage().installEntry(entry.getKey(), entry.getValue())));
+      List<List<Map.Entry<ByteString, ByteString>>> slice =
+          limited.createSlice(sliceIndex, statuses);
+      Streams.forEachPair(
+          nodes.stream(),
+          slice.stream(),
+          (node, entries) ->
+              entries.forEach(
+                  entry -> node.getStorage().installEntry(entry.getKey(), entry.getValue())));
       rowCount += slice.stream().mapToLong(List::size).sum();
     }
     cluster.runFor(Duration.ofMillis(100));
     nodes.forEach(SimulatedNode::restart);
-cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityMillis()));
+    cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityMillis()));
     return rowCount;
   }
 
-  @Override public Scheduler getScheduler() {
+  @Override
+  public Scheduler getScheduler() {
     return loop;
   }
 
@@ -271,7 +293,8 @@ cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityM
     Counters counters = new Counters();
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, loop, counters);
     endpoint.listen(handler);
-    return new Socket(host.getPublicKey(), endpoint, counters, () -> endpoint.listen((sender, message) -> {}));
+    return new Socket(
+        host.getPublicKey(), endpoint, counters, () -> endpoint.listen((sender, message) -> {}));
   }
 
   @Override
@@ -324,7 +347,8 @@ cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityM
             cluster.getQueue().getMillis(),
             source);
     // A closed loop would never advance the simulated time over links without any delay.
-    return delayMillis == NetworkConditions.LOST || partition.separatesPeers(sender.getPublicKey(), recipient.getPublicKey())
+    return delayMillis == NetworkConditions.LOST
+            || partition.separatesPeers(sender.getPublicKey(), recipient.getPublicKey())
         ? LinkModel.LOST
         : Math.max(MIN_DELAY_MICROS, delayMillis * EventQueue.MICROS_PER_MILLI);
   }

@@ -1,6 +1,5 @@
 package org.quorate.testkit.bench;
 
-import org.quorate.protocol.wire.StatusReply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.Dataset;
 import org.quorate.testkit.workload.NodeControl;
@@ -48,7 +48,8 @@ public interface Testbed {
    * @param statuses those of all running nodes
    * @param barrier passed just before the nodes stop
    */
-  long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier) throws IOException;
+  long installOutcomes(AgedOutcomes outcomes, List<StatusReply> statuses, Barrier barrier)
+      throws IOException;
 
   /** Turns the profile's delay and loss on or off. They are off at first. */
   void setNetworkConditionsEnabled(boolean enabled) throws IOException;

@@ -18,7 +18,8 @@ public record Profile(
     Popularity popularity,
     List<BusyRecords> busyRecords,
     Sale sale,
-    AppProfile app, RepairProfile repair,
+    AppProfile app,
+    RepairProfile repair,
     NetworkProfile network,
     Churn churn,
     Coordinators coordinators) {
@@ -208,7 +209,8 @@ public record Profile(
             popularity,
             busyRecords,
             sale,
-            app, repair,
+            app,
+            repair,
             network,
             churn,
             coordinators)
@@ -228,7 +230,8 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
-        app, repair,
+        app,
+        repair,
         network,
         churn,
         coordinators);
@@ -252,7 +255,8 @@ public record Profile(
         popularity,
         busyRecords,
         sale,
-        app, repair,
+        app,
+        repair,
         network,
         churn,
         coordinators);

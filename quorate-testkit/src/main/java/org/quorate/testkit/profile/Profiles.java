@@ -43,7 +43,9 @@ public final class Profiles {
           "burst",
           "mass-kill",
           "day",
-          "aged", "regional", "one-node",
+          "aged",
+          "regional",
+          "one-node",
           "demo");
 
   private static final int MAX_FILE_BYTES = 64 * 1024;
@@ -68,7 +70,9 @@ public final class Profiles {
     try {
       ObjectNode tree =
           NAMES.contains(nameOrFile) ? readBuiltIn(nameOrFile) : readFile(Path.of(nameOrFile));
-      for (String optionalTable : List.of("app", "repair")) { tree.putIfAbsent(optionalTable, readBuiltIn("standard").get(optionalTable)); }
+      for (String optionalTable : List.of("app", "repair")) {
+        tree.putIfAbsent(optionalTable, readBuiltIn("standard").get(optionalTable));
+      }
       return MAPPER.treeToValue(tree, Profile.class);
     } catch (JsonProcessingException exception) {
       throw createError(nameOrFile, describeError(exception), exception);

@@ -1,7 +1,8 @@
 package org.quorate.testkit.profile;
 
-import static org.quorate.testkit.profile.Ranges.checkRange;
 import static org.quorate.testkit.profile.Ranges.checkFraction;
+import static org.quorate.testkit.profile.Ranges.checkRange;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
@@ -29,7 +30,8 @@ public record RepairProfile(double agedRateFraction, List<Outage> outages) {
   }
 
   /** An outage of {@code fraction} of all nodes, and of the first {@code nodeCount} of share 0. */
-  public record Outage(Kind kind, double fraction, int nodeCount, int startSeconds, int durationSeconds) {
+  public record Outage(
+      Kind kind, double fraction, int nodeCount, int startSeconds, int durationSeconds) {
     /** Validates the fields. */
     public Outage {
       checkRange("repair.outages.fraction", fraction, 0, 0.9);

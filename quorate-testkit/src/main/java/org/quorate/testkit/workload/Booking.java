@@ -1,8 +1,8 @@
 package org.quorate.testkit.workload;
 
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -56,7 +56,7 @@ final class Booking implements TransactionBody {
   private @Nullable VanishPoint vanishPoint;
   private @Nullable Call call;
   private ByteString clientKey = ByteString.EMPTY;
-private boolean hasSlowLink;
+  private boolean hasSlowLink;
   private boolean vanished;
   private boolean firstCallHadGrant;
   private boolean isCancelled;
@@ -88,7 +88,7 @@ private boolean hasSlowLink;
       return;
     }
     clientKey = client.getPublicKey();
-hasSlowLink = client.getLink().isSlow();
+    hasSlowLink = client.getLink().isSlow();
     if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
       // The duration of this booking is not known yet. If it is shorter, the result is lost.
       long delayMillis =
@@ -334,7 +334,7 @@ hasSlowLink = client.getLink().isSlow();
         answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
     arrival.incrementCount("result." + resultName);
     arrival.addLatency("latency", millis);
-workload.outages().recordBooking(arrival, clientKey, keys, millis);
+    workload.outages().recordBooking(arrival, clientKey, keys, millis);
     if (answered) {
       context.latestDurationMillis().set(millis);
     }

@@ -1,6 +1,5 @@
 package org.quorate.testkit.workload;
 
-import org.quorate.testkit.profile.RepairProfile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.profile.Profile;
+import org.quorate.testkit.profile.RepairProfile;
 
 /**
  * Kills and replaces one machine's nodes as the profile says. The promises cover the loss of a
@@ -41,7 +41,7 @@ public final class ChurnDriver {
   private final ClusterObserver observer;
   private final Interval interval;
   private final Random random;
-private final Share share;
+  private final Share share;
 
   /** A spare owner covers a kill by another machine during the probe. */
   private final int spareOwnerCount;
@@ -69,7 +69,7 @@ private final Share share;
     this.observer = observer;
     this.interval = interval;
     this.random = random;
-this.share = share;
+    this.share = share;
     originalIndexes = new TreeSet<>(nodes.getRunningNodes().keySet());
     survivingOriginalIndexes = new TreeSet<>(originalIndexes);
   }
@@ -110,8 +110,11 @@ this.share = share;
     for (int index = 0; index < outages.size() && nodeCount > 0; index++) {
       int startSeconds = outages.get(index).startSeconds();
       if (interval.containsTime(interval.getMicrosAt(startSeconds))) {
-        OutageDriver driver = new OutageDriver(workload, scheduler, nodes, observer, measurements, index, sharedSeed);
-        scheduleFault(interval.getMicrosAt(startSeconds - OutageDriver.LEAD_SECONDS), () -> driver.runOutage(interval, share));
+        OutageDriver driver =
+            new OutageDriver(workload, scheduler, nodes, observer, measurements, index, sharedSeed);
+        scheduleFault(
+            interval.getMicrosAt(startSeconds - OutageDriver.LEAD_SECONDS),
+            () -> driver.runOutage(interval, share));
       }
     }
     measurements.addCount("original_nodes", nodeCount);

@@ -74,9 +74,12 @@ final class Client {
   }
 
   Counters getTransportCounters() {
-    return socket.counters(); }
+    return socket.counters();
+  }
 
-ByteString getPublicKey() { return socket.publicKey(); }
+  ByteString getPublicKey() {
+    return socket.publicKey();
+  }
 
   /** Replaces the session, as a restart of the app does. Only the route cache is kept. */
   void restartSession() {

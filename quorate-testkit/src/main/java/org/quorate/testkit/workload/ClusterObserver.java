@@ -1,11 +1,10 @@
 package org.quorate.testkit.workload;
 
-import org.quorate.protocol.wire.RolePhase;
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +26,14 @@ import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
 /** Queries nodes and synchronizes machines through the network itself. Runs on one event loop. */
 public final class ClusterObserver {
 
   private static final long POLL_INTERVAL_MILLIS = 1_000;
-private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
+  private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
 
   private final Workload workload;
   private final Scheduler scheduler;
@@ -126,11 +126,18 @@ private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
   }
 
   /** Returns the time until all roles satisfy {@code condition}; infinite after {@code timeout}. */
-  CompletableFuture<Integer> measureMillisUntil(Predicate<StatusReply.Role> condition, Duration timeout) {
+  CompletableFuture<Integer> measureMillisUntil(
+      Predicate<StatusReply.Role> condition, Duration timeout) {
     long startMicros = workload.getMicros();
-    Predicate<List<StatusReply>> isSatisfied = statuses -> statuses.stream().flatMap(status -> status.getRolesList().stream()).allMatch(condition);
+    Predicate<List<StatusReply>> isSatisfied =
+        statuses ->
+            statuses.stream().flatMap(status -> status.getRolesList().stream()).allMatch(condition);
     return pollStatuses(isSatisfied, timeout)
-        .thenApply(statuses -> isSatisfied.test(statuses) ? workload.getElapsedMillis(startMicros) : LatencyHistogram.INFINITE);
+        .thenApply(
+            statuses ->
+                isSatisfied.test(statuses)
+                    ? workload.getElapsedMillis(startMicros)
+                    : LatencyHistogram.INFINITE);
   }
 
   private static boolean isRepaired(StatusReply.Role role, Set<Peer> victims) {
@@ -141,7 +148,7 @@ private static final Duration MAX_REPAIR_TIME = Duration.ofMinutes(2);
     return role.getActiveOwnerCount() == owners.size() && Collections.disjoint(owners, victims);
   }
 
-Client getClient() {
+  Client getClient() {
     return client;
   }
 

@@ -1,6 +1,5 @@
 package org.quorate.testkit.workload;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -10,16 +9,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
 /** Kills many nodes at once, leaving every shard a quorum, and measures the time to repair. */
 final class MassKill {
-  
 
   private final Workload workload;
   private final NodeControl nodes;
@@ -61,7 +57,8 @@ final class MassKill {
               }
               return victims;
             })
-        .thenCompose(observer::measureRepairMillis).thenAccept(millis -> measurements.getHistogram("mass_kill_repair").addLatency(millis));
+        .thenCompose(observer::measureRepairMillis)
+        .thenAccept(millis -> measurements.getHistogram("mass_kill_repair").addLatency(millis));
   }
 
   private Set<Peer> pickVictims(List<ShardRoute> routes, Random sharedRandom) {
@@ -88,5 +85,4 @@ final class MassKill {
     long survivorCount = route.owners().stream().filter(owner -> !victims.contains(owner)).count();
     return survivorCount >= Shards.getQuorumSize(route.owners().size());
   }
-
 }

@@ -1,10 +1,10 @@
 package org.quorate.testkit.workload;
 
-import java.util.Objects;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -33,7 +33,14 @@ final class OutageDriver {
   private final List<Integer> victimIndexes = new ArrayList<>();
   private List<ShardRoute> routes = List.of();
 
-  OutageDriver(Workload workload, Scheduler scheduler, NodeControl nodes, ClusterObserver observer, Measurements measurements, int outageIndex, long sharedSeed) {
+  OutageDriver(
+      Workload workload,
+      Scheduler scheduler,
+      NodeControl nodes,
+      ClusterObserver observer,
+      Measurements measurements,
+      int outageIndex,
+      long sharedSeed) {
     this.workload = workload;
     this.scheduler = scheduler;
     this.nodes = nodes;
@@ -47,19 +54,32 @@ final class OutageDriver {
   /** Completes once the victims answer again and this machine's shards have all their owners. */
   CompletableFuture<?> runOutage(Interval measurement, Share share) {
     long startMicros = measurement.getMicrosAt(outage.startSeconds());
-    Interval interval = new Interval(startMicros, measurement.getMicrosAt(outage.startSeconds() + outage.durationSeconds()));
+    Interval interval =
+        new Interval(
+            startMicros, measurement.getMicrosAt(outage.startSeconds() + outage.durationSeconds()));
     return observer
         .fetchRoutes()
-        .thenAcceptBoth(observer.fetchStatuses(), (fetched, statuses) -> {
+        .thenAcceptBoth(
+            observer.fetchStatuses(),
+            (fetched, statuses) -> {
               routes = fetched;
               selectVictims(statuses, share.index() == 0 ? outage.nodeCount() : 0);
             })
-        .thenCompose(unused -> Futures.waitMillis(scheduler, workload.getRemainingMillis(startMicros)))
-        .thenCompose(unused -> {
-              OutageLog.Entry entry = new OutageLog.Entry(name, interval, sample, outage.kind() == RepairProfile.Kind.PARTITION, routes);
+        .thenCompose(
+            unused -> Futures.waitMillis(scheduler, workload.getRemainingMillis(startMicros)))
+        .thenCompose(
+            unused -> {
+              OutageLog.Entry entry =
+                  new OutageLog.Entry(
+                      name,
+                      interval,
+                      sample,
+                      outage.kind() == RepairProfile.Kind.PARTITION,
+                      routes);
               workload.outages().addEntry(entry);
               startOutage();
-              return Futures.waitMillis(scheduler, workload.getRemainingMillis(interval.endMicros()))
+              return Futures.waitMillis(
+                      scheduler, workload.getRemainingMillis(interval.endMicros()))
                   .thenCompose(ignored -> endOutage())
                   .thenRun(() -> recordEnd(entry, measurement));
             })
@@ -74,7 +94,10 @@ final class OutageDriver {
             .filter(peer -> sample.containsPeer(peer.publicKey()))
             .map(Peer::address)
             .collect(Collectors.toSet());
-    nodes.getRunningNodes().forEach((index, peer) -> {
+    nodes
+        .getRunningNodes()
+        .forEach(
+            (index, peer) -> {
               if (index < firstNodeCount || addresses.contains(peer.address())) {
                 victimIndexes.add(index);
               }
@@ -98,19 +121,30 @@ final class OutageDriver {
       case REPLACE -> victimIndexes.forEach(nodes::replaceNode);
     }
     return observer.pollStatuses(
-        statuses -> nodes.getRunningNodes().keySet().containsAll(victimIndexes) && statuses.size() >= nodes.getRunningNodes().size(),
+        statuses ->
+            nodes.getRunningNodes().keySet().containsAll(victimIndexes)
+                && statuses.size() >= nodes.getRunningNodes().size(),
         RETURN_TIMEOUT);
   }
 
   private void recordEnd(OutageLog.Entry entry, Interval measurement) {
     long startMicros = entry.interval().startMicros();
-    List<Long> lostShards = routes.stream().filter(route -> !entry.hasQuorum(route, /* isInSample= */ false)).map(ShardRoute::getShard).toList();
-    measurements.getHistogram(name + ".end").addLatency(workload.getElapsedMillis(measurement.startMicros()));
+    List<Long> lostShards =
+        routes.stream()
+            .filter(route -> !entry.hasQuorum(route, /* isInSample= */ false))
+            .map(ShardRoute::getShard)
+            .toList();
+    measurements
+        .getHistogram(name + ".end")
+        .addLatency(workload.getElapsedMillis(measurement.startMicros()));
     lostShards.forEach(shard -> measurements.addCount(name + ".lost_shard." + shard, 1));
     // The clients of a partition are no range, so it excuses late settlement everywhere.
-    workload.recorder().recordOperation(
+    workload
+        .recorder()
+        .recordOperation(
             entry.isPartition()
                 ? new Operation.Outage(startMicros, workload.getMicros())
-                : new Operation.PartialOutage(startMicros, workload.getMicros(), lostShards, List.of()));
+                : new Operation.PartialOutage(
+                    startMicros, workload.getMicros(), lostShards, List.of()));
   }
 }

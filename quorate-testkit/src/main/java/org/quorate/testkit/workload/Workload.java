@@ -4,7 +4,8 @@ import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.profile.Profile;
 
 /** What every part of one run shares. */
-public record Workload(Profile profile, Dataset dataset, HistoryRecorder recorder, OutageLog outages) {
+public record Workload(
+    Profile profile, Dataset dataset, HistoryRecorder recorder, OutageLog outages) {
   /** The timeout of one booking or snapshot, which is the client's default. */
   public static final long TIMEOUT_MILLIS = 20_000;
 

@@ -193,9 +193,12 @@ class BenchmarkRunTest {
 
     assertPassed(report);
     assertThat(report.path("aged_outcomes_per_node").asDouble()).isCloseTo(126_720, within(1e3));
-    assertThat(report.at("/node_counters_per_booking/decision_records_deleted").asDouble()).isPositive();
-    assertThat(report.path("outages")).extracting(outage -> outage.path("kind").asText()).containsExactly("partition", "kill");
-    assertThat(report.path("outages")).allMatch(outage -> outage.path("node_count").asInt() > 0 );
+    assertThat(report.at("/node_counters_per_booking/decision_records_deleted").asDouble())
+        .isPositive();
+    assertThat(report.path("outages"))
+        .extracting(outage -> outage.path("kind").asText())
+        .containsExactly("partition", "kill");
+    assertThat(report.path("outages")).allMatch(outage -> outage.path("node_count").asInt() > 0);
     assertThat(report.at("/outages/0/with_quorum/result_count").asInt()).isPositive();
     // The kill takes the majority of the only shard.
     assertThat(report.at("/outages/1/shards_without_quorum").asInt()).isOne();
