@@ -112,8 +112,13 @@ final class RedoLog implements Closeable {
     file.access.write(batch);
     if (end > allocatedBytes) {
       long growthBytes = Longs.constrainToRange(end, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
-      file.access.write(new byte[(int) growthBytes]);
-      allocatedBytes = end + growthBytes;
+      // One large write would make Linux cache large folios, which each later sync dirties whole.
+      byte[] zeros = new byte[PageTable.DISK_PAGE_BYTES];
+      for (allocatedBytes = end;
+          allocatedBytes < end + growthBytes;
+          allocatedBytes += zeros.length) {
+        file.access.write(zeros);
+      }
     }
     syncer.syncData(file.access.getChannel());
     file.guard.verifyFile(allocatedBytes);

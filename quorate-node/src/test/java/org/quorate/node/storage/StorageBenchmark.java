@@ -76,6 +76,8 @@ final class StorageBenchmark {
               Integer.parseInt(arguments[1]),
               Integer.parseInt(arguments[2]))
           .measureBookings();
+      // The store reports the deletion of its files, which is of no interest now.
+      loop.setExceptionHandler(exception -> {});
       DurableFiles.deleteDirectory(directory);
       System.exit(0);
     }
