@@ -78,6 +78,28 @@ need a write are committed, against the versions read. That also makes a rerun w
 Reading the input twice costs little and turns "failed at line 900,000" into "nothing was imported".
 A record count in the last line catches a truncated file; a rename alone would not cover a pipe.
 
+## What an import may replace
+
+A line without a version used to replace any value, so a second run undid a payment. Keeping the rule
+"a higher version wins" as the default was also wrong: the versions of two networks are unrelated
+once both commit. It remains as `--overwrite-older`, for chains of increments. With "write only new
+keys", a repeated key would have resolved differently inside and across windows of 65,536 records,
+so the command now picks each key's line beforehand, from a sorted array of hashes.
+
+## Prefixes, increments and partial exports
+
+- **Since** compares commit timestamps with the earlier pin, above which every missed commit lies. A
+  diff against the earlier file would need all its keys, so an increment could not follow another.
+- **The client filters.** An owner cannot drop a row: its newer record may be what overrides another
+  owner's stale tombstone, or the base of another owner's committed `add`. Owners could omit values
+  and the client read a page again when it needs one. That was not built, so the options save no time
+  in the scan.
+- **Deletions under a prefix** cannot be selected, because a tombstone has only a hash. Hashes of its
+  prefixes would reveal the key one character at a time. The increment lists all deletions, and the
+  import first lists the target's keys under the prefix.
+- **Partial.** The ranges without a quorum at the timeout are left out of a new round. A range whose
+  first position has no route is split as soon as any route inside it is known.
+
 ## Speed
 
 Seven node processes and the command on one machine with 32 cores, which other work kept at a load

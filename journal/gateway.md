@@ -45,6 +45,25 @@ that every large buffer then touches new pages; this was not profiled. The launc
 size. Of the rest, about 3 ms is parsing a large transaction and 1 ms the caller's own parser. The
 large watch has only 20 samples a run, and its differences are within the noise.
 
+## Memory
+
+With 512 MiB the heap was 128 MiB, and each read held its values and two copies of their JSON. An
+`OutOfMemoryError` passed the handler that logs. Responses are now streamed in chunks of 64 KiB, and
+reads take from a budget. A read's size is unknown beforehand:
+
+| Option | Verdict (the first two on paper) |
+|---|---|
+| Reserve 256 KiB for each key | 32 reads of 3 keys in flight with 512 MiB, and reads of one unavailable shard would block all others |
+| Remember each key's last size | Unsafe when a popular value grows |
+| Stop a read when owners announce over 64 KiB, reserve the maximum, and read again | Chosen: small reads pay nothing, and large ones one round trip |
+
+## A handoff that looked like an outage
+
+A test with a mocked status passed, but killing one of 10 real nodes showed "Shards without a quorum:
+2" for 3 s while commits went on. The status waited 3 s for the dead node, and then compared the
+others' early answers with routes that the client had learned since. Owners of a shard without a
+quorum are now asked once more.
+
 ## Activity of the whole network
 
 | Option | Verdict |

@@ -177,15 +177,16 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
     }
   });
 
-  test("a handoff is not shown as an outage", async () => {
+  test("a handoff is shown as an outage only if it does not end", async () => {
     await page.route("**/v1/status", async (route) => {
       const status = await (await route.fetch()).json();
-      Object.assign(status.shards[0], { has_quorum: false, activating: true });
+      Object.assign(status.shards[0], { has_quorum: false, paused_for_handoff: true });
       await route.fulfill({ json: { ...status, available: false, shards_without_quorum: [""] } });
     });
 
     await waitForText("#health.warning", "Handoff in progress");
     await waitForText(".shard.warning", "handoff");
+    await waitForText("#health.bad", "without a quorum");
     await page.unrouteAll({ behavior: "wait" });
     await waitForText("#health", "Healthy");
   });
@@ -253,11 +254,19 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
       assert.equal(node.child.exitCode, null, node.log);
       await setTimeout(200);
     }
+    const healthTexts = await page.locator("#health").evaluateHandle((badge) => {
+      const texts: unknown[] = [];
+      new MutationObserver(() => texts.push(badge.textContent)).observe(badge, {
+        attributes: true,
+      });
+      return texts;
+    });
     network.killNode(2);
     const shortId = node.log.match(/Started node (\w+)@/)?.[1];
     await waitForText("#handoffs", `+${shortId}`);
     await waitForText("#peers tr:first-child", /127\.0\.0\.1:\d+departed.*last seen \d\d:/);
     await waitForText("#peer-total", "3 / 4 1 departed");
+    assert.doesNotMatch(String(await healthTexts.jsonValue()), /^$|without a quorum/);
     const metrics = await (await fetch(`${findUrl()}metrics`)).text();
     await stopService(node);
 

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -63,6 +66,25 @@ public record NetworkStatus(
   /** Returns whether every key belongs to a shard whose target owners are all active. */
   public boolean isAtTarget() {
     return unroutedShards.isEmpty() && shards.stream().allMatch(ShardStatus::isAtTarget);
+  }
+
+  /** Returns whether {@code shard} lacks a quorum only because its owners are in a handoff. */
+  public boolean isPausedForHandoff(ShardStatus shard) {
+    if (shard.hasActiveMajority()) {
+      return false;
+    }
+    ShardRoute route = shard.route();
+    long sealedCount =
+        nodes.stream()
+            .flatMap(node -> node.getRoles().stream())
+            .filter(role -> role.getPhase() == RolePhase.ROLE_SEALED)
+            .map(role -> role.getConfiguration().getRoute())
+            .filter(
+                other ->
+                    other.getShard() == route.getShard() && other.getEpoch() == route.getEpoch())
+            .count();
+    return shard.activeOwnerCount() + shard.joiningOwnerCount() + sealedCount
+        >= Shards.getQuorumSize(route.owners().size());
   }
 
   /** Returns the recent commits of all clients, as the reachable nodes report them. */

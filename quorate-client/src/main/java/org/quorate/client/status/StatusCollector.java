@@ -41,6 +41,7 @@ public final class StatusCollector {
   private final Map<ByteString, NodeStatus> reachableNodes = new LinkedHashMap<>();
   private final Set<Peer> neighbors = new LinkedHashSet<>();
   private final List<NodeStatus> unreachableNodes = new ArrayList<>();
+  private final Set<ShardRoute> recheckedRoutes = new HashSet<>();
   private int pendingRequestCount;
 
   private StatusCollector(
@@ -81,10 +82,24 @@ public final class StatusCollector {
         && !shardMap.computeStatus(reachableNodes, unreachableNodes).isAvailable()) {
       // Without a quorum no handoff records new addresses, so only the DHT knows who has moved.
       neighbors.forEach(this::enqueuePeer);
+      shardMap.computeStatus(reachableNodes, unreachableNodes).shards().forEach(this::recheckShard);
     }
     sendRequests();
     if (pendingRequestCount == 0) {
       callback.accept(shardMap.computeStatus(reachableNodes, unreachableNodes));
+    }
+  }
+
+  /** A handoff may have ended since the owners answered, so they are asked once more. */
+  private void recheckShard(ShardStatus shard) {
+    if (shard.hasQuorum() || !recheckedRoutes.add(shard.route())) {
+      return;
+    }
+    for (Peer owner : shard.route().owners()) {
+      NodeStatus node = reachableNodes.get(owner.publicKey());
+      if (node != null) {
+        queuedPeers.add(node.peer());
+      }
     }
   }
 

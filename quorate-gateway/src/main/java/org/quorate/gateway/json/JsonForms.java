@@ -149,7 +149,7 @@ public final class JsonForms {
       json.writeString(Shards.formatPrefix(shard));
     }
     json.writeEndArray();
-    writeArray(json, "shards", status.shards(), shard -> writeShard(json, shard));
+    writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, shard));
     writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));
     writeActivity(json, status.computeActivity());
   }
@@ -240,12 +240,13 @@ public final class JsonForms {
     json.writeStringField("address", peer.formatAddress());
   }
 
-  private static void writeShard(JsonGenerator json, ShardStatus shard) throws IOException {
+  private static void writeShard(JsonGenerator json, NetworkStatus status, ShardStatus shard)
+      throws IOException {
     writeRoute(json, shard.route());
     json.writeNumberField("active_owner_count", shard.activeOwnerCount());
     json.writeNumberField("joining_owner_count", shard.joiningOwnerCount());
     json.writeBooleanField("has_quorum", shard.hasQuorum());
-    json.writeBooleanField("activating", shard.isActivating());
+    json.writeBooleanField("paused_for_handoff", status.isPausedForHandoff(shard));
     json.writeBooleanField("at_target", shard.isAtTarget());
     json.writeNumberField("record_count", shard.recordCount());
     json.writeNumberField("record_bytes", shard.recordBytes());

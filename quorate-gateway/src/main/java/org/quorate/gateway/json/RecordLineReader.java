@@ -145,9 +145,14 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       if (parser.nextToken() == null) {
         return null;
       }
+      checkArgument(
+          !parser.isExpectedStartArrayToken(),
+          "expected an object, got an array; convert it to one object a line with jq -c '.[]'");
       Fields fields = new Fields(new JsonTokens(parser));
       fields.tokens.readObject(fields::readField);
-      checkArgument(parser.nextToken() == null, "unexpected content after the object");
+      checkArgument(
+          parser.nextToken() == null,
+          "unexpected content after the object; end each record with a line feed");
       if (fields.marker != null && fields.key == null && !fields.hasValue) {
         handleMarker(fields.marker, fields);
         return null;

@@ -11,11 +11,24 @@ const PROBE_INTERVAL_MS = 500;
 const PROBE_TIMEOUT_MS = 2000;
 /** A status takes up to 6 s if nodes do not answer. */
 const MAX_STATUS_AGE_MS = 8000;
+const MAX_PAUSE_MS = 10_000;
 
 const main = document.querySelector("main");
 const tokenForm = document.getElementById("token-form");
 
 let statusTime;
+let pauseTimesByShard = new Map();
+
+/** A handoff whose sources are gone never ends, so a long pause counts as an outage. */
+function limitHandoffPauses(shards) {
+  const paused = shards.filter((shard) => shard.paused_for_handoff);
+  pauseTimesByShard = new Map(
+    paused.map(({ shard }) => [shard, pauseTimesByShard.get(shard) ?? statusTime]),
+  );
+  for (const shard of paused) {
+    shard.paused_for_handoff = statusTime - pauseTimesByShard.get(shard.shard) < MAX_PAUSE_MS;
+  }
+}
 
 function showHealth(className, text) {
   document.getElementById("health").className = `badge ${className}`;
@@ -26,7 +39,7 @@ function describeHealth(status) {
   if (status.reachable_node_count === 0) {
     return ["bad", "No node answers"];
   }
-  const handoffCount = status.shards.filter((shard) => shard.activating).length;
+  const handoffCount = status.shards.filter((shard) => shard.paused_for_handoff).length;
   const outageCount = status.shards_without_quorum.length - handoffCount;
   if (outageCount > 0) {
     return ["bad", `Shards without a quorum: ${outageCount}`];
@@ -62,6 +75,7 @@ async function refreshStatus() {
   try {
     const status = await fetchStatus();
     statusTime = Date.now();
+    limitHandoffPauses(status.shards);
     showHealth(...describeHealth(status));
     renderTopology(status);
     renderActivity(status.reachable_node_count > 0 ? status.activity : null);

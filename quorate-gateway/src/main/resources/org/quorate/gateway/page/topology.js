@@ -76,10 +76,10 @@ function createTile(className, prefix, ...lines) {
 }
 
 function describeShard(shard) {
-  if (!shard.has_quorum && !shard.activating) {
+  if (!shard.has_quorum && !shard.paused_for_handoff) {
     return ["bad", "no quorum"];
   }
-  if (shard.activating || shard.joining_owner_count > 0) {
+  if (shard.paused_for_handoff || shard.joining_owner_count > 0) {
     return ["warning", "handoff"];
   }
   return shard.at_target ? ["good", "at target"] : ["warning", "degraded"];

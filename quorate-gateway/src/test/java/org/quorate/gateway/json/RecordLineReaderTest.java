@@ -53,7 +53,7 @@ class RecordLineReaderTest {
           {"key":"a","valeu":"1"}                        | field "valeu": unknown field
           {"key":"a","value":"1"} {}                     | unexpected content
           {"key":"a","value":"é"}                        | invalid UTF-8
-          [                                              | expected an object, got an array
+          [                                              | expected an object, got an array; convert it
           {"quorate_export":"end","record_count":1}      | first line is missing
           {"quorate_export":"start","format_version":3,"new":0} | has format version 3; this release reads versions 1 to 2
           {"key":"YQ==","create_revision":2,"value":"MQ=="} | whose keys and values are base64
