@@ -93,7 +93,8 @@ so the command now picks each key's line beforehand, from a sorted array of hash
 - **The client filters.** An owner cannot drop a row: its newer record may be what overrides another
   owner's stale tombstone, or the base of another owner's committed `add`. Owners could omit values
   and the client read a page again when it needs one. That was not built, so the options save no time
-  in the scan.
+  in the scan. For 100,000 records on 7 nodes and 8 cores, a full export took 1.4 to 2.1 s, a tenth
+  by prefix 1.5 s, and one changed record 2.2 s, which includes checking the earlier file.
 - **Deletions under a prefix** cannot be selected, because a tombstone has only a hash. Hashes of its
   prefixes would reveal the key one character at a time. The increment lists all deletions, and the
   import first lists the target's keys under the prefix.

@@ -57,6 +57,10 @@ reads take from a budget. A read's size is unknown beforehand:
 | Remember each key's last size | Unsafe when a popular value grows |
 | Stop a read when owners announce over 64 KiB, reserve the maximum, and read again | Chosen: small reads pay nothing, and large ones one round trip |
 
+With `-XX:MaxRAM=512m`, 7 nodes and 8 cores, 200 concurrent reads of 1 MB all succeeded in 3.5, 2.6
+and 2.8 s, at a peak of 286 MiB resident. Before, 74 of them got no response. 200 small reads took
+580, 150 and 110 ms, against 686, 171 and 91 ms before.
+
 ## A handoff that looked like an outage
 
 A test with a mocked status passed, but killing one of 10 real nodes showed "Shards without a quorum:

@@ -109,7 +109,10 @@ final class ImportFile {
                 Streams.stream(lines)
                     .filter(
                         record -> {
-                          Line selected = selectedLines.get(hashKey(record.getKey()));
+                          Line selected =
+                              selectedLines.isEmpty()
+                                  ? null
+                                  : selectedLines.get(hashKey(record.getKey()));
                           if (selected == null || selected.number() == lines.getLineNumber()) {
                             return lines.getPrefix().isEmpty()
                                 || !HashedKeys.isHashedKey(record.getKey())

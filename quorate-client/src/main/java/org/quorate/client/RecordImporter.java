@@ -25,12 +25,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.bulk.Batches;
 
 /**
@@ -162,13 +162,14 @@ final class RecordImporter {
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {
-    Map<String, Item> window = new HashMap<>();
+    Map<Long, Item> window = new HashMap<>();
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
         && records.hasNext()) {
-      String hashedKey = HashedKeys.hashKey(requireNonNull(records.peek()).getKey());
-      if (window.containsKey(hashedKey)) {
+      // A key and its hashed key have the same position.
+      long position = Keys.computePosition(Keys.encodeKey(requireNonNull(records.peek()).getKey()));
+      if (window.containsKey(position)) {
         break;
       }
       Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
@@ -180,7 +181,7 @@ final class RecordImporter {
               record.getValue().getVersion(),
               bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes));
       byteCount += item.getSize();
-      window.put(hashedKey, item);
+      window.put(position, item);
     }
     return window.values();
   }

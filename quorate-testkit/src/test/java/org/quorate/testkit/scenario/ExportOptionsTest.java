@@ -1,4 +1,4 @@
-package org.quorate.testkit.simulation;
+package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +19,11 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.testkit.simulation.PendingResult;
+import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
 
 class ExportOptionsTest {
   /** In the order in which an export reads their shards. */
