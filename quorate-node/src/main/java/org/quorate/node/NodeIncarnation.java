@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import org.quorate.node.shard.DrainMode;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -144,9 +145,9 @@ final class NodeIncarnation {
   }
 
   /** Starts {@link NodeStateMachine#drain}. Has no effect if the state machine has stopped. */
-  void startDrain(boolean leaving, Runnable onDrained) {
+  void startDrain(DrainMode mode, Runnable onDrained) {
     try {
-      runtime.getLoop().execute(() -> stateMachine.drain(leaving, onDrained));
+      runtime.getLoop().execute(() -> stateMachine.drain(mode, onDrained));
     } catch (RejectedExecutionException exception) {
       LOGGER.debug("The state machine stopped before it could drain", exception);
     }

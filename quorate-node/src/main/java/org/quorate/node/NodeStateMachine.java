@@ -1,5 +1,7 @@
 package org.quorate.node;
 
+import org.quorate.node.shard.DrainMode;
+import org.quorate.node.shard.BackgroundBudget;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Random;
@@ -116,8 +118,7 @@ public final class NodeStateMachine implements MessageHandler {
                 lineage,
                 dht,
                 settings.genesis(),
-                availability,
-                addresses));
+                availability, addresses, new BackgroundBudget(environment.scheduler(), environment.load())));
     owner =
         new RecordOwner(
             new OwnerContext(
@@ -152,11 +153,9 @@ public final class NodeStateMachine implements MessageHandler {
 
   /**
    * Hands off every shard, and then runs {@code onDrained}.
-   *
-   * @param leaving whether a configuration may shrink when no peer can replace this node
    */
-  public void drain(boolean leaving, Runnable onDrained) {
-    store.sync(() -> shards.drain(leaving, onDrained));
+  public void drain(DrainMode mode, Runnable onDrained) {
+    store.sync(() -> shards.drain(mode, onDrained));
   }
 
   /** See {@link Dht#setAddressPolicy}. */

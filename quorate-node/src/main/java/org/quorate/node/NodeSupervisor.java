@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import org.quorate.node.shard.DrainMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -77,8 +78,8 @@ final class NodeSupervisor {
   /** Applied to every later incarnation. Guarded by this. */
   private Consumer<NodeIncarnation> drainRequest = unused -> {};
 
-  /** The values of {@code leaving} that were requested. Guarded by this. */
-  private final Set<Boolean> drainModes = new HashSet<>();
+  /** The modes that were requested. Guarded by this. */
+  private final Set<DrainMode> drainModes = new HashSet<>();
 
   /** Starts the first incarnation, and owns {@code directory} once it has returned. */
   NodeSupervisor(DataDirectory directory, NodeConfig config, Invite invite) throws IOException {
@@ -128,9 +129,9 @@ final class NodeSupervisor {
   }
 
   /** Drains the current incarnation, and each later one. Ignores a repeat with the same mode. */
-  synchronized void startDrain(boolean leaving, Runnable onDrained) {
-    if (drainModes.add(leaving)) {
-      Consumer<NodeIncarnation> request = target -> target.startDrain(leaving, onDrained);
+  synchronized void startDrain(DrainMode mode, Runnable onDrained) {
+    if (drainModes.add(mode)) {
+      Consumer<NodeIncarnation> request = target -> target.startDrain(mode, onDrained);
       drainRequest = drainRequest.andThen(request);
       request.accept(incarnation);
     }
@@ -139,7 +140,7 @@ final class NodeSupervisor {
   /** Hands off every shard, and then stops the node, deletes its records and marks it retired. */
   void startLeaving() {
     startDrain(
-        /* leaving= */ true,
+        DrainMode.LEAVE,
         () -> {
           hasLeft = true;
           requestStop();
@@ -153,7 +154,7 @@ final class NodeSupervisor {
 
   /** Drains the current incarnation only. */
   void startTemporaryDrain(Runnable onDrained) {
-    incarnation.startDrain(/* leaving= */ false, onDrained);
+    incarnation.startDrain(DrainMode.QUIT, onDrained);
   }
 
   /** Stops the incarnation until {@link #resumeNode}, and waits for that. Idempotent. */

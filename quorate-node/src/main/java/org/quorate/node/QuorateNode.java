@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import org.quorate.node.shard.DrainMode;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -222,18 +223,18 @@ public final class QuorateNode implements AutoCloseable {
    */
   public boolean drain(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    supervisor.startDrain(/* leaving= */ false, () -> drained.complete(true));
+    supervisor.startDrain(DrainMode.DRAIN, () -> drained.complete(true));
     return awaitCompletion(drained, timeout) && drained.join();
   }
 
   /**
    * Closes the node after a {@link #drain} of at most {@code timeout}, which ends early once no
-   * other node can take any of the remaining shards.
+   * other node can take any of the remaining shards. A shard with six other healthy owners is not
+   * handed off, because the node may be back in seconds.
    */
   public void shutDown(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    try {
-      supervisor.startDrain(/* leaving= */ false, () -> drained.complete(true));
+    try { supervisor.startDrain(DrainMode.QUIT, () -> drained.complete(true));
       awaitHandoffs(drained, timeout);
     } finally {
       close();

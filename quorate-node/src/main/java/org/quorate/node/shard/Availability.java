@@ -1,5 +1,7 @@
 package org.quorate.node.shard;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.runtime.Scheduler;
 
@@ -22,8 +24,9 @@ public final class Availability {
   private final Scheduler scheduler;
   private long cooldownEndMillis = Long.MIN_VALUE;
   private long slowSyncMillis = Long.MIN_VALUE / 2;
-  private boolean isDrainRequested;
-  private boolean isLeaving;
+  private long declinedMillis = Long.MIN_VALUE / 2;
+private final Set<DrainMode> drainModes = EnumSet.noneOf(DrainMode.class);
+private long drainStartMillis;
   private boolean isUnreachable;
 
   /** Creates the state of a node that is willing. */
@@ -32,11 +35,15 @@ public final class Availability {
     this.store = store;
   }
 
-  /** Asks to be replaced; {@code leaving} also lets a configuration shrink. */
-  public void requestDrain(boolean leaving) {
-    isDrainRequested = true;
-    isLeaving |= leaving;
-  }
+  /** Asks to be replaced. */
+  public void requestDrain(DrainMode mode) { drainModes.add(mode); drainStartMillis = scheduler.getMonotonicMillis(); }
+
+  /** Stops offering to own more shards for a while, because one did not fit the disk limit. */
+  void declineShards() { declinedMillis = scheduler.getMonotonicMillis(); }
+
+  boolean isQuitting() { return drainModes.size() == 1 && drainModes.contains(DrainMode.QUIT); }
+
+  long getDrainingMillis() { return scheduler.getMonotonicMillis() - drainStartMillis; }
 
   /** Asks to be replaced while only the peers that this node contacts can reach it. */
   public void setUnreachable(boolean value) {
@@ -60,7 +67,7 @@ public final class Availability {
 
   /** Returns whether this node offers to own more shards. */
   boolean acceptsShards() {
-    return !isDraining() && !isOnProbation();
+    return !isDraining() && !isOnProbation() && scheduler.getMonotonicMillis() - declinedMillis >= DISK_LIMIT_COOLDOWN_MILLIS;
   }
 
   /** Tests a disk that has stalled, because a node without shards has nothing else to sync. */
@@ -82,10 +89,10 @@ public final class Availability {
     if (store.exceedsDiskLimit()) {
       cooldownEndMillis = nowMillis + DISK_LIMIT_COOLDOWN_MILLIS;
     }
-    return isDrainRequested || isUnreachable || isDiskFailing() || nowMillis < cooldownEndMillis;
+    return !drainModes.isEmpty() || isUnreachable || isDiskFailing() || nowMillis < cooldownEndMillis;
   }
 
   boolean isLeaving() {
-    return isLeaving;
+    return drainModes.contains(DrainMode.LEAVE);
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.node.shard;
 
+import org.quorate.node.state.Region;
+import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -25,7 +27,8 @@ import org.quorate.protocol.wire.StageRequest;
 final class CopyManager {
   private static final long ABANDON_MILLIS = 20_000;
 
-  /** Limits the concurrent whole-shard transfers, which a mass departure would multiply. */
+  /** Limits the concurrent whole-shard transfers, which a mass departure would multiply. One more is
+   * reserved for repairs. */
   private static final int MAX_FIRST_COPY_COUNT = 3;
 
   private static final int MAX_COPY_COUNT = 256;
@@ -38,11 +41,12 @@ final class CopyManager {
   private final ShardContext context;
   private final ForkGuard forks;
   private final OutcomeBackfill backfill;
-  private final Runnable onCopyDropped;
+  private final LongConsumer onCopyDropped;
   private final Map<CopyId, ShardCopy> copies = new LinkedHashMap<>();
-  private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
+  private final Map<CopyId, Long> byteCountsByCopy = new LinkedHashMap<>();
+private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
 
-  CopyManager(ShardContext context, Runnable onCopyDropped) {
+  CopyManager(ShardContext context, LongConsumer onCopyDropped) {
     this.context = context;
     this.backfill = new OutcomeBackfill(context);
     this.forks = context.roles().getForks();
@@ -74,11 +78,10 @@ final class CopyManager {
     if (!admitSource(sender, id.source())
         || context.availability().isDiskStalled()
         || context.roles().getFences().isReplacedByRevival(source)
-        || (own == null && context.availability().isDraining())) {
+        || (own == null && (context.availability().isDraining() || !reserveSpace(id, request)))) {
       reply.setRefused(true);
     } else if (copies.containsKey(id)
-        || (hasCapacity(own)
-            && !forks.isDiscarded(id.shard())
+        || (hasCapacity(own, request) && !forks.isDiscarded(id.shard())
             && discardEarlierGenerations(request))) {
       reply.setReady(startCopy(id, request).pollReadiness());
     }
@@ -101,6 +104,27 @@ final class CopyManager {
         role -> role.id.getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
   }
 
+  /** Returns whether the shard of {@code request} fits the disk limit, before any of it is copied. */
+  private boolean reserveSpace(CopyId id, StageRequest request) {
+    byteCountsByCopy.keySet().retainAll(copies.keySet());
+    if (copies.containsKey(id)) {
+      return true;
+    }
+    byteCountsByCopy.put(id, request.getByteCount());
+    long missingBytes = 0;
+    for (Map.Entry<CopyId, Long> entry : byteCountsByCopy.entrySet()) {
+      Region region = Region.coverShard(entry.getKey().shard());
+      missingBytes += Math.max(0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
+    }
+    // The margin covers partly filled pages and some growth.
+    boolean fits = context.store().hasRoomFor(missingBytes + missingBytes / 4);
+    if (!fits) {
+      context.peer().countEvent("copies_refused_for_space");
+      context.availability().declineShards();
+    }
+    return fits;
+  }
+
   private void closeForkedCopies() {
     copies.forEach(
         (id, copy) -> {
@@ -110,7 +134,7 @@ final class CopyManager {
           }
           if (isFork || forks.isDiscarded(id.shard())) {
             copy.close();
-            onCopyDropped.run();
+            onCopyDropped.accept(copy.getShard());
           }
         });
     copies.values().removeIf(ShardCopy::isClosed);
@@ -140,7 +164,7 @@ final class CopyManager {
 
   void handleTick() {
     closeForkedCopies();
-    forks.releaseShards(context.rows()::isEmpty);
+    forks.releaseShards(this::pollDeletion);
     context.roles().getRoles().forEach(this::startJoinIfDue);
     backfill.handleTick();
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
@@ -149,7 +173,7 @@ final class CopyManager {
       if (!copy.isJoining()
           && context.getMonotonicMillis() - copy.getRequestedMillis() > ABANDON_MILLIS) {
         copy.close();
-        onCopyDropped.run();
+        onCopyDropped.accept(copy.getShard());
       }
     }
     copies.values().removeIf(ShardCopy::isClosed);
@@ -194,19 +218,24 @@ final class CopyManager {
       }
     }
 
+    return pollDeletion(shard);
+  }
+
+  /** Returns whether {@code shard} has no rows, and otherwise asks for their deletion. */
+  private boolean pollDeletion(long shard) {
     boolean isEmpty = context.rows().isEmpty(shard);
 
     if (!isEmpty) {
-      onCopyDropped.run();
+      onCopyDropped.accept(shard);
     }
     return isEmpty;
   }
 
-  private boolean hasCapacity(@Nullable Role own) {
+  private boolean hasCapacity(@Nullable Role own, StageRequest request) {
     return copies.size() < MAX_COPY_COUNT
         && ((own != null && own.holdsState())
             || Iterables.size(Iterables.filter(copies.values(), ShardCopy::isFirstCopy))
-                < MAX_FIRST_COPY_COUNT);
+                < MAX_FIRST_COPY_COUNT + (request.getIsRepair() ? 1 : 0));
   }
 
   private ShardCopy startCopy(CopyId id, StageRequest request) {

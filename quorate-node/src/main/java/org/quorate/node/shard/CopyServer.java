@@ -1,5 +1,8 @@
 package org.quorate.node.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -30,34 +33,51 @@ final class CopyServer {
   /** When each large reply was sent. The transport is still delivering it for a while. */
   private final Map<Long, Long> largeReplyMillis = new BoundedMap<>(MAX_RECENT_REQUEST_COUNT);
 
-  CopyServer(ShardContext context) {
+  private final Set<Long> queuedRequestIds = new HashSet<>();
+
+CopyServer(ShardContext context) {
     this.context = context;
   }
 
   void handleRangeRequest(Peer sender, Message message) {
     RangeRequest request = message.getRangeRequest();
-    if (isRepeat(message)) {
-      return;
+    Role role = findSourceRole(request);
+    checkArgument(request.getProbesCount() <= MAX_PROBE_COUNT, "invalid probe count %s", request.getProbesCount());
+    boolean isEmpty = true;
+    for (RangeRequest.Probe probe : request.getProbesList()) {
+      Region region = Region.decode(probe.getRegion());
+      isEmpty &= region.startPeriod() == region.endPeriod();
+      checkArgument(
+          role == null || (region.start() >= Shards.getStart(role.getShard()) && region.end() <= Shards.getEnd(role.getShard())),
+          "invalid range request for %s", role);
     }
-    Role role =
-        context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
-    RangeReply.Builder reply = RangeReply.newBuilder();
-    if (role == null) {
+    if (role == null || isEmpty) {
+      sendPage(sender, message, BackgroundBudget.BLOCKING);
+    } else if (!isRepeat(message) && queuedRequestIds.size() < MAX_RECENT_REQUEST_COUNT && queuedRequestIds.add(message.getRequestId())) {
+      // A request that finds the queue full is retransmitted.
+      int priority = request.getTrackChanges() ? BackgroundBudget.computePriority(role) : BackgroundBudget.MAINTENANCE;
+      context.budget().submitTask(priority, () -> {
+                queuedRequestIds.remove(message.getRequestId());
+                sendPage(sender, message, priority);
+              });
+    }
+  }
+
+  private @Nullable Role findSourceRole(RangeRequest request) {
+    return context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
+  }
+
+  private void sendPage(Peer sender, Message message, int priority) {
+    RangeRequest request = message.getRangeRequest();
+    RangeReply.Builder reply = RangeReply.newBuilder().setPriority(priority);
+    Role role = findSourceRole(request);
+if (role == null) {
       reply.setRefused(true);
     } else {
-      checkArgument(
-          request.getProbesCount() <= MAX_PROBE_COUNT
-              && Iterables.all(
-                  request.getProbesList(),
-                  probe ->
-                      probe.getRegion().getStart() >= Shards.getStart(role.getShard())
-                          && probe.getRegion().getEnd() <= Shards.getEnd(role.getShard())),
-          "invalid range request for %s",
-          role);
       if (request.getTrackChanges()) {
         reply.setCursor(context.rows().getChangeLog().renewCursor());
       }
-      RangeComparison.compareRegions(context.rows().getTable(), request, reply);
+      if (!isWithheld(role)) { RangeComparison.compareRegions(context.rows().getTable(), request, reply); }
     }
     sendReply(sender, message, Message.newBuilder().setRangeReply(reply));
   }
@@ -96,7 +116,7 @@ final class CopyServer {
     if (request.getIsRecovery()) {
       reply.setRoleState(describeState(role));
     }
-    DeltaPages.addChangedRows(context.rows(), request, reply);
+    if (!isWithheld(role)) { DeltaPages.addChangedRows(context.rows(), request, reply); }
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
     if (request.hasHandoff()) {
       // The recipient counts this reply towards a sealed majority, so the seal is synced first.
@@ -113,10 +133,15 @@ final class CopyServer {
       state.addLostRegions(state.getDeferredOutcomes());
     }
     long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
-    if (!state.getActivated() || !context.lineage().isTrusted(incarnation)) {
+    if (!state.getActivated() || isWithheld(role) || !context.lineage().isTrusted(incarnation)) {
       state.addLostRegions(Region.coverShard(role.getShard()).encode());
     }
     return state;
+  }
+
+  /** Rows that may come from a fork are reported as lost. A refusal would stall a resumption. */
+  private boolean isWithheld(Role role) {
+    return !role.holdsState() && context.roles().getForks().isDiscarded(role.getShard());
   }
 
   private boolean isRepeat(Message request) {

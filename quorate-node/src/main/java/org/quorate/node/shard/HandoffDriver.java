@@ -70,7 +70,9 @@ final class HandoffDriver implements StagingRound.Listener {
     return isRunning;
   }
 
-  boolean isAtTarget() {
+  boolean canSpareQuittingOwner() { return planner.canSpareQuittingOwner(); }
+
+boolean isAtTarget() {
     return isAtTarget;
   }
 

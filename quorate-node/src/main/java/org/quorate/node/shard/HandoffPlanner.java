@@ -55,7 +55,10 @@ final class HandoffPlanner {
   private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private boolean isWaitingForNewcomers;
-  private long quorumLostMillis = Long.MIN_VALUE / 2;
+  /** When the shard last had no quitting owner that it could spare. */
+private long noQuitMillis = Long.MIN_VALUE / 2;
+
+private long quorumLostMillis = Long.MIN_VALUE / 2;
 
   HandoffPlanner(ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
     this.detector = detector;
@@ -86,7 +89,8 @@ final class HandoffPlanner {
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
     long failedMillis = measureFailure(owners);
-    if (!isInGrace(owners, failedMillis)) {
+    boolean awaitsReturn = canSpareQuittingOwner() && context.getMonotonicMillis() - noQuitMillis < OwnerSelection.GRACE_MILLIS;
+    if (!awaitsReturn && !isInGrace(owners, failedMillis)) {
       candidates.addAll(outsiders);
     }
     long provenMillis =
@@ -115,6 +119,9 @@ final class HandoffPlanner {
 
   /** Returns whether every owner is live under its name, and no change is pending. */
   boolean hasFinalOwners() {
+    if (!canSpareQuittingOwner()) {
+      noQuitMillis = context.getMonotonicMillis();
+    }
     if (FailureDetector.countSpareOwners(role) < 0) {
       quorumLostMillis = context.getMonotonicMillis();
       return false;
@@ -148,6 +155,20 @@ final class HandoffPlanner {
     return true;
   }
 
+  /** Returns whether one of 7 owners is quitting, and all others are reliable. */
+  boolean canSpareQuittingOwner() {
+    boolean isAnyQuitting = context.availability().isQuitting() || Iterables.any(role.views, view -> view.health.isQuitting());
+    return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
+  }
+
+  private int countReliableOwners() {
+    int count = 0;
+    for (int index = 0; index < role.views.size(); index++) {
+      count += classifyOwner(index) == Health.LIVE && !role.views.get(index).health.isDoubted() ? 1 : 0;
+    }
+    return count;
+  }
+
   SplitRule.Size estimateSize() {
     return splits.estimateSize();
   }
@@ -173,13 +194,9 @@ final class HandoffPlanner {
 
   /** Returns whether failed owners get time to return: one of 7, or any after a lost quorum. */
   private boolean isInGrace(List<Candidate> owners, long failedMillis) {
-    int reliableCount = 0;
-    for (int index = 0; index < owners.size(); index++) {
-      reliableCount +=
-          owners.get(index).isLive() && !role.views.get(index).health.isDoubted() ? 1 : 0;
-    }
+    
     return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
-        && ((failedMillis < OwnerSelection.GRACE_MILLIS && reliableCount == Shards.OWNER_COUNT - 1)
+        && ((failedMillis < OwnerSelection.GRACE_MILLIS && countReliableOwners() == Shards.OWNER_COUNT - 1)
             || context.getMonotonicMillis() - quorumLostMillis < OwnerSelection.GRACE_MILLIS / 2);
   }
 

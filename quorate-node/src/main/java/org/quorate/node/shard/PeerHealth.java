@@ -98,7 +98,9 @@ final class PeerHealth {
     return latest.getDraining();
   }
 
-  boolean isLeaving() {
+  boolean isQuitting() { return latest.getQuitting(); }
+
+boolean isLeaving() {
     return latest.getLeaving();
   }
 

@@ -135,7 +135,7 @@ final class RangePull {
 
   private void requestPages() {
     // The cursor must precede every page, so the page that fetches it is requested alone.
-    int maxPageCount = cursor == null ? 1 : windowPageCount;
+    int maxPageCount = cursor == null ? 1 : context.peer().environment().load().scaleBudget(windowPageCount);
     while (ranges.hasQueuedRange()
         && callsByPage.size() < maxPageCount
         && (callsByPage.isEmpty() || pagePermits.tryAcquire())) {
@@ -197,6 +197,14 @@ final class RangePull {
         context.getMonotonicMillis() - sentMillis > SLOW_PAGE_MILLIS
             ? Math.max(1, windowPageCount / 2)
             : Math.min(MAX_WINDOW_PAGE_COUNT, windowPageCount + 2);
+    reply.getPartsList().forEach(part -> Region.decode(part.getRegion()));
+    context.budget().submitTask(reply.getPriority(), () -> mergePage(page, reply));
+  }
+
+  private void mergePage(List<Range> page, RangeReply reply) {
+    if (isClosed) {
+      return;
+    }
     int mergedCount = 0;
     for (Record record : reply.getRecordsList()) {
       if (!context.isDeletedReceipt(record.getKey()) && context.rows().mergeRecord(record)) {

@@ -38,7 +38,7 @@ final class RevivalFences {
   @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
     Role own = roles.findRole(id);
     if (own != null) {
-      return own.holdsWholeState() || (isRecovery && !roles.getForks().isDiscarded(id.getShard()))
+      return own.holdsWholeState() || isRecovery
           ? own
           : null;
     }

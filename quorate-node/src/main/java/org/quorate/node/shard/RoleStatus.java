@@ -12,6 +12,9 @@ import org.quorate.protocol.wire.StatusReply;
 
 /** Describes this node's roles, and the warnings about them, in a status reply. */
 record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, HandoffDriver> drivers) {
+  /** A quitting node stays this long, to learn whether a co-owner is quitting too. */
+  private static final long QUIT_NOTICE_MILLIS = 1_000;
+
   void describeRoles(StatusReply.Builder status) {
     Peer self = context.roles().getSelf();
     for (PeerInfo neighbor :
@@ -97,6 +100,10 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
   }
 
   private boolean isReplaceable(Role role) {
+    HandoffDriver driver = drivers.get(role.id);
+    if (driver != null && context.availability().isQuitting() && context.availability().getDrainingMillis() >= QUIT_NOTICE_MILLIS && driver.canSpareQuittingOwner()) {
+      return false;
+    }
     return (role.state.hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())
         && Iterables.any(
             context

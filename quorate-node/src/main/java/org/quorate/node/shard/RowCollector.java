@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import org.quorate.protocol.wire.RoleState;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -47,6 +48,16 @@ final class RowCollector {
     this.copiedShards = copiedShards;
   }
 
+  /** Keeps the shards that an earlier incarnation handed off, as when it quit, and deletes others. */
+  void start() {
+    for (RoleState state : context.roles().listStates()) {
+      if (state.getRetired()) {
+        retainRecords(state.getConfiguration().getRoute().getShard());
+      }
+    }
+    requestCollection();
+  }
+
   void requestCollection() {
     isRequested = true;
     if (!isRunning) {
@@ -56,11 +67,10 @@ final class RowCollector {
   }
 
   /**
-   * Keeps the records of the retired {@code role} for a while if this node was replaced by a more
+   * Keeps the records of {@code shard} for a while if this node was replaced by a more
    * distant peer, as during an outage. The handoff back then moves only the differences.
    */
-  void retainRecords(Role role) {
-    long shard = role.getShard();
+  void retainRecords(long shard) {
     long point = Shards.computePoint(shard);
     long distance = context.roles().getSelf().computePosition() ^ point;
     ShardRoute route = context.peer().routes().findRoute(point);
@@ -79,15 +89,14 @@ final class RowCollector {
     }
   }
 
-  /** Requests a collection that includes the retained records, as a copy after a revival needs. */
-  void requestFullCollection() {
-    retainedShards.clear();
+  /** Requests a collection that includes any retained records of {@code shard}. */
+  void releaseRecords(long shard) { retainedShards.removeIf(retained -> Shards.overlaps(retained, shard));
     requestCollection();
   }
 
   private void startPass() {
     isRequested = false;
-    if (context.availability().isDraining()) {
+    if (context.availability().isLeaving() || context.store().exceedsDiskLimit()) {
       retainedShards.clear();
     }
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
@@ -131,7 +140,7 @@ final class RowCollector {
     while (!periods.isEmpty() && rowCount < PAGE_ROW_COUNT && !context.store().isBacklogged()) {
       rowCount += 1 + deleteGarbage(periods);
     }
-    context.peer().schedule(PAGE_INTERVAL_MILLIS, () -> collectPage(periods, end));
+    context.peer().schedule(PAGE_INTERVAL_MILLIS, () -> context.budget().submitTask(BackgroundBudget.MAINTENANCE, () -> collectPage(periods, end)));
   }
 
   /** Takes one page off the first of {@code periods}, and returns its number of rows. */

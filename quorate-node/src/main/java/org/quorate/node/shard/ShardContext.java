@@ -25,7 +25,7 @@ public record ShardContext(
     PeerDirectory directory,
     Genesis genesis,
     Availability availability,
-    AddressBook addresses) {
+    AddressBook addresses, BackgroundBudget budget) {
 
   /** Asks the DHT whether a silent {@code owner} has moved. */
   void lookUpAddress(Peer owner) {

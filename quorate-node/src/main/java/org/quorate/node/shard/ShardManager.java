@@ -56,8 +56,7 @@ public final class ShardManager {
   }
 
   /** Starts the periodic work. The start of this incarnation must be durable. */
-  public void start() {
-    collector.requestCollection();
+  public void start() { collector.start();
     handleTick();
   }
 
@@ -88,8 +87,8 @@ public final class ShardManager {
   }
 
   /** Asks to be replaced everywhere, and runs {@code onDrained} once this node has no role. */
-  public void drain(boolean leaving, Runnable onDrained) {
-    context.availability().requestDrain(leaving);
+  public void drain(DrainMode mode, Runnable onDrained) {
+    context.availability().requestDrain(mode);
     drainCallbacks.add(onDrained);
     context.directory().setDraining(true);
     heartbeats.announceRoles();
@@ -120,8 +119,7 @@ public final class ShardManager {
     heartbeats.handleReplacingRoute(route);
   }
 
-  private void handleCopyDropped() {
-    collector.requestFullCollection();
+  private void handleCopyDropped(long shard) { collector.releaseRecords(shard);
   }
 
   private void handleRoleChange(Role role) {
@@ -144,7 +142,7 @@ public final class ShardManager {
                   new Reconciler(context, role)));
     }
     if (role.getPhase() == RolePhase.ROLE_RETIRED) {
-      collector.retainRecords(role);
+      collector.retainRecords(role.getShard());
     }
     if (role.isActive() || role.getPhase() == RolePhase.ROLE_RETIRED) {
       collector.requestCollection();

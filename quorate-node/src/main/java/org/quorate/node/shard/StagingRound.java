@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import org.quorate.node.state.Region;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -114,7 +115,8 @@ final class StagingRound {
       StageRequest.Builder request =
           StageRequest.newBuilder()
               .setSource(role.getConfiguration())
-              .setShard(successor.getRoute().getShard());
+              .setShard(successor.getRoute().getShard()).setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
+request.setByteCount(context.rows().getTable().sumRegion(Region.coverShard(request.getShard())).getByteCount());
       // Until the new owners have the old outcomes, the others alone are the quorum of old IDs.
       if (isEssential
           && countCopies(successor, other -> !other.isEssential)

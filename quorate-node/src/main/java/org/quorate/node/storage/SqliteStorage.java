@@ -346,8 +346,7 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   @Override
-  public boolean exceedsDiskLimit() {
-    return usedBytes > options.diskLimitBytes();
+  public boolean hasRoomFor(long byteCount) { return byteCount <= options.diskLimitBytes() - usedBytes;
   }
 
   private boolean exceedsCheckpointSize(long limitBytes) {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation;
 
+import org.quorate.node.shard.DrainMode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -152,8 +153,12 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Hands off every shard and then stops; {@code leaving} lets a configuration shrink. */
   public void drain(boolean leaving) {
     logEvent(leaving ? "starts to leave" : "starts to drain");
-    NodeStateMachine machine = getStateMachine();
-    execute(() -> machine.drain(leaving, () -> getProcess().schedule(0, this::crash)));
+    startDrain(leaving ? DrainMode.LEAVE : DrainMode.DRAIN);
+  }
+
+  /** Asks to be replaced, and stops once it has no shard. */
+  public void startDrain(DrainMode mode) {
+    NodeStateMachine machine = getStateMachine(); execute(() -> machine.drain(mode, () -> getProcess().schedule(0, this::crash)));
   }
 
   /** Returns the running node's view of itself. */

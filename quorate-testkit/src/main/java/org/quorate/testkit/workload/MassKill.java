@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import com.google.common.math.IntMath;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,7 +19,9 @@ import org.quorate.protocol.wire.StatusReply;
 /** Kills many nodes at once, leaving every shard a quorum, and measures the time to repair. */
 final class MassKill {
 
-  private final Workload workload;
+  private static final Duration MAX_BACKFILL_TIME = Duration.ofMinutes(6);
+
+private final Workload workload;
   private final NodeControl nodes;
   private final ClusterObserver observer;
   private final Measurements measurements;
@@ -57,8 +61,13 @@ final class MassKill {
               }
               return victims;
             })
-        .thenCompose(observer::measureRepairMillis)
-        .thenAccept(millis -> measurements.getHistogram("mass_kill_repair").addLatency(millis));
+        .thenCompose(observer::measureRepairMillis).thenCompose(this::measureBackfill); }
+
+  private CompletableFuture<Void> measureBackfill(int repairMillis) {
+    measurements.getHistogram("mass_kill_repair").addLatency(repairMillis);
+    return observer
+        .measureMillisUntil(role -> !role.getLacksOutcomes(), MAX_BACKFILL_TIME)
+        .thenAccept(millis -> measurements.getHistogram("mass_kill_outcomes").addLatency(IntMath.saturatedAdd(repairMillis, millis)));
   }
 
   private Set<Peer> pickVictims(List<ShardRoute> routes, Random sharedRandom) {

@@ -122,16 +122,12 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
-  public boolean exceedsDiskLimit() {
-    if (diskLimitBytes == Long.MAX_VALUE) {
-      return false;
-    }
-    long[] usedBytes = {0};
+  public boolean hasRoomFor(long byteCount) { if (diskLimitBytes == Long.MAX_VALUE) { return true; } long[] usedBytes = {byteCount};
     scan(
         ByteString.EMPTY,
         ByteString.copyFrom(new byte[] {-1}),
         (key, value) -> (usedBytes[0] += key.size() + value.size()) <= diskLimitBytes);
-    return usedBytes[0] > diskLimitBytes;
+    return usedBytes[0] <= diskLimitBytes;
   }
 
   @Override

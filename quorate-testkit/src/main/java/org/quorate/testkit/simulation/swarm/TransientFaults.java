@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.swarm;
 
+import org.quorate.node.shard.DrainMode;
 import java.time.Duration;
 import java.util.List;
 import org.quorate.testkit.simulation.GrayFailure;
@@ -112,7 +113,8 @@ final class TransientFaults {
 
   /** As on SIGTERM, the node stops when it has drained or its time is up. */
   void drainNode(SimulatedNode victim) {
-    victim.drain(/* leaving= */ false);
+    cluster.logEvent(victim + " starts to quit or drain");
+victim.startDrain(choices.drawChance(0.5) ? DrainMode.QUIT : DrainMode.DRAIN);
     context.scheduleRepair(
         () -> {
           if (!context.budget.isRemoved(victim)) {
