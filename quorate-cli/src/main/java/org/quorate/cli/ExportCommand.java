@@ -1,13 +1,22 @@
 package org.quorate.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
@@ -29,7 +38,6 @@ import picocli.CommandLine.Parameters;
       "  quorate export --invite network/invite --since backup.jsonl changes.jsonl"
     })
 final class ExportCommand extends ClientCommand {
-  private static final int OUTPUT_CHECK_INTERVAL = 1_024;
 
   @Parameters(
       paramLabel = "FILE",
@@ -54,8 +62,6 @@ final class ExportCommand extends ClientCommand {
       description = "Leave out, and name, the shards that stay unavailable for --timeout.")
   private boolean allowsPartial;
 
-  private long recordCount;
-
   @Override
   public Integer call() throws IOException {
     ExportSummary since = sinceFile == null ? null : readEarlierExport(sinceFile);
@@ -68,7 +74,7 @@ final class ExportCommand extends ClientCommand {
         client -> {
           ExportSummary summary =
               file.toString().equals("-")
-                  ? writeExport(client, options, getOutput())
+                  ? writeStandardOutput(client, options)
                   : writeFile(client, options);
           TextForms.describeMissingShards(summary).ifPresent(this::printError);
           return ExitCodes.SUCCESS;
@@ -91,7 +97,7 @@ final class ExportCommand extends ClientCommand {
   private ExportSummary writeFile(QuorateClient client, ExportOptions options) throws IOException {
     ExportSummary summary;
     try (ExportFile export = new ExportFile(file)) {
-      try (Writer output = export.openWriter()) {
+      try (FileChannel output = export.openChannel()) {
         summary = writeExport(client, options, output);
       }
       Path previous = export.preserveTarget(summary);
@@ -107,27 +113,42 @@ final class ExportCommand extends ClientCommand {
     return summary;
   }
 
-  private ExportSummary writeExport(QuorateClient client, ExportOptions options, Writer output)
+  /** Standard output cannot be rewound when the export starts over, so a file comes first. */
+  private ExportSummary writeStandardOutput(QuorateClient client, ExportOptions options)
       throws IOException {
-    RecordLineWriter lines = new RecordLineWriter(output, options);
+    Path spool = Files.createTempFile("quorate-export", ".jsonl");
+    try (FileChannel channel = FileChannel.open(spool, READ, WRITE, DELETE_ON_CLOSE)) {
+      ExportSummary summary = writeExport(client, options, channel);
+      Channels.newReader(channel.position(0), UTF_8).transferTo(getOutput());
+      if (isOutputClosed()) {
+        throw new IOException("the export is incomplete: cannot write to standard output");
+      }
+      return summary;
+    }
+  }
+
+  private ExportSummary writeExport(
+      QuorateClient client, ExportOptions options, FileChannel channel) throws IOException {
+    AtomicReference<RecordLineWriter> lines = new AtomicReference<>(startLines(channel, options));
     ExportSummary summary =
         client.exportRecords(
             options,
-            (key, record) -> {
-              lines.writeRecord(key, record);
-              if (++recordCount % OUTPUT_CHECK_INTERVAL == 0) {
-                checkOutput();
-              }
+            (key, record) -> requireNonNull(lines.get()).writeRecord(key, record),
+            () -> {
+              printError("owners have stopped or restarted; starting over with a new snapshot");
+              lines.set(startLines(channel, options));
             });
-    lines.writeTrailer(summary);
-    checkOutput();
+    requireNonNull(lines.get()).writeTrailer(summary);
     return summary;
   }
 
-  private void checkOutput() {
-    if (isOutputClosed()) {
+  private static RecordLineWriter startLines(FileChannel channel, ExportOptions options) {
+    try {
+      OutputStream output = Channels.newOutputStream(channel.truncate(0));
+      return new RecordLineWriter(new OutputStreamWriter(output, UTF_8), options);
+    } catch (IOException exception) {
       throw new UncheckedIOException(
-          "the export is incomplete: cannot write to standard output", new IOException());
+          "cannot write the export: " + exception.getMessage(), exception);
     }
   }
 }

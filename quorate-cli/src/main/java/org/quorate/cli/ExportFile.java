@@ -1,16 +1,16 @@
 package org.quorate.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Writer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
@@ -51,8 +51,8 @@ final class ExportFile implements Closeable {
     }
   }
 
-  Writer openWriter() throws IOException {
-    return Files.newBufferedWriter(temporaryFile, UTF_8);
+  FileChannel openChannel() throws IOException {
+    return FileChannel.open(temporaryFile, StandardOpenOption.WRITE);
   }
 
   /**

@@ -2,13 +2,17 @@ package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,8 +20,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
+import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 
@@ -226,6 +232,34 @@ class ImportExportTest {
   }
 
   /** Returns the path of the invite. */
+  @Test
+  void exportStartsOverWhenItsOwnersQuitAndReturn() throws IOException {
+    String invite = startNetwork();
+    List<String> keys = IntStream.range(0, 500).mapToObj(index -> "k" + index).toList();
+    importLines(invite, keys.stream().map("{\"key\":\"%s\",\"value\":\"v\"}"::formatted).toList());
+    List<String> exportedKeys = new ArrayList<>();
+    AtomicInteger restartCount = new AtomicInteger();
+
+    try (QuorateClient client = QuorateClient.connect(nodes.get(0).getInvite())) {
+      client.exportRecords(
+          ExportOptions.DEFAULT,
+          (key, record) -> {
+            if (exportedKeys.isEmpty() && restartCount.get() == 0) {
+              assertThatNoException().isThrownBy(() -> nodes.get(0).pause(Duration.ofSeconds(5)));
+              nodes.get(0).resume();
+            }
+            exportedKeys.add(key);
+          },
+          () -> {
+            restartCount.incrementAndGet();
+            exportedKeys.clear();
+          });
+    }
+
+    assertThat(restartCount).hasValue(1);
+    assertThat(exportedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
   private String startNetwork() throws IOException {
     Path dataDirectory = directory.resolve("node-" + nodes.size());
     NodeConfig config =

@@ -449,6 +449,21 @@ public final class QuorateClient implements AutoCloseable {
         .exportRecords(getTimeoutMillis(), consumer);
   }
 
+  /**
+   * Like {@link #exportRecords(ExportOptions, BiConsumer)}, but starts over with a new snapshot, up
+   * to 4 times, if owners that stop or restart take the snapshot with them.
+   *
+   * @param onRestart must discard the records that {@code consumer} has received
+   */
+  public ExportSummary exportRecords(
+      ExportOptions exportOptions,
+      BiConsumer<String, VersionedValue> consumer,
+      Runnable onRestart) {
+    connection.checkCallable();
+    return RecordExporter.exportWithRestarts(
+        connection, exportOptions, getTimeoutMillis(), consumer, onRestart);
+  }
+
   /** Imports {@code records} with {@link ImportMode#CREATE}, which replaces no stored record. */
   public ImportCounts importRecords(
       Iterator<Map.Entry<String, VersionedValue>> records,

@@ -23,6 +23,8 @@ import org.quorate.protocol.coordinator.ClientSession;
 final class RecordExporter {
   private record Page(Map<String, VersionedValue> records, Runnable onConsumed) {}
 
+  private static final int MAX_RESTART_COUNT = 4;
+
   private final Connection connection;
 
   /** At most the export's window of pages, then an empty element at the end. */
@@ -32,12 +34,33 @@ final class RecordExporter {
   private Runnable canceller = () -> {};
 
   private final ExportOptions options;
+  private boolean hasReadPage;
   private long timestamp;
   private List<String> missingShards = ImmutableList.of();
 
   RecordExporter(Connection connection, ExportOptions options) {
     this.options = options;
     this.connection = connection;
+  }
+
+  /** An export that has read a page had a quorum of every shard, so a new one may succeed. */
+  static ExportSummary exportWithRestarts(
+      Connection connection,
+      ExportOptions options,
+      long timeoutMillis,
+      BiConsumer<String, VersionedValue> consumer,
+      Runnable onRestart) {
+    for (int restartCount = 0; ; restartCount++) {
+      RecordExporter exporter = new RecordExporter(connection, options);
+      try {
+        return exporter.exportRecords(timeoutMillis, consumer);
+      } catch (UnavailableException exception) {
+        if (!exporter.hasReadPage || restartCount == MAX_RESTART_COUNT || connection.isClosed()) {
+          throw exception;
+        }
+        onRestart.run();
+      }
+    }
   }
 
   ExportSummary exportRecords(long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
@@ -66,6 +89,7 @@ final class RecordExporter {
       for (Optional<Page> page = Uninterruptibles.takeUninterruptibly(pages);
           page.isPresent();
           page = Uninterruptibles.takeUninterruptibly(pages)) {
+        hasReadPage = true;
         page.get().records().forEach(consumer);
         recordCount += page.get().records().size();
         connection.executeTask(page.get().onConsumed());

@@ -1,6 +1,5 @@
 package org.quorate.node;
 
-import org.quorate.node.shard.DrainMode;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.protocol.Peer;

@@ -1,7 +1,5 @@
 package org.quorate.node;
 
-import org.quorate.node.shard.DrainMode;
-import org.quorate.node.shard.BackgroundBudget;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Random;
@@ -14,6 +12,8 @@ import org.quorate.node.owner.RequestGate;
 import org.quorate.node.owner.TimestampFilter;
 import org.quorate.node.shard.AddressBook;
 import org.quorate.node.shard.Availability;
+import org.quorate.node.shard.BackgroundBudget;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
@@ -118,7 +118,9 @@ public final class NodeStateMachine implements MessageHandler {
                 lineage,
                 dht,
                 settings.genesis(),
-                availability, addresses, new BackgroundBudget(environment.scheduler(), environment.load())));
+                availability,
+                addresses,
+                new BackgroundBudget(environment.scheduler(), environment.load())));
     owner =
         new RecordOwner(
             new OwnerContext(
@@ -151,9 +153,7 @@ public final class NodeStateMachine implements MessageHandler {
         });
   }
 
-  /**
-   * Hands off every shard, and then runs {@code onDrained}.
-   */
+  /** Hands off every shard, and then runs {@code onDrained}. */
   public void drain(DrainMode mode, Runnable onDrained) {
     store.sync(() -> shards.drain(mode, onDrained));
   }

@@ -1,6 +1,5 @@
 package org.quorate.node;
 
-import org.quorate.node.shard.DrainMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;

@@ -1,6 +1,5 @@
 package org.quorate.node;
 
-import org.quorate.node.shard.DrainMode;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.JdbcSqliteEngine;
@@ -234,7 +234,8 @@ public final class QuorateNode implements AutoCloseable {
    */
   public void shutDown(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    try { supervisor.startDrain(DrainMode.QUIT, () -> drained.complete(true));
+    try {
+      supervisor.startDrain(DrainMode.QUIT, () -> drained.complete(true));
       awaitHandoffs(drained, timeout);
     } finally {
       close();

@@ -25,8 +25,8 @@ public final class Availability {
   private long cooldownEndMillis = Long.MIN_VALUE;
   private long slowSyncMillis = Long.MIN_VALUE / 2;
   private long declinedMillis = Long.MIN_VALUE / 2;
-private final Set<DrainMode> drainModes = EnumSet.noneOf(DrainMode.class);
-private long drainStartMillis;
+  private final Set<DrainMode> drainModes = EnumSet.noneOf(DrainMode.class);
+  private long drainStartMillis;
   private boolean isUnreachable;
 
   /** Creates the state of a node that is willing. */
@@ -36,14 +36,23 @@ private long drainStartMillis;
   }
 
   /** Asks to be replaced. */
-  public void requestDrain(DrainMode mode) { drainModes.add(mode); drainStartMillis = scheduler.getMonotonicMillis(); }
+  public void requestDrain(DrainMode mode) {
+    drainModes.add(mode);
+    drainStartMillis = scheduler.getMonotonicMillis();
+  }
 
   /** Stops offering to own more shards for a while, because one did not fit the disk limit. */
-  void declineShards() { declinedMillis = scheduler.getMonotonicMillis(); }
+  void declineShards() {
+    declinedMillis = scheduler.getMonotonicMillis();
+  }
 
-  boolean isQuitting() { return drainModes.size() == 1 && drainModes.contains(DrainMode.QUIT); }
+  boolean isQuitting() {
+    return drainModes.size() == 1 && drainModes.contains(DrainMode.QUIT);
+  }
 
-  long getDrainingMillis() { return scheduler.getMonotonicMillis() - drainStartMillis; }
+  long getDrainingMillis() {
+    return scheduler.getMonotonicMillis() - drainStartMillis;
+  }
 
   /** Asks to be replaced while only the peers that this node contacts can reach it. */
   public void setUnreachable(boolean value) {
@@ -67,7 +76,9 @@ private long drainStartMillis;
 
   /** Returns whether this node offers to own more shards. */
   boolean acceptsShards() {
-    return !isDraining() && !isOnProbation() && scheduler.getMonotonicMillis() - declinedMillis >= DISK_LIMIT_COOLDOWN_MILLIS;
+    return !isDraining()
+        && !isOnProbation()
+        && scheduler.getMonotonicMillis() - declinedMillis >= DISK_LIMIT_COOLDOWN_MILLIS;
   }
 
   /** Tests a disk that has stalled, because a node without shards has nothing else to sync. */
@@ -89,7 +100,10 @@ private long drainStartMillis;
     if (store.exceedsDiskLimit()) {
       cooldownEndMillis = nowMillis + DISK_LIMIT_COOLDOWN_MILLIS;
     }
-    return !drainModes.isEmpty() || isUnreachable || isDiskFailing() || nowMillis < cooldownEndMillis;
+    return !drainModes.isEmpty()
+        || isUnreachable
+        || isDiskFailing()
+        || nowMillis < cooldownEndMillis;
   }
 
   boolean isLeaving() {

@@ -38,7 +38,8 @@ public final class BackgroundBudget {
 
   /** Bounded by its users: each has a window of pages. */
   private final Queue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::deadlineMillis).thenComparingLong(Task::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::deadlineMillis).thenComparingLong(Task::sequence));
 
   private Timer timer = Timer.NONE;
   private long submittedCount;
@@ -61,7 +62,10 @@ public final class BackgroundBudget {
 
   /** Runs {@code work}, which handles about one page, in a later task. */
   void submitTask(int priority, Runnable work) {
-    long deadlineMillis = priority == BLOCKING ? Long.MIN_VALUE : scheduler.getMonotonicMillis() + priority * PRIORITY_STEP_MILLIS;
+    long deadlineMillis =
+        priority == BLOCKING
+            ? Long.MIN_VALUE
+            : scheduler.getMonotonicMillis() + priority * PRIORITY_STEP_MILLIS;
     tasks.add(new Task(priority, deadlineMillis, submittedCount++, work));
     scheduleNextTask();
   }
@@ -70,7 +74,8 @@ public final class BackgroundBudget {
     timer.cancel();
     Task next = tasks.peek();
     if (next != null) {
-      long delayMillis = next.priority() == BLOCKING ? 0 : pauseEndMillis - scheduler.getMonotonicMillis();
+      long delayMillis =
+          next.priority() == BLOCKING ? 0 : pauseEndMillis - scheduler.getMonotonicMillis();
       timer = scheduler.schedule(Math.max(0, delayMillis), this::runNextTask);
     }
   }
@@ -81,7 +86,10 @@ public final class BackgroundBudget {
     task.work().run();
     long endMillis = scheduler.getMonotonicMillis();
     long sharePercent = load.scaleBudget(task.priority() < MOVE ? 50 : 25);
-    pauseEndMillis = endMillis + Math.min(MAX_PAUSE_MILLIS, (endMillis - startMillis) * (100 - sharePercent) / sharePercent);
+    pauseEndMillis =
+        endMillis
+            + Math.min(
+                MAX_PAUSE_MILLIS, (endMillis - startMillis) * (100 - sharePercent) / sharePercent);
     scheduleNextTask();
   }
 }

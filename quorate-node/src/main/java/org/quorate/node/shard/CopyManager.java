@@ -1,7 +1,5 @@
 package org.quorate.node.shard;
 
-import org.quorate.node.state.Region;
-import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -10,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -27,8 +27,10 @@ import org.quorate.protocol.wire.StageRequest;
 final class CopyManager {
   private static final long ABANDON_MILLIS = 20_000;
 
-  /** Limits the concurrent whole-shard transfers, which a mass departure would multiply. One more is
-   * reserved for repairs. */
+  /**
+   * Limits the concurrent whole-shard transfers, which a mass departure would multiply. One more is
+   * reserved for repairs.
+   */
   private static final int MAX_FIRST_COPY_COUNT = 3;
 
   private static final int MAX_COPY_COUNT = 256;
@@ -44,7 +46,7 @@ final class CopyManager {
   private final LongConsumer onCopyDropped;
   private final Map<CopyId, ShardCopy> copies = new LinkedHashMap<>();
   private final Map<CopyId, Long> byteCountsByCopy = new LinkedHashMap<>();
-private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
+  private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
 
   CopyManager(ShardContext context, LongConsumer onCopyDropped) {
     this.context = context;
@@ -81,7 +83,8 @@ private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
         || (own == null && (context.availability().isDraining() || !reserveSpace(id, request)))) {
       reply.setRefused(true);
     } else if (copies.containsKey(id)
-        || (hasCapacity(own, request) && !forks.isDiscarded(id.shard())
+        || (hasCapacity(own, request)
+            && !forks.isDiscarded(id.shard())
             && discardEarlierGenerations(request))) {
       reply.setReady(startCopy(id, request).pollReadiness());
     }
@@ -104,7 +107,9 @@ private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
         role -> role.id.getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
   }
 
-  /** Returns whether the shard of {@code request} fits the disk limit, before any of it is copied. */
+  /**
+   * Returns whether the shard of {@code request} fits the disk limit, before any of it is copied.
+   */
   private boolean reserveSpace(CopyId id, StageRequest request) {
     byteCountsByCopy.keySet().retainAll(copies.keySet());
     if (copies.containsKey(id)) {
@@ -114,7 +119,9 @@ private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
     long missingBytes = 0;
     for (Map.Entry<CopyId, Long> entry : byteCountsByCopy.entrySet()) {
       Region region = Region.coverShard(entry.getKey().shard());
-      missingBytes += Math.max(0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
+      missingBytes +=
+          Math.max(
+              0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
     }
     // The margin covers partly filled pages and some growth.
     boolean fits = context.store().hasRoomFor(missingBytes + missingBytes / 4);

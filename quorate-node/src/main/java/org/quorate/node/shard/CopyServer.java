@@ -1,12 +1,11 @@
 package org.quorate.node.shard;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.ChangeLog;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;
@@ -35,28 +34,43 @@ final class CopyServer {
 
   private final Set<Long> queuedRequestIds = new HashSet<>();
 
-CopyServer(ShardContext context) {
+  CopyServer(ShardContext context) {
     this.context = context;
   }
 
   void handleRangeRequest(Peer sender, Message message) {
     RangeRequest request = message.getRangeRequest();
     Role role = findSourceRole(request);
-    checkArgument(request.getProbesCount() <= MAX_PROBE_COUNT, "invalid probe count %s", request.getProbesCount());
+    checkArgument(
+        request.getProbesCount() <= MAX_PROBE_COUNT,
+        "invalid probe count %s",
+        request.getProbesCount());
     boolean isEmpty = true;
     for (RangeRequest.Probe probe : request.getProbesList()) {
       Region region = Region.decode(probe.getRegion());
       isEmpty &= region.startPeriod() == region.endPeriod();
       checkArgument(
-          role == null || (region.start() >= Shards.getStart(role.getShard()) && region.end() <= Shards.getEnd(role.getShard())),
-          "invalid range request for %s", role);
+          role == null
+              || (region.start() >= Shards.getStart(role.getShard())
+                  && region.end() <= Shards.getEnd(role.getShard())),
+          "invalid range request for %s",
+          role);
     }
     if (role == null || isEmpty) {
       sendPage(sender, message, BackgroundBudget.BLOCKING);
-    } else if (!isRepeat(message) && queuedRequestIds.size() < MAX_RECENT_REQUEST_COUNT && queuedRequestIds.add(message.getRequestId())) {
+    } else if (!isRepeat(message)
+        && queuedRequestIds.size() < MAX_RECENT_REQUEST_COUNT
+        && queuedRequestIds.add(message.getRequestId())) {
       // A request that finds the queue full is retransmitted.
-      int priority = request.getTrackChanges() ? BackgroundBudget.computePriority(role) : BackgroundBudget.MAINTENANCE;
-      context.budget().submitTask(priority, () -> {
+      int priority =
+          request.getTrackChanges()
+              ? BackgroundBudget.computePriority(role)
+              : BackgroundBudget.MAINTENANCE;
+      context
+          .budget()
+          .submitTask(
+              priority,
+              () -> {
                 queuedRequestIds.remove(message.getRequestId());
                 sendPage(sender, message, priority);
               });
@@ -71,13 +85,15 @@ CopyServer(ShardContext context) {
     RangeRequest request = message.getRangeRequest();
     RangeReply.Builder reply = RangeReply.newBuilder().setPriority(priority);
     Role role = findSourceRole(request);
-if (role == null) {
+    if (role == null) {
       reply.setRefused(true);
     } else {
       if (request.getTrackChanges()) {
         reply.setCursor(context.rows().getChangeLog().renewCursor());
       }
-      if (!isWithheld(role)) { RangeComparison.compareRegions(context.rows().getTable(), request, reply); }
+      if (!isWithheld(role)) {
+        RangeComparison.compareRegions(context.rows().getTable(), request, reply);
+      }
     }
     sendReply(sender, message, Message.newBuilder().setRangeReply(reply));
   }
@@ -116,7 +132,9 @@ if (role == null) {
     if (request.getIsRecovery()) {
       reply.setRoleState(describeState(role));
     }
-    if (!isWithheld(role)) { DeltaPages.addChangedRows(context.rows(), request, reply); }
+    if (!isWithheld(role)) {
+      DeltaPages.addChangedRows(context.rows(), request, reply);
+    }
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
     if (request.hasHandoff()) {
       // The recipient counts this reply towards a sealed majority, so the seal is synced first.

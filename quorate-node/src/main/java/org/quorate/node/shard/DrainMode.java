@@ -1,6 +1,5 @@
 package org.quorate.node.shard;
 
-
 /** Why a node asks to be replaced, from the shortest absence to the longest. */
 public enum DrainMode {
   /** The process is stopping. A shard that can spare it waits a few seconds for its return. */

@@ -70,9 +70,11 @@ final class HandoffDriver implements StagingRound.Listener {
     return isRunning;
   }
 
-  boolean canSpareQuittingOwner() { return planner.canSpareQuittingOwner(); }
+  boolean canSpareQuittingOwner() {
+    return planner.canSpareQuittingOwner();
+  }
 
-boolean isAtTarget() {
+  boolean isAtTarget() {
     return isAtTarget;
   }
 

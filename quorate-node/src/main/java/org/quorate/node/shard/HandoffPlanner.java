@@ -55,10 +55,11 @@ final class HandoffPlanner {
   private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private boolean isWaitingForNewcomers;
-  /** When the shard last had no quitting owner that it could spare. */
-private long noQuitMillis = Long.MIN_VALUE / 2;
 
-private long quorumLostMillis = Long.MIN_VALUE / 2;
+  /** When the shard last had no quitting owner that it could spare. */
+  private long noQuitMillis = Long.MIN_VALUE / 2;
+
+  private long quorumLostMillis = Long.MIN_VALUE / 2;
 
   HandoffPlanner(ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
     this.detector = detector;
@@ -89,7 +90,9 @@ private long quorumLostMillis = Long.MIN_VALUE / 2;
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
     long failedMillis = measureFailure(owners);
-    boolean awaitsReturn = canSpareQuittingOwner() && context.getMonotonicMillis() - noQuitMillis < OwnerSelection.GRACE_MILLIS;
+    boolean awaitsReturn =
+        canSpareQuittingOwner()
+            && context.getMonotonicMillis() - noQuitMillis < OwnerSelection.GRACE_MILLIS;
     if (!awaitsReturn && !isInGrace(owners, failedMillis)) {
       candidates.addAll(outsiders);
     }
@@ -157,14 +160,17 @@ private long quorumLostMillis = Long.MIN_VALUE / 2;
 
   /** Returns whether one of 7 owners is quitting, and all others are reliable. */
   boolean canSpareQuittingOwner() {
-    boolean isAnyQuitting = context.availability().isQuitting() || Iterables.any(role.views, view -> view.health.isQuitting());
+    boolean isAnyQuitting =
+        context.availability().isQuitting()
+            || Iterables.any(role.views, view -> view.health.isQuitting());
     return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
   }
 
   private int countReliableOwners() {
     int count = 0;
     for (int index = 0; index < role.views.size(); index++) {
-      count += classifyOwner(index) == Health.LIVE && !role.views.get(index).health.isDoubted() ? 1 : 0;
+      count +=
+          classifyOwner(index) == Health.LIVE && !role.views.get(index).health.isDoubted() ? 1 : 0;
     }
     return count;
   }
@@ -194,9 +200,10 @@ private long quorumLostMillis = Long.MIN_VALUE / 2;
 
   /** Returns whether failed owners get time to return: one of 7, or any after a lost quorum. */
   private boolean isInGrace(List<Candidate> owners, long failedMillis) {
-    
+
     return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
-        && ((failedMillis < OwnerSelection.GRACE_MILLIS && countReliableOwners() == Shards.OWNER_COUNT - 1)
+        && ((failedMillis < OwnerSelection.GRACE_MILLIS
+                && countReliableOwners() == Shards.OWNER_COUNT - 1)
             || context.getMonotonicMillis() - quorumLostMillis < OwnerSelection.GRACE_MILLIS / 2);
   }
 

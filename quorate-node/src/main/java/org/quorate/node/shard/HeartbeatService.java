@@ -235,7 +235,8 @@ final class HeartbeatService {
     heartbeat
         .setMark(context.lineage().getCurrentMark())
         .setDraining(context.availability().isDraining())
-        .setQuitting(context.availability().isQuitting()).setLeaving(context.availability().isLeaving())
+        .setQuitting(context.availability().isQuitting())
+        .setLeaving(context.availability().isLeaving())
         .setDiskFailing(context.availability().isDiskFailing())
         .setOverloaded(detector.isSelfOverloaded())
         .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())

@@ -98,9 +98,11 @@ final class PeerHealth {
     return latest.getDraining();
   }
 
-  boolean isQuitting() { return latest.getQuitting(); }
+  boolean isQuitting() {
+    return latest.getQuitting();
+  }
 
-boolean isLeaving() {
+  boolean isLeaving() {
     return latest.getLeaving();
   }
 

@@ -135,7 +135,8 @@ final class RangePull {
 
   private void requestPages() {
     // The cursor must precede every page, so the page that fetches it is requested alone.
-    int maxPageCount = cursor == null ? 1 : context.peer().environment().load().scaleBudget(windowPageCount);
+    int maxPageCount =
+        cursor == null ? 1 : context.peer().environment().load().scaleBudget(windowPageCount);
     while (ranges.hasQueuedRange()
         && callsByPage.size() < maxPageCount
         && (callsByPage.isEmpty() || pagePermits.tryAcquire())) {

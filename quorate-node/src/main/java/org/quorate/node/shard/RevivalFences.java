@@ -38,9 +38,7 @@ final class RevivalFences {
   @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
     Role own = roles.findRole(id);
     if (own != null) {
-      return own.holdsWholeState() || isRecovery
-          ? own
-          : null;
+      return own.holdsWholeState() || isRecovery ? own : null;
     }
     for (Role role : roles.getRoles()) {
       for (Fence fence : role.state.getFencesList()) {

@@ -101,7 +101,10 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
 
   private boolean isReplaceable(Role role) {
     HandoffDriver driver = drivers.get(role.id);
-    if (driver != null && context.availability().isQuitting() && context.availability().getDrainingMillis() >= QUIT_NOTICE_MILLIS && driver.canSpareQuittingOwner()) {
+    if (driver != null
+        && context.availability().isQuitting()
+        && context.availability().getDrainingMillis() >= QUIT_NOTICE_MILLIS
+        && driver.canSpareQuittingOwner()) {
       return false;
     }
     return (role.state.hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())

@@ -1,6 +1,5 @@
 package org.quorate.node.shard;
 
-import org.quorate.protocol.wire.RoleState;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -19,6 +18,7 @@ import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.RoleState;
 
 /** Deletes rows that no role or copy needs, and decision records below the second watermark. */
 final class RowCollector {
@@ -48,7 +48,9 @@ final class RowCollector {
     this.copiedShards = copiedShards;
   }
 
-  /** Keeps the shards that an earlier incarnation handed off, as when it quit, and deletes others. */
+  /**
+   * Keeps the shards that an earlier incarnation handed off, as when it quit, and deletes others.
+   */
   void start() {
     for (RoleState state : context.roles().listStates()) {
       if (state.getRetired()) {
@@ -67,8 +69,8 @@ final class RowCollector {
   }
 
   /**
-   * Keeps the records of {@code shard} for a while if this node was replaced by a more
-   * distant peer, as during an outage. The handoff back then moves only the differences.
+   * Keeps the records of {@code shard} for a while if this node was replaced by a more distant
+   * peer, as during an outage. The handoff back then moves only the differences.
    */
   void retainRecords(long shard) {
     long point = Shards.computePoint(shard);
@@ -90,7 +92,8 @@ final class RowCollector {
   }
 
   /** Requests a collection that includes any retained records of {@code shard}. */
-  void releaseRecords(long shard) { retainedShards.removeIf(retained -> Shards.overlaps(retained, shard));
+  void releaseRecords(long shard) {
+    retainedShards.removeIf(retained -> Shards.overlaps(retained, shard));
     requestCollection();
   }
 
@@ -140,7 +143,14 @@ final class RowCollector {
     while (!periods.isEmpty() && rowCount < PAGE_ROW_COUNT && !context.store().isBacklogged()) {
       rowCount += 1 + deleteGarbage(periods);
     }
-    context.peer().schedule(PAGE_INTERVAL_MILLIS, () -> context.budget().submitTask(BackgroundBudget.MAINTENANCE, () -> collectPage(periods, end)));
+    context
+        .peer()
+        .schedule(
+            PAGE_INTERVAL_MILLIS,
+            () ->
+                context
+                    .budget()
+                    .submitTask(BackgroundBudget.MAINTENANCE, () -> collectPage(periods, end)));
   }
 
   /** Takes one page off the first of {@code periods}, and returns its number of rows. */

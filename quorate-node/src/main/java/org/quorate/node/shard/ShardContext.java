@@ -25,7 +25,8 @@ public record ShardContext(
     PeerDirectory directory,
     Genesis genesis,
     Availability availability,
-    AddressBook addresses, BackgroundBudget budget) {
+    AddressBook addresses,
+    BackgroundBudget budget) {
 
   /** Asks the DHT whether a silent {@code owner} has moved. */
   void lookUpAddress(Peer owner) {

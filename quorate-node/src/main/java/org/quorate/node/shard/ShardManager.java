@@ -56,7 +56,8 @@ public final class ShardManager {
   }
 
   /** Starts the periodic work. The start of this incarnation must be durable. */
-  public void start() { collector.start();
+  public void start() {
+    collector.start();
     handleTick();
   }
 
@@ -119,7 +120,8 @@ public final class ShardManager {
     heartbeats.handleReplacingRoute(route);
   }
 
-  private void handleCopyDropped(long shard) { collector.releaseRecords(shard);
+  private void handleCopyDropped(long shard) {
+    collector.releaseRecords(shard);
   }
 
   private void handleRoleChange(Role role) {

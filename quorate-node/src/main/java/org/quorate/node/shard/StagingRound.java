@@ -1,6 +1,5 @@
 package org.quorate.node.shard;
 
-import org.quorate.node.state.Region;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
@@ -115,8 +115,14 @@ final class StagingRound {
       StageRequest.Builder request =
           StageRequest.newBuilder()
               .setSource(role.getConfiguration())
-              .setShard(successor.getRoute().getShard()).setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
-request.setByteCount(context.rows().getTable().sumRegion(Region.coverShard(request.getShard())).getByteCount());
+              .setShard(successor.getRoute().getShard())
+              .setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
+      request.setByteCount(
+          context
+              .rows()
+              .getTable()
+              .sumRegion(Region.coverShard(request.getShard()))
+              .getByteCount());
       // Until the new owners have the old outcomes, the others alone are the quorum of old IDs.
       if (isEssential
           && countCopies(successor, other -> !other.isEssential)

@@ -204,10 +204,13 @@ public final class NodeStore {
 
   /** Returns whether the store is larger than its operator allows. */
   public boolean exceedsDiskLimit() {
-    return storage.exceedsDiskLimit(); }
+    return storage.exceedsDiskLimit();
+  }
 
   /** Returns whether the store can grow by {@code byteCount} within its operator's limit. */
-  public boolean hasRoomFor(long byteCount) { return storage.hasRoomFor(byteCount); }
+  public boolean hasRoomFor(long byteCount) {
+    return storage.hasRoomFor(byteCount);
+  }
 
   /** Returns whether so much is waiting for the disk that new work has to be refused. */
   public boolean isBacklogged() {

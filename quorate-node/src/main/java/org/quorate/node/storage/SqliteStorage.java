@@ -346,7 +346,8 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   @Override
-  public boolean hasRoomFor(long byteCount) { return byteCount <= options.diskLimitBytes() - usedBytes;
+  public boolean hasRoomFor(long byteCount) {
+    return byteCount <= options.diskLimitBytes() - usedBytes;
   }
 
   private boolean exceedsCheckpointSize(long limitBytes) {

@@ -1,6 +1,7 @@
 package org.quorate.node.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -33,13 +34,17 @@ class BackgroundBudgetTest implements Scheduler {
     submitPage("blocking", BackgroundBudget.BLOCKING);
     runTimers();
 
-    assertThat(starts).containsExactly("blocking 0", "blocking 10", "repair 30", "spare 50", "move 70", "maintenance 110");
+    assertThat(starts)
+        .containsExactly(
+            "blocking 0", "blocking 10", "repair 30", "spare 50", "move 70", "maintenance 110");
   }
 
   @Test
   void pausesLongerUnderOverload() {
     for (int port = 1; port <= 2; port++) {
-      load.addSample(new Peer(Peer.UNKNOWN_KEY, new InetSocketAddress(InetAddress.getLoopbackAddress(), port)), 5 * LoadMonitor.TARGET_DELAY_MILLIS);
+      load.addSample(
+          new Peer(Peer.UNKNOWN_KEY, new InetSocketAddress(InetAddress.getLoopbackAddress(), port)),
+          5 * LoadMonitor.TARGET_DELAY_MILLIS);
     }
     nowMillis = 100;
     submitPage("repair", BackgroundBudget.REPAIR);
@@ -60,10 +65,14 @@ class BackgroundBudgetTest implements Scheduler {
   }
 
   @Override
-  public long getMonotonicMillis() { return nowMillis; }
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
 
   @Override
-  public long getWallClockMillis() { return nowMillis; }
+  public long getWallClockMillis() {
+    return nowMillis;
+  }
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
@@ -73,7 +82,12 @@ class BackgroundBudgetTest implements Scheduler {
   }
 
   private void submitPage(String name, int priority) {
-    budget.submitTask(priority, () -> { starts.add(name + " " + nowMillis); nowMillis += PAGE_MILLIS; });
+    budget.submitTask(
+        priority,
+        () -> {
+          starts.add(name + " " + nowMillis);
+          nowMillis += PAGE_MILLIS;
+        });
   }
 
   private void runTimers() {

@@ -59,8 +59,12 @@ public interface Storage {
   }
 
   /** Returns whether the store is larger than its operator allows. Writes still succeed. */
-  default boolean exceedsDiskLimit() { return !hasRoomFor(0); }
+  default boolean exceedsDiskLimit() {
+    return !hasRoomFor(0);
+  }
 
   /** Returns whether the store can grow by {@code byteCount} within its operator's limit. */
-  default boolean hasRoomFor(long byteCount) { return true; }
+  default boolean hasRoomFor(long byteCount) {
+    return true;
+  }
 }

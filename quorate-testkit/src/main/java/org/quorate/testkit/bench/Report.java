@@ -190,8 +190,10 @@ public final class Report {
         divide(measurements.getCount("aged_outcomes"), measurements.getCount("original_nodes")));
     OutageReport.addOutages(
         root.putArray("outages"), result.settings().profile().repair().outages(), measurements);
-    root.put("mass_kill_outcomes_ms", measurements.getHistogram("mass_kill_outcomes").computeQuantile(1));
-root.put("original_node_count", measurements.getCount("original_nodes"));
+    root.put(
+        "mass_kill_outcomes_ms",
+        measurements.getHistogram("mass_kill_outcomes").computeQuantile(1));
+    root.put("original_node_count", measurements.getCount("original_nodes"));
     root.put("original_nodes_replaced", measurements.getCount("original_nodes_replaced"));
     root.put(
         "mass_kill_repair_ms", measurements.getHistogram("mass_kill_repair").computeQuantile(1));

@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation;
 
-import org.quorate.node.shard.DrainMode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.NodeSettings;
 import org.quorate.node.NodeStateMachine;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
@@ -158,7 +158,8 @@ public final class SimulatedNode extends SimulatedPeer {
 
   /** Asks to be replaced, and stops once it has no shard. */
   public void startDrain(DrainMode mode) {
-    NodeStateMachine machine = getStateMachine(); execute(() -> machine.drain(mode, () -> getProcess().schedule(0, this::crash)));
+    NodeStateMachine machine = getStateMachine();
+    execute(() -> machine.drain(mode, () -> getProcess().schedule(0, this::crash)));
   }
 
   /** Returns the running node's view of itself. */

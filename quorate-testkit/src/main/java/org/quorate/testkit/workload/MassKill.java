@@ -21,7 +21,7 @@ final class MassKill {
 
   private static final Duration MAX_BACKFILL_TIME = Duration.ofMinutes(6);
 
-private final Workload workload;
+  private final Workload workload;
   private final NodeControl nodes;
   private final ClusterObserver observer;
   private final Measurements measurements;
@@ -61,13 +61,19 @@ private final Workload workload;
               }
               return victims;
             })
-        .thenCompose(observer::measureRepairMillis).thenCompose(this::measureBackfill); }
+        .thenCompose(observer::measureRepairMillis)
+        .thenCompose(this::measureBackfill);
+  }
 
   private CompletableFuture<Void> measureBackfill(int repairMillis) {
     measurements.getHistogram("mass_kill_repair").addLatency(repairMillis);
     return observer
         .measureMillisUntil(role -> !role.getLacksOutcomes(), MAX_BACKFILL_TIME)
-        .thenAccept(millis -> measurements.getHistogram("mass_kill_outcomes").addLatency(IntMath.saturatedAdd(repairMillis, millis)));
+        .thenAccept(
+            millis ->
+                measurements
+                    .getHistogram("mass_kill_outcomes")
+                    .addLatency(IntMath.saturatedAdd(repairMillis, millis)));
   }
 
   private Set<Peer> pickVictims(List<ShardRoute> routes, Random sharedRandom) {

@@ -2,11 +2,12 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.getCount;
+
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.quorate.node.shard.DrainMode;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -16,7 +17,10 @@ class RepairCostScenarioTest extends Scenario {
   @BeforeEach
   void startClusterWithRecords() {
     startCluster(9, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
-    writeRecords(Maps.toMap(IntStream.range(0, 60).mapToObj(index -> "item/" + index).toList(), key -> "v".repeat(1_000)));
+    writeRecords(
+        Maps.toMap(
+            IntStream.range(0, 60).mapToObj(index -> "item/" + index).toList(),
+            key -> "v".repeat(1_000)));
   }
 
   @Test
@@ -69,7 +73,12 @@ class RepairCostScenarioTest extends Scenario {
   /** Stops the nodes as {@code QuorateNode.shutDown} does. */
   private void quitNodes(List<SimulatedNode> nodes) {
     nodes.forEach(node -> node.startDrain(DrainMode.QUIT));
-    waitUntil(() -> nodes.stream().filter(SimulatedNode::isRunning).flatMap(node -> node.getStatus().getRolesList().stream()).noneMatch(StatusReply.Role::getReplaceable));
+    waitUntil(
+        () ->
+            nodes.stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getStatus().getRolesList().stream())
+                .noneMatch(StatusReply.Role::getReplaceable));
     nodes.forEach(SimulatedNode::crash);
   }
 

@@ -122,7 +122,11 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
-  public boolean hasRoomFor(long byteCount) { if (diskLimitBytes == Long.MAX_VALUE) { return true; } long[] usedBytes = {byteCount};
+  public boolean hasRoomFor(long byteCount) {
+    if (diskLimitBytes == Long.MAX_VALUE) {
+      return true;
+    }
+    long[] usedBytes = {byteCount};
     scan(
         ByteString.EMPTY,
         ByteString.copyFrom(new byte[] {-1}),

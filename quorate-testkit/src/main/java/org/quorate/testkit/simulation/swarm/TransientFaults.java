@@ -1,8 +1,8 @@
 package org.quorate.testkit.simulation.swarm;
 
-import org.quorate.node.shard.DrainMode;
 import java.time.Duration;
 import java.util.List;
+import org.quorate.node.shard.DrainMode;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -114,7 +114,7 @@ final class TransientFaults {
   /** As on SIGTERM, the node stops when it has drained or its time is up. */
   void drainNode(SimulatedNode victim) {
     cluster.logEvent(victim + " starts to quit or drain");
-victim.startDrain(choices.drawChance(0.5) ? DrainMode.QUIT : DrainMode.DRAIN);
+    victim.startDrain(choices.drawChance(0.5) ? DrainMode.QUIT : DrainMode.DRAIN);
     context.scheduleRepair(
         () -> {
           if (!context.budget.isRemoved(victim)) {
