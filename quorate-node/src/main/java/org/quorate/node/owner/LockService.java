@@ -267,6 +267,14 @@ final class LockService {
 
     /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
     private void reportWait(Role role, LiveRow row) {
+      if (vote.getFollowsUnreadyAppend()
+          && row.getLocks().size() <= Records.MAX_PREDECESSOR_COUNT + 1) {
+        for (Lock lock : row.getLocks()) {
+          if (lock.getAttemptId() != request.getAttemptId()) {
+            holders.requestOutcome(lock.getAttemptId());
+          }
+        }
+      }
       boolean isQueued = vote.getKind() == Vote.Kind.WAITING;
       if (!isQueued && vote.getPredecessorsCount() == 0) {
         return;

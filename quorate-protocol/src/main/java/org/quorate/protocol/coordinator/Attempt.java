@@ -102,6 +102,7 @@ final class Attempt implements RegisterCall.Listener {
 
   private @Nullable QueueRound queueRound;
   private @Nullable ReadRound readRound;
+  private @Nullable LockCheck lockCheck;
   private @Nullable WritePhase writes;
 
   /** Null until the first proposal. */
@@ -187,11 +188,21 @@ final class Attempt implements RegisterCall.Listener {
         .values()
         .forEach(locked -> minTimestamp = Math.max(minTimestamp, locked.minTimestamp()));
     lockedRecords.putAll(Maps.filterKeys(records, key -> !key.equals(receiptKey)));
-    if (!isSnapshot()) {
-      context.countEvent("read_bounds_exceeded");
+    if (Iterables.any(
+        lockedRecords.values(),
+        locked -> locked.isFolded() && exceedsBound(locked, locked.record().getTimestamp()))) {
+      // If the attempt is abandoned, a later update may still commit below the folded ones.
       abandon(new AttemptFailure(Kind.CONFLICT));
-      return;
+    } else if (records.keySet().equals(ImmutableSet.of(receiptKey)) || isSnapshot()) {
+      deliverRecords(callback);
+    } else {
+      context.countEvent("read_bounds_exceeded");
+      lockCheck = new LockCheck(this, () -> deliverRecords(callback));
+      lockCheck.start();
     }
+  }
+
+  private void deliverRecords(Consumer<Map<ByteString, Record>> callback) {
     stepTimer =
         context.schedule(
             2L * getRecoveryDelayMillis(), () -> abandon(new AttemptFailure(Kind.IDLE)));
@@ -200,15 +211,18 @@ final class Attempt implements RegisterCall.Listener {
 
   /**
    * Returns whether each record read was current at the newest one's timestamp. The locks do not
-   * show that, because the attempt may have been abandoned unnoticed. The read bounds do.
+   * show that, because the attempt may have been abandoned unnoticed. The read bounds do, and
+   * beyond them a {@link LockCheck} does.
    */
   private boolean isSnapshot() {
     long timestamp = Records.findNewestTimestamp(getRecords().values());
     return Iterables.all(
         lockedRecords.values(),
-        locked ->
-            timestamp <= requireNonNull(readBounds.get(locked.record().getKey()))
-                || (locked.record().getTimestamp() == timestamp && !locked.isFolded()));
+        locked -> !exceedsBound(locked, timestamp) || locked.record().getTimestamp() == timestamp);
+  }
+
+  private boolean exceedsBound(LockedRecord locked, long timestamp) {
+    return timestamp > requireNonNull(readBounds.get(locked.record().getKey()));
   }
 
   /** Returns a timestamp above the versions and read marks that the attempt has met. */
@@ -228,6 +242,9 @@ final class Attempt implements RegisterCall.Listener {
         Iterables.all(requestedKeys, key -> key.equals(receiptKey) || changes.containsKey(key)),
         "attempt %s has a lock without a change",
         attemptId);
+    if (readRound != null) {
+      readRound.cancel();
+    }
     KeyChange receiptChange =
         KeyChange.newBuilder()
             .setKey(receiptKey)
@@ -458,7 +475,7 @@ final class Attempt implements RegisterCall.Listener {
     progressTimer.cancel();
     stepTimer.cancel();
 
-    for (QuorumCall<?> call : Arrays.asList(queueRound, registerCall, recovery)) {
+    for (QuorumCall<?> call : Arrays.asList(queueRound, lockCheck, registerCall, recovery)) {
       if (call != null) {
         call.close();
       }
@@ -639,7 +656,8 @@ final class Attempt implements RegisterCall.Listener {
             .setLearner(getLearner());
     for (Peer owner : findLockOwners(receiptKey)) {
       // R11: an owner whose grant is late may be behind.
-      if (voters.contains(owner) || (!voters.isEmpty() && progressCount < 2)) {
+      if (voters.contains(owner)
+          || (progressCount < 2 && !context.requester().hasRecentOverload())) {
         context.send(owner, Message.newBuilder().setProgress(progress));
       }
     }

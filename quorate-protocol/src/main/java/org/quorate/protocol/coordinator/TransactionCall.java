@@ -1,6 +1,5 @@
 package org.quorate.protocol.coordinator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -48,6 +47,9 @@ final class TransactionCall implements Attempt.Listener {
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
 
+  /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
+  private static final long MAX_LOCKING_ROUND_TRIP_MILLIS = 800;
+
   private final PeerContext context;
   private final TransactionId id;
   private final TransactionBody body;
@@ -76,6 +78,9 @@ final class TransactionCall implements Attempt.Listener {
 
   /** True while the body reads snapshots, and locks its keys only when it commits. */
   private boolean readsWithoutLocks;
+
+  /** True while the keys read that way are committed as voted keys, with no read lock at all. */
+  private boolean isOptimistic;
 
   private boolean spannedEpochs;
   private boolean hasUploaded;
@@ -132,6 +137,10 @@ final class TransactionCall implements Attempt.Listener {
       return;
     }
     priority = context.clock().getTimestamp();
+    isOptimistic =
+        context.requester().getRoundTrip().getMeanMillis() > MAX_LOCKING_ROUND_TRIP_MILLIS
+            && !context.requester().hasRecentOverload();
+    readsWithoutLocks = isOptimistic;
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.
     long reserveMillis = Math.min(remainingMillis / 4, 3 * context.getSlowRoundTripMillis());
@@ -179,7 +188,10 @@ final class TransactionCall implements Attempt.Listener {
       runStep(
           () -> {
             if (readsWithoutLocks) {
+              lockReceiptIfOptimistic();
               readSnapshot(allKeys, deliverRecords);
+            } else if (!readRecords.isEmpty() && holdsRecords(allKeys, allKeys)) {
+              deliverRecords.accept(requireNonNull(attempt).getRecords());
             } else {
               lockRecords(allKeys, allKeys, deliverRecords);
             }
@@ -203,15 +215,30 @@ final class TransactionCall implements Attempt.Listener {
       }
     }
 
+    /** With the receipt's lock, the proposal can go out with the changes. */
+    private void lockReceiptIfOptimistic() {
+      if (isOptimistic && attempt == null) {
+        attempt = createAttempt();
+        attempt.readRecords(ImmutableSet.of(), ImmutableSet.of(), knownRecords, records -> {});
+      }
+    }
+
+    private boolean holdsRecords(Set<ByteString> keys, Set<ByteString> valueKeys) {
+      return Iterables.all(keys, key -> attempt != null && attempt.hasRecord(key, valueKeys));
+    }
+
     /** Makes the attempt hold the read locks that {@code request} needs, and no others. */
     private void lockRequest(TransactionRequest request) {
       Set<ByteString> keys = addReadKeys(RequestPlanner.findKeysToRead(request));
       Set<ByteString> valueKeys = addReadKeys(RequestPlanner.findKeysToUpdateLocally(request));
       Attempt open = attempt;
-      if (open != null && !keys.containsAll(open.getRecords().keySet())) {
+      if (isOptimistic && readRecords.keySet().containsAll(keys)) {
+        uploadValues(request, readRecords);
+      } else if (isOptimistic || (open != null && !keys.containsAll(open.getRecords().keySet()))) {
+        isOptimistic = false;
         releaseAttempt(/* isDeclined= */ false);
         lockRequest(request);
-      } else if (Iterables.all(keys, key -> open != null && open.hasRecord(key, valueKeys))) {
+      } else if (holdsRecords(keys, valueKeys)) {
         uploadValues(request, open == null ? ImmutableMap.of() : open.getRecords());
       } else {
         lockRecords(keys, valueKeys, records -> uploadValues(request, records));
@@ -428,6 +455,8 @@ final class TransactionCall implements Attempt.Listener {
       refuseOutOfTime();
       return;
     }
+    // Only locks guarantee progress against rivals.
+    isOptimistic &= failure.kind() == Kind.IDLE;
     switch (failure.kind()) {
       case DENIED, BLOCKED -> {
         contention = failure;
@@ -447,6 +476,10 @@ final class TransactionCall implements Attempt.Listener {
 
   /** The first retry is immediate, because it queues behind whichever attempt has won. */
   private void retryAfterBackoff() {
+    if (pendingStep == null) {
+      return;
+    }
+    operation.cancel();
     long maxMillis =
         context.getSlowRoundTripMillis() * Math.min(conflictCount++, MAX_BACKOFF_FACTOR) / 2;
     operation = context.schedule(context.drawDelayMillis(maxMillis), this::retryStep);
@@ -459,6 +492,7 @@ final class TransactionCall implements Attempt.Listener {
 
   private void retryStep() {
     if (pendingStep != null) {
+      operation.cancel();
       pendingStep.run();
     }
   }
@@ -514,7 +548,7 @@ final class TransactionCall implements Attempt.Listener {
 
   /** Ends the call as refused, after committing an aborted receipt if R9 requires one. */
   private void refuse(TransactionResult.Refused refused) {
-    checkState(attempt == null, "transaction %s has an attempt that may commit", id);
+    releaseAttempt(/* isDeclined= */ false);
     if (isOnlyUse) {
       finish(refused);
       return;
