@@ -53,7 +53,8 @@ rejected, because every read, vote, export and copy would have to check the lost
 a single-node network, or three owners with one damaged and one gone, waits for `recover`.
 
 Lost locks, registers and roles cannot be repaired that way, since a forgotten promise may still be
-counted. Such a store is treated as rolled back.
+counted. Such a store is treated as rolled back. The first version of `Repair.tla` let any row be
+repaired, and TLC lost a commit in four steps; that version is the weakening `RepairLostLock`.
 
 ## Malformed messages
 
