@@ -32,13 +32,13 @@ import org.quorate.protocol.wire.RoleId;
  * <p>One page is always in flight. Each further one takes a permit that the node's pulls share.
  */
 final class RangePull {
-  static final long TIMEOUT_MILLIS = 15_000;
+  
 
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
   private static final int MAX_WINDOW_PAGE_COUNT = 16;
 
   /** A page that takes longer than this halves the window, so that none reaches its timeout. */
-  private static final long SLOW_PAGE_MILLIS = TIMEOUT_MILLIS / 3;
+  private static final long SLOW_PAGE_MILLIS = 5_000;
 
   private final ShardContext context;
   private final Peer source;
@@ -48,8 +48,7 @@ final class RangePull {
   private final boolean tracksChanges;
   private final Map<List<Range>, Timer> callsByPage = new LinkedHashMap<>();
   private Consumer<Boolean> callback = isFinished -> {};
-  private long timeoutMillis = TIMEOUT_MILLIS;
-  private boolean hasTimedOut;
+  
   private boolean isRecovery;
   private int windowPageCount = INITIAL_WINDOW_PAGE_COUNT;
 
@@ -107,14 +106,7 @@ final class RangePull {
     isRecovery = true;
   }
 
-  void setTimeout(long pageTimeoutMillis) {
-    timeoutMillis = pageTimeoutMillis;
-  }
-
-  /** Returns whether the pull has failed for lack of a reply, not by a refusal. */
-  boolean hasTimedOut() {
-    return hasTimedOut;
-  }
+  
 
   /** Returns the source's cursor from before it sent anything of a finished pull. */
   ChangeCursor getCursor() {
@@ -173,17 +165,11 @@ final class RangePull {
     long sentMillis = context.getMonotonicMillis();
     callsByPage.put(
         page,
-        context.call(
-            source,
-            Message.newBuilder().setRangeRequest(request),
-            timeoutMillis,
+        PageCall.requestRange(context, source, request,
             reply -> handleReply(page, sentMillis, reply)));
   }
 
-  private void handleReply(List<Range> page, long sentMillis, @Nullable Message message) {
-    RangeReply reply = message == null ? null : message.getRangeReply();
-    if (reply == null || reply.getRefused()) {
-      hasTimedOut = reply == null;
+  private void handleReply(List<Range> page, long sentMillis, @Nullable RangeReply reply) { if (reply == null) {
       List<Range> takenRanges = ImmutableList.copyOf(Iterables.concat(callsByPage.keySet()));
       close();
       ranges.finishRanges(takenRanges, takenRanges);

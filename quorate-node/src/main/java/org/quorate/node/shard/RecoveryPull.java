@@ -21,6 +21,7 @@ final class RecoveryPull {
   private final RoleId role;
   private final Consumer<@Nullable RoleState> onEnd;
   private Timer timer = Timer.NONE;
+private @Nullable RoleState sourceState;
 
   /** What the source has lacked at any page, although it may be repaired before the last. */
   private final Set<RowRegion> lostRegions = new LinkedHashSet<>();
@@ -60,32 +61,13 @@ final class RecoveryPull {
     timer.cancel();
   }
 
-  private void requestPendingRows(DeltaRequest.Builder request) {
-    timer =
-        context.call(
-            source,
-            Message.newBuilder().setDeltaRequest(request),
-            RangePull.TIMEOUT_MILLIS,
-            reply -> handleReply(reply, request));
+private void requestPendingRows(DeltaRequest.Builder request) {
+    timer = new DeltaPull(context, source, this::mergePage, cursor -> onEnd.accept(cursor == null ? null : sourceState)).start(request);
   }
 
-  private void handleReply(@Nullable Message message, DeltaRequest.Builder request) {
-    if (message == null || !message.hasDeltaReply() || message.getDeltaReply().getRefused()) {
-      onEnd.accept(null);
-      return;
-    }
-    DeltaReply reply = message.getDeltaReply();
+  private void mergePage(DeltaReply reply) {
     reply.getRowsList().forEach(context.rows()::mergeRow);
-    context.readMarks().raiseFloor(reply.getReadTimestamp());
     lostRegions.addAll(reply.getRoleState().getLostRegionsList());
-    if (reply.hasNextStart()) {
-      requestPendingRows(DeltaPages.createNextRequest(request, reply));
-    } else {
-      onEnd.accept(
-          reply.getRoleState().toBuilder()
-              .clearLostRegions()
-              .addAllLostRegions(lostRegions)
-              .build());
-    }
+    sourceState = reply.getRoleState().toBuilder().clearLostRegions().addAllLostRegions(lostRegions).build();
   }
 }

@@ -25,8 +25,7 @@ final class SourceCopy {
   private static final long RETRY_MILLIS = 500;
   private static final long DELTA_INTERVAL_MILLIS = 1_500;
 
-  /** A page of large locks can be slow, and starting over would only send it again. */
-  private static final long FINAL_TIMEOUT_MILLIS = 120_000;
+  
 
   private final ShardContext context;
   private final ShardCopy parent;
@@ -39,7 +38,7 @@ final class SourceCopy {
   private @Nullable ChangeCursor latestCursor;
 
   private Timer timer = Timer.NONE;
-  private long pageTimeoutMillis = RangePull.TIMEOUT_MILLIS;
+  
   private boolean isResponsive;
   private boolean isIdle;
   private boolean isMerged;
@@ -106,7 +105,9 @@ final class SourceCopy {
               .setCursor(cursor)
               .setStart(Shards.getStart(shard));
       Handoff handoff = parent.getHandoff();
-      requestDelta(handoff == null ? request : request.setHandoff(handoff), null);
+      // A background delta is given up as soon as the final one is possible.
+      isIdle = handoff == null;
+      timer = new DeltaPull(context, source, parent::mergeDelta, next -> finishDelta(next, /* isFinal= */ handoff != null)).start(handoff == null ? request : request.setHandoff(handoff));
       return;
     }
     PendingRanges firstCopy = parent.getFirstCopy();
@@ -141,7 +142,7 @@ final class SourceCopy {
     if (latestCursor != null) {
       pull.setCursor(latestCursor);
     }
-    pull.setTimeout(pageTimeoutMillis);
+    
     timer = pull::close;
     pull.start(
         isFinished -> {
@@ -149,16 +150,12 @@ final class SourceCopy {
             latestCursor = pull.getLatestCursor();
             onSuccess.accept(pull);
           } else {
-            retryLater(pull.hasTimedOut());
+            retryLater();
           }
         });
   }
 
-  private void retryLater(boolean hasTimedOut) {
-    if (hasTimedOut && isResponsive) {
-      // The link may be too slow for a page. A stopped source fails the next start, and takes none.
-      pageTimeoutMillis = Math.min(2 * pageTimeoutMillis, FINAL_TIMEOUT_MILLIS);
-    }
+  private void retryLater() {
     cursor = null;
     isResponsive = false;
     timer = context.peer().schedule(RETRY_MILLIS, this::start);
@@ -170,36 +167,16 @@ final class SourceCopy {
     timer = context.peer().schedule(isFinalDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
   }
 
-  private void requestDelta(DeltaRequest.Builder request, @Nullable ChangeCursor next) {
-    // A background delta is given up as soon as the final one is possible.
-    isIdle = !request.hasHandoff();
-    timer =
-        context.call(
-            source,
-            Message.newBuilder().setDeltaRequest(request),
-            request.hasHandoff() ? FINAL_TIMEOUT_MILLIS : pageTimeoutMillis,
-            reply -> handleDelta(reply, request, next));
-  }
-
-  private void handleDelta(
-      @Nullable Message message, DeltaRequest.Builder request, @Nullable ChangeCursor next) {
-    if (message == null || !message.hasDeltaReply() || message.getDeltaReply().getRefused()) {
+private void finishDelta(@Nullable ChangeCursor nextCursor, boolean isFinal) {
+    if (nextCursor == null) {
       isIdle = false;
-      retryLater(/* hasTimedOut= */ message == null);
-      return;
-    }
-    DeltaReply reply = message.getDeltaReply();
-    parent.mergeDelta(reply);
-    ChangeCursor firstPageCursor = next == null ? reply.getCursor() : next;
-    if (reply.hasNextStart()) {
-      requestDelta(DeltaPages.createNextRequest(request, reply), firstPageCursor);
-    } else if (!request.hasHandoff()) {
-      cursor = firstPageCursor;
-      waitForNextDelta(/* isFinalDue= */ false);
-    } else {
-      context.readMarks().raiseFloor(reply.getReadTimestamp());
+      retryLater();
+    } else if (isFinal) {
       isMerged = true;
       parent.handleProgress();
+    } else {
+      cursor = nextCursor;
+      waitForNextDelta(/* isFinalDue= */ false);
     }
   }
 }
