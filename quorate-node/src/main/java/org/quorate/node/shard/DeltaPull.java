@@ -18,7 +18,11 @@ final class DeltaPull implements Timer {
   private Timer call = Timer.NONE;
 
   /** Creates a pull that passes the first page's cursor to {@code onEnd}, or null if it fails. */
-  DeltaPull(ShardContext context, Peer source, Consumer<DeltaReply> onPage, Consumer<@Nullable ChangeCursor> onEnd) {
+  DeltaPull(
+      ShardContext context,
+      Peer source,
+      Consumer<DeltaReply> onPage,
+      Consumer<@Nullable ChangeCursor> onEnd) {
     this.context = context;
     this.source = source;
     this.onPage = onPage;

@@ -278,6 +278,7 @@ final class HeartbeatService {
     }
     view.incarnation = incarnation;
     view.isSurplus = entry.getSurplus();
+    view.lacksOutcomes = entry.getLacksOutcomes();
     FailureDetector.recordOpinion(role, view, entry);
     if (isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
       roles.recordWitnessedMark(role, index, heartbeat.getMark());

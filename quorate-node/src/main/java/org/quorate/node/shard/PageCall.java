@@ -12,8 +12,8 @@ import org.quorate.protocol.wire.RangeRequest;
 import org.quorate.protocol.wire.RoleId;
 
 /**
- * The request for one page of any copy. A slow link or a busy source may take long, so the source is
- * probed meanwhile, and the call fails early only if it stops serving the role.
+ * The request for one page of any copy. A slow link or a busy source may take long, so the source
+ * is probed meanwhile, and the call fails early only if it stops serving the role.
  */
 final class PageCall implements Timer {
   private static final long PAGE_TIMEOUT_MILLIS = 120_000;
@@ -27,7 +27,12 @@ final class PageCall implements Timer {
   private Timer pageCall = Timer.NONE;
   private Timer probeTimer = Timer.NONE;
 
-  private PageCall(ShardContext context, Peer source, RoleId role, boolean isRecovery, Consumer<@Nullable Message> callback) {
+  private PageCall(
+      ShardContext context,
+      Peer source,
+      RoleId role,
+      boolean isRecovery,
+      Consumer<@Nullable Message> callback) {
     this.context = context;
     this.source = source;
     this.probe = RangeRequest.newBuilder().setRole(role).setIsRecovery(isRecovery);
@@ -35,14 +40,32 @@ final class PageCall implements Timer {
   }
 
   /** Passes the reply to {@code callback}, or null if there is none or the source refuses. */
-  static Timer requestRange(ShardContext context, Peer source, RangeRequest.Builder request, Consumer<@Nullable RangeReply> callback) {
-    return new PageCall(context, source, request.getRole(), request.getIsRecovery(), reply -> callback.accept(findRangeReply(reply)))
+  static Timer requestRange(
+      ShardContext context,
+      Peer source,
+      RangeRequest.Builder request,
+      Consumer<@Nullable RangeReply> callback) {
+    return new PageCall(
+            context,
+            source,
+            request.getRole(),
+            request.getIsRecovery(),
+            reply -> callback.accept(findRangeReply(reply)))
         .start(Message.newBuilder().setRangeRequest(request));
   }
 
   /** Like {@link #requestRange}, for a page of a delta. */
-  static Timer requestDelta(ShardContext context, Peer source, DeltaRequest.Builder request, Consumer<@Nullable DeltaReply> callback) {
-    return new PageCall(context, source, request.getRole(), request.getIsRecovery(), reply -> callback.accept(findDeltaReply(reply)))
+  static Timer requestDelta(
+      ShardContext context,
+      Peer source,
+      DeltaRequest.Builder request,
+      Consumer<@Nullable DeltaReply> callback) {
+    return new PageCall(
+            context,
+            source,
+            request.getRole(),
+            request.getIsRecovery(),
+            reply -> callback.accept(findDeltaReply(reply)))
         .start(Message.newBuilder().setDeltaRequest(request));
   }
 
@@ -63,7 +86,12 @@ final class PageCall implements Timer {
   }
 
   private void sendProbe() {
-    probeTimer = context.call(source, Message.newBuilder().setRangeRequest(probe), PROBE_TIMEOUT_MILLIS, this::handleProbeReply);
+    probeTimer =
+        context.call(
+            source,
+            Message.newBuilder().setRangeRequest(probe),
+            PROBE_TIMEOUT_MILLIS,
+            this::handleProbeReply);
   }
 
   private void handleProbeReply(@Nullable Message reply) {
@@ -80,10 +108,14 @@ final class PageCall implements Timer {
   }
 
   private static @Nullable RangeReply findRangeReply(@Nullable Message reply) {
-    return reply != null && reply.hasRangeReply() && !reply.getRangeReply().getRefused() ? reply.getRangeReply() : null;
+    return reply != null && reply.hasRangeReply() && !reply.getRangeReply().getRefused()
+        ? reply.getRangeReply()
+        : null;
   }
 
   private static @Nullable DeltaReply findDeltaReply(@Nullable Message reply) {
-    return reply != null && reply.hasDeltaReply() && !reply.getDeltaReply().getRefused() ? reply.getDeltaReply() : null;
+    return reply != null && reply.hasDeltaReply() && !reply.getDeltaReply().getRefused()
+        ? reply.getDeltaReply()
+        : null;
   }
 }

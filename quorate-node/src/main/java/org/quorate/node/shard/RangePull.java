@@ -19,7 +19,6 @@ import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ChangeCursor;
-import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RangeReply;
 import org.quorate.protocol.wire.RangeRequest;
 import org.quorate.protocol.wire.Record;
@@ -32,7 +31,6 @@ import org.quorate.protocol.wire.RoleId;
  * <p>One page is always in flight. Each further one takes a permit that the node's pulls share.
  */
 final class RangePull {
-  
 
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
   private static final int MAX_WINDOW_PAGE_COUNT = 16;
@@ -48,7 +46,7 @@ final class RangePull {
   private final boolean tracksChanges;
   private final Map<List<Range>, Timer> callsByPage = new LinkedHashMap<>();
   private Consumer<Boolean> callback = isFinished -> {};
-  
+
   private boolean isRecovery;
   private int windowPageCount = INITIAL_WINDOW_PAGE_COUNT;
 
@@ -105,8 +103,6 @@ final class RangePull {
   void setRecovery() {
     isRecovery = true;
   }
-
-  
 
   /** Returns the source's cursor from before it sent anything of a finished pull. */
   ChangeCursor getCursor() {
@@ -165,11 +161,12 @@ final class RangePull {
     long sentMillis = context.getMonotonicMillis();
     callsByPage.put(
         page,
-        PageCall.requestRange(context, source, request,
-            reply -> handleReply(page, sentMillis, reply)));
+        PageCall.requestRange(
+            context, source, request, reply -> handleReply(page, sentMillis, reply)));
   }
 
-  private void handleReply(List<Range> page, long sentMillis, @Nullable RangeReply reply) { if (reply == null) {
+  private void handleReply(List<Range> page, long sentMillis, @Nullable RangeReply reply) {
+    if (reply == null) {
       List<Range> takenRanges = ImmutableList.copyOf(Iterables.concat(callsByPage.keySet()));
       close();
       ranges.finishRanges(takenRanges, takenRanges);

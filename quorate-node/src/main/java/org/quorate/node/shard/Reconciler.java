@@ -38,7 +38,9 @@ final class Reconciler {
     if (others.isEmpty()) {
       return;
     }
-    if (context.store().isBacklogged() || context.peer().environment().load().isOverloaded()) {
+    if (role.missingOutcomes != null
+        || context.store().isBacklogged()
+        || context.peer().environment().load().isOverloaded()) {
       timer = schedulePull();
       return;
     }

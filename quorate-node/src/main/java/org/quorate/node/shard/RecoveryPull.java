@@ -9,7 +9,6 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
-import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.RowRegion;
@@ -21,7 +20,7 @@ final class RecoveryPull {
   private final RoleId role;
   private final Consumer<@Nullable RoleState> onEnd;
   private Timer timer = Timer.NONE;
-private @Nullable RoleState sourceState;
+  private @Nullable RoleState sourceState;
 
   /** What the source has lacked at any page, although it may be repaired before the last. */
   private final Set<RowRegion> lostRegions = new LinkedHashSet<>();
@@ -61,13 +60,20 @@ private @Nullable RoleState sourceState;
     timer.cancel();
   }
 
-private void requestPendingRows(DeltaRequest.Builder request) {
-    timer = new DeltaPull(context, source, this::mergePage, cursor -> onEnd.accept(cursor == null ? null : sourceState)).start(request);
+  private void requestPendingRows(DeltaRequest.Builder request) {
+    timer =
+        new DeltaPull(
+                context,
+                source,
+                this::mergePage,
+                cursor -> onEnd.accept(cursor == null ? null : sourceState))
+            .start(request);
   }
 
   private void mergePage(DeltaReply reply) {
     reply.getRowsList().forEach(context.rows()::mergeRow);
     lostRegions.addAll(reply.getRoleState().getLostRegionsList());
-    sourceState = reply.getRoleState().toBuilder().clearLostRegions().addAllLostRegions(lostRegions).build();
+    sourceState =
+        reply.getRoleState().toBuilder().clearLostRegions().addAllLostRegions(lostRegions).build();
   }
 }

@@ -36,6 +36,9 @@ public final class Role {
     /** True if the owner has more than its share, and would give up this shard. */
     boolean isSurplus;
 
+    /** True while the owner has yet to copy old outcomes. */
+    boolean lacksOutcomes;
+
     /** When the owner last replied with its witnessed mark; negative infinity if never. */
     long repliedMillis = Long.MIN_VALUE / 2;
 

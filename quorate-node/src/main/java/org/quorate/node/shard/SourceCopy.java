@@ -8,10 +8,8 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ChangeCursor;
-import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Handoff;
-import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 
 /**
@@ -25,8 +23,6 @@ final class SourceCopy {
   private static final long RETRY_MILLIS = 500;
   private static final long DELTA_INTERVAL_MILLIS = 1_500;
 
-  
-
   private final ShardContext context;
   private final ShardCopy parent;
   private final Peer source;
@@ -38,7 +34,7 @@ final class SourceCopy {
   private @Nullable ChangeCursor latestCursor;
 
   private Timer timer = Timer.NONE;
-  
+
   private boolean isResponsive;
   private boolean isIdle;
   private boolean isMerged;
@@ -107,7 +103,13 @@ final class SourceCopy {
       Handoff handoff = parent.getHandoff();
       // A background delta is given up as soon as the final one is possible.
       isIdle = handoff == null;
-      timer = new DeltaPull(context, source, parent::mergeDelta, next -> finishDelta(next, /* isFinal= */ handoff != null)).start(handoff == null ? request : request.setHandoff(handoff));
+      timer =
+          new DeltaPull(
+                  context,
+                  source,
+                  parent::mergeDelta,
+                  next -> finishDelta(next, /* isFinal= */ handoff != null))
+              .start(handoff == null ? request : request.setHandoff(handoff));
       return;
     }
     PendingRanges firstCopy = parent.getFirstCopy();
@@ -142,7 +144,7 @@ final class SourceCopy {
     if (latestCursor != null) {
       pull.setCursor(latestCursor);
     }
-    
+
     timer = pull::close;
     pull.start(
         isFinished -> {
@@ -167,7 +169,7 @@ final class SourceCopy {
     timer = context.peer().schedule(isFinalDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
   }
 
-private void finishDelta(@Nullable ChangeCursor nextCursor, boolean isFinal) {
+  private void finishDelta(@Nullable ChangeCursor nextCursor, boolean isFinal) {
     if (nextCursor == null) {
       isIdle = false;
       retryLater();

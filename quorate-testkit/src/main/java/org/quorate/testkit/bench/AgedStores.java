@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.quorate.node.storage.JdbcSqliteEngine;
@@ -29,6 +30,7 @@ import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.cluster.LocalCluster;
 import org.quorate.transport.EventLoop;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes {@link AgedOutcomes} into new stores while the nodes run. The nodes then stop only for as
@@ -45,7 +47,18 @@ final class AgedStores {
       EventLoop loop = EventLoop.start("aged-store");
       StoreOptions options =
           new StoreOptions(new JdbcSqliteEngine(), CHECKPOINT_BYTES, Long.MAX_VALUE);
-      return new OfflineStore(loop, SqliteStorage.open(directory, options, loop, loop));
+      return new OfflineStore(
+          loop,
+          SqliteStorage.open(directory, options, loop, task -> executeUnlessClosed(loop, task)));
+    }
+
+    private static void executeUnlessClosed(EventLoop loop, Runnable task) {
+      try {
+        loop.execute(task);
+      } catch (RejectedExecutionException exception) {
+        LoggerFactory.getLogger(AgedStores.class)
+            .debug("A checkpoint outlasted its loop", exception);
+      }
     }
 
     synchronized void writeEntries(List<Map.Entry<ByteString, ByteString>> entries) {

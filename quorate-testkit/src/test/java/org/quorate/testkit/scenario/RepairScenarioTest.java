@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.node.state.NodeStore;
@@ -189,6 +191,28 @@ class RepairScenarioTest extends Scenario {
     assertThat(replies).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void substituteCopiesOldOutcomesOnlyIfOutageLasts(boolean isPermanent) {
+    startAgedCluster(7);
+    nodeA.crash();
+    runSeconds(15);
+    SimulatedNode substitute = cluster.addNode();
+    waitUntil(() -> cluster.getOwners(KEY).contains(substitute));
+    runSeconds(45);
+    assertThat(getCount(substitute, "records_copied")).isLessThan(10);
+
+    if (!isPermanent) {
+      nodeA.start();
+      substitute.drain(/* leaving= */ false);
+    }
+    runSeconds(120);
+
+    assertThat(getCount(substitute, "outcome_backfills")).isEqualTo(isPermanent ? 1 : 0);
+    assertThat(getCount(nodeA, "records_copied")).isLessThan(10);
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
+  }
+
   private void commitWithoutNodeC() {
     startCluster(3);
     dropMessages(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC)));
@@ -227,9 +251,13 @@ class RepairScenarioTest extends Scenario {
     return newOwner;
   }
 
-  /** Starts three owners with 10,000 outcomes that are a day old. */
   private void startAgedCluster() {
-    startCluster(3);
+    startAgedCluster(3);
+  }
+
+  /** Starts nodes whose owners have 10,000 outcomes that are a day old. */
+  private void startAgedCluster(int nodeCount) {
+    startCluster(nodeCount);
     long millis =
         getCreationMillis(addClient().createTransactionId()) - Duration.ofDays(1).toMillis();
     Random random = new Random(1);
