@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -40,7 +41,7 @@ import org.quorate.protocol.bulk.Batches;
 final class RecordImporter {
   private static final int MAX_WINDOW_RECORD_COUNT = 65_536;
   private static final int MAX_WINDOW_BYTES = 16 << 20;
-  private static final int MAX_PENDING_BATCH_COUNT = 32;
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PENDING_BYTES = 2 << 20;
 
   /** One event loop cannot encrypt a copy of every record for each of 7 owners fast enough. */
@@ -96,6 +97,7 @@ final class RecordImporter {
 
   ImportCounts importRecords(Iterator<Map.Entry<String, VersionedValue>> input) {
     PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
+    ImportWindow limit = new ImportWindow(connection);
     try {
       while (records.hasNext()) {
         Collection<Item> window = readWindow(records);
@@ -108,7 +110,7 @@ final class RecordImporter {
         // Two windows may have a key in common, and its records apply in input order.
         waitForBatches(0);
         for (List<Item> batch : batches) {
-          waitForBatches(MAX_PENDING_BATCH_COUNT - 1);
+          waitForCapacity(limit.getBatchCount());
           int byteCount = batch.stream().mapToInt(Item::getSize).sum();
           QuorateClient worker = selectWorker();
           pendingBytes += byteCount;
@@ -120,6 +122,7 @@ final class RecordImporter {
       waitForBatches(0);
       return counts;
     } finally {
+      limit.close();
       // After a failure, the listener still learns about every batch that committed.
       for (PendingBatch batch : pendingBatches) {
         reportResult(
@@ -184,6 +187,13 @@ final class RecordImporter {
       window.put(position, item);
     }
     return window.values();
+  }
+
+  private void waitForCapacity(double batchCount) {
+    long startNanos = System.nanoTime();
+    waitForBatches((int) Math.ceil(batchCount) - 1);
+    long idleNanos = (long) ((System.nanoTime() - startNanos) * (1 / batchCount - 1));
+    Uninterruptibles.sleepUninterruptibly(Math.min(idleNanos, MAX_IDLE_NANOS), TimeUnit.NANOSECONDS);
   }
 
   private void waitForBatches(int maxBatchCount) {

@@ -1,5 +1,6 @@
 package org.quorate.transport;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class BulkSender {
     final BitSet unsent = new BitSet();
     final BitSet inFlight = new BitSet();
     int remainingCount;
+    boolean isBackground;
 
     Transfer(BulkSender sender, int id, byte[] message) {
       this.sender = sender;
@@ -112,7 +114,7 @@ final class BulkSender {
   }
 
   /** Adds a transfer, unless an equal one is in progress or memory is exhausted. */
-  void addMessage(byte[] message) {
+  void addMessage(byte[] message, boolean isBackground) {
     for (Transfer transfer : transfers) {
       if (Arrays.equals(transfer.message, message)) {
         return;
@@ -134,6 +136,7 @@ final class BulkSender {
       progressMillis = nowMillis;
     }
     Transfer transfer = new Transfer(this, shared.nextTransferId++, message);
+    transfer.isBackground = isBackground;
     transfers.add(transfer);
     shared.transfersById.put(transfer.id, transfer);
     addPendingBytes(message.length);
@@ -184,6 +187,7 @@ final class BulkSender {
     // Rounding of the receiver's delay can make the difference slightly negative.
     long rttMillis = Math.max(0, (short) (nowMillis - ack.timestamp()));
     acknowledgedSentMillis = Math.max(acknowledgedSentMillis, nowMillis - rttMillis);
+    window.setBackground(Iterables.all(transfers, other -> other.isBackground));
     window.recordAck(inFlightAcked, rttMillis, nowMillis);
     if (transfer.remainingCount == 0) {
       transfers.remove(transfer);

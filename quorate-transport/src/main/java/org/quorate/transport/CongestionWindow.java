@@ -12,6 +12,10 @@ final class CongestionWindow {
   static final int INITIAL_CHUNKS = 12;
   private static final int MIN_CHUNKS = 2;
   private static final int MAX_CHUNKS = 2_048;
+
+  /** A repair must finish even on a link that is always busy. */
+  private static final int MIN_BACKGROUND_CHUNKS_PER_SECOND = 20;
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double TOLERATED_LOSS_RATE = 0.06;
   private static final double MAX_EXCESS_LOSSES = 4;
@@ -37,10 +41,8 @@ final class CongestionWindow {
 
   private double smoothedRttMillis = -1;
   private double rttVariationMillis;
-  private long previousRttMillis;
-
-  /** The mean fall from one round trip to the next: jitter raises it, a growing queue does not. */
-  private double jitterMillis;
+  private final QueueDetector queueDetector = new QueueDetector();
+  private boolean isBackground;
 
   private long minRttMillis = Long.MAX_VALUE;
   private long roundMinRttMillis = Long.MAX_VALUE;
@@ -56,6 +58,11 @@ final class CongestionWindow {
   boolean admitChunk(int inFlightCount) {
     windowLimited |= inFlightCount >= windowChunks / 2;
     return inFlightCount < (int) windowChunks;
+  }
+
+  /** Makes the window yield to other traffic on the path, or compete with it. */
+  void setBackground(boolean value) {
+    isBackground = value;
   }
 
   TokenBucket getPacer() {
@@ -77,6 +84,7 @@ final class CongestionWindow {
   void recordAck(int chunkCount, long rttMillis, long nowMillis) {
     timeoutCount = 0;
     updateRtt(rttMillis);
+    queueDetector.addSample(rttMillis, nowMillis);
     long sentMillis = nowMillis - rttMillis;
     if (sentMillis > decreaseMillis) {
       roundMinRttMillis = Math.min(roundMinRttMillis, rttMillis);
@@ -116,8 +124,6 @@ final class CongestionWindow {
 
   private void updateRtt(long rttMillis) {
     minRttMillis = Math.min(minRttMillis, rttMillis);
-    jitterMillis += (Math.max(0, previousRttMillis - rttMillis) - jitterMillis) / 8;
-    previousRttMillis = rttMillis;
     if (smoothedRttMillis < 0) {
       smoothedRttMillis = rttMillis;
       rttVariationMillis = Math.min(MAX_INITIAL_VARIATION_MILLIS, rttMillis / 2.0);
@@ -129,11 +135,15 @@ final class CongestionWindow {
 
   private void finishRound(long nowMillis) {
     // A small window has few samples per round, so jitter alone keeps their minimum high.
-    if (roundMinRttMillis - minRttMillis > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis) {
+    if (roundMinRttMillis - minRttMillis > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * queueDetector.getJitterMillis()) {
       if (windowChunks <= MIN_CHUNKS + 1) {
         // The delay does not come from this window: the path changed or other traffic fills it.
         minRttMillis = (minRttMillis + roundMinRttMillis) / 2;
       }
+      decreaseWindow(DECREASE_FACTOR, nowMillis);
+    } else if (isBackground
+        && queueDetector.hasQueue(roundMinRttMillis)
+        && windowChunks * 1_000 / smoothedRttMillis > MIN_BACKGROUND_CHUNKS_PER_SECOND) {
       decreaseWindow(DECREASE_FACTOR, nowMillis);
     }
     roundStartMillis = nowMillis;

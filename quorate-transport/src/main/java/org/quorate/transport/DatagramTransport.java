@@ -90,7 +90,12 @@ public final class DatagramTransport implements Network {
     if (connection.bulkSender == null) {
       connection.bulkSender = new BulkSender(bulkState, connection);
     }
-    connection.bulkSender.addMessage(encoded);
+    connection.bulkSender.addMessage(encoded, isBackground(message));
+  }
+
+  /** Returns whether {@code message} is a page of a shard copy or of an export. */
+  private static boolean isBackground(Message message) {
+    return message.hasRangeReply() || message.hasScanReply();
   }
 
   @Override

@@ -1,0 +1,85 @@
+package org.quorate.client;
+
+import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.transport.QueueDetector;
+import com.google.common.collect.Iterables;
+import org.quorate.protocol.Peer;
+/**
+ * How many batches an import may have in flight. An import has dozens of connections, whose
+ * congestion windows together would displace other traffic, so it shrinks while its link has a queue.
+ */
+final class ImportWindow {
+  private static final double MIN_BATCH_COUNT = 0.25;
+  private static final double MAX_BATCH_COUNT = 32;
+  private static final long PROBE_INTERVAL_MILLIS = 50;
+  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  private static final int PROBES_PER_ROUND = 4;
+
+  /** The first of several replies shows the local link's delay, and not that of a busy node. */
+  private static final int PROBED_NODE_COUNT = 3;
+
+  private final QueueDetector detector = new QueueDetector();
+  private volatile double batchCount = 8;
+  private volatile boolean isClosed;
+  private long sampleCount;
+  private long roundMinMillis = Long.MAX_VALUE;
+
+  /** Starts probing through {@code connection}. */
+  ImportWindow(Connection connection) {
+    var unused =
+        connection.startOperation(
+            false,
+            (session, callback) -> {
+              sendProbes(session.getContext());
+              callback.accept(true);
+            });
+  }
+
+  /** Returns the limit. Below 1 it is the part of the time for which one batch may be in flight. */
+  double getBatchCount() {
+    return batchCount;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void sendProbes(PeerContext context) {
+    if (isClosed) {
+      return;
+    }
+    context.schedule(PROBE_INTERVAL_MILLIS, () -> sendProbes(context));
+    ShardRoute route = context.routes().findRoute(0);
+    if (route == null) {
+      context.resolver().resolveRoute(0, 0, () -> {});
+      return;
+    }
+    long startMillis = context.getMonotonicMillis();
+    long requestId =
+        context
+            .requester()
+            .registerHandler(
+                (sender, reply) -> {
+                  context.requester().unregisterHandler(reply.getRequestId());
+                  addSample(startMillis, context.getMonotonicMillis());
+                });
+    context.schedule(PROBE_TIMEOUT_MILLIS, () -> context.requester().unregisterHandler(requestId));
+    for (Peer owner : Iterables.limit(route.owners(), PROBED_NODE_COUNT)) {
+      context.send(
+          owner, Message.newBuilder().setRequestId(requestId).setRouteRequest(RouteRequest.getDefaultInstance()));
+    }
+  }
+
+  private void addSample(long startMillis, long nowMillis) {
+    detector.addSample(nowMillis - startMillis, nowMillis);
+    roundMinMillis = Math.min(roundMinMillis, nowMillis - startMillis);
+    if (++sampleCount % PROBES_PER_ROUND == 0) {
+      double next = batchCount * (detector.hasQueue(roundMinMillis) ? 0.5 : 1.25);
+      batchCount = Math.max(MIN_BATCH_COUNT, Math.min(next, MAX_BATCH_COUNT));
+      roundMinMillis = Long.MAX_VALUE;
+    }
+  }
+}
