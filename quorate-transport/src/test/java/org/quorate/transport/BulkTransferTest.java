@@ -1,5 +1,6 @@
 package org.quorate.transport;
 
+import org.quorate.protocol.wire.RangeReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.transport.TestMessages.createMessage;
 import static org.quorate.transport.TransportCounters.BYTES_SENT;
@@ -59,6 +60,23 @@ class BulkTransferTest {
     network.runFor(5_000);
 
     assertThat(receiver.deliveries).hasSize(2);
+  }
+
+  @Test
+  void shardCopyYieldsLinkToCompetingTransfer() {
+    sender.uplinkBytesPerMilli = 1_250;
+    sender.uplinkQueueBytes = 125_000;
+    Host copyReceiver = network.addHost();
+    sender.sendMessage(
+        copyReceiver,
+        createMessage(1, 2_000_000).toBuilder().setRangeReply(RangeReply.getDefaultInstance()).build());
+    sender.sendMessage(receiver, createMessage(2, 2_000_000));
+    sender.sendMessage(receiver, createMessage(3, 2_000_000));
+
+    assertThat(network.runUntil(() -> receiver.deliveries.size() == 2, 60_000)).isTrue();
+
+    assertThat(copyReceiver.transport.getReceivedBytes(sender.getPeer())).isLessThan(1_000_000);
+    assertThat(network.runUntil(() -> copyReceiver.deliveries.size() == 1, 60_000)).isTrue();
   }
 
   @Test
