@@ -18,6 +18,9 @@ final class ImportWindow {
   private static final long PROBE_TIMEOUT_MILLIS = 2_000;
   private static final int PROBES_PER_ROUND = 4;
 
+  /** Has no term for jitter, which the import's own bursts would inflate. */
+  private static final long MAX_QUEUE_DELAY_MILLIS = 30;
+
   /** The first of several replies shows the local link's delay, and not that of a busy node. */
   private static final int PROBED_NODE_COUNT = 3;
 
@@ -77,7 +80,7 @@ final class ImportWindow {
     detector.addSample(nowMillis - startMillis, nowMillis);
     roundMinMillis = Math.min(roundMinMillis, nowMillis - startMillis);
     if (++sampleCount % PROBES_PER_ROUND == 0) {
-      double next = batchCount * (detector.hasQueue(roundMinMillis) ? 0.5 : 1.25);
+      double next = batchCount * (detector.computeQueueDelayMillis(roundMinMillis) > MAX_QUEUE_DELAY_MILLIS ? 0.5 : 1.25);
       batchCount = Math.max(MIN_BATCH_COUNT, Math.min(next, MAX_BATCH_COUNT));
       roundMinMillis = Long.MAX_VALUE;
     }

@@ -29,10 +29,14 @@ public final class QueueDetector {
     periodMinMillis = Math.min(periodMinMillis, rttMillis);
   }
 
-  /** Returns whether {@code recentMinMillis}, the fastest of the last few samples, shows a queue. */
-  public boolean hasQueue(long recentMinMillis) {
-    return recentMinMillis - Math.min(periodMinMillis, previousPeriodMinMillis)
-        > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis;
+  /** Returns by how much {@code rttMillis} exceeds the path's base round trip. */
+  public long computeQueueDelayMillis(long rttMillis) {
+    return rttMillis - Math.min(periodMinMillis, previousPeriodMinMillis);
+  }
+
+  /** Returns whether {@code recentMinMillis}, the fastest of a few samples, is beyond mere jitter. */
+  boolean hasQueue(long recentMinMillis) {
+    return computeQueueDelayMillis(recentMinMillis) > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis;
   }
 
   double getJitterMillis() {
