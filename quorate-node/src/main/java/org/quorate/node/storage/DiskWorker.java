@@ -1,5 +1,6 @@
 package org.quorate.node.storage;
 
+import java.util.concurrent.RejectedExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -96,11 +97,15 @@ final class DiskWorker implements Closeable {
   }
 
   private void postTask(Runnable task) {
+    try {
     loop.execute(
         () -> {
           if (closed.getCount() > 0) {
             task.run();
           }
         });
+    } catch (RejectedExecutionException exception) {
+      LOGGER.debug("The event loop has stopped before a disk operation ended", exception);
+    }
   }
 }
