@@ -32,3 +32,8 @@ after, in at most 8.5 s. Reads of 200 KiB went from 74 of 80 to 80, in at most 8
 a slow download gave 79, and a stricter rate limit 72. The limit was not the cause: a duplicate reply
 queued the same lossy owner again, and the owners that had answered could all be lossy. A lagging
 download now skips running sources and falls back to every owner of the route.
+
+**A later failure.** With the new commit protocol, 5 of 40 reads failed again, from healthy owners.
+Pieces for the three lossy owners had filled each sender's transfer memory, of which any peer could
+take half, so replies were dropped. A peer now holds only as much as stays free. Then 120 of 120
+writes and reads succeeded, in at most 4.4 and 3.6 s; the lossy owners are replaced during such a run.

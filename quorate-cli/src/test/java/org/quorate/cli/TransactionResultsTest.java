@@ -89,7 +89,7 @@ class TransactionResultsTest {
         CommandResult.runCommand("put", "--invite", invite, "--id", id, "k2", "b");
 
     assertThat(reuse.exitCode()).isEqualTo(2);
-    assertThat(reuse.output()).isEmpty();
+    assertThat(reuse.output()).startsWith("id_reused ");
     assertThat(reuse.errors()).contains("already committed a different request");
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (Gateway gateway =

@@ -120,10 +120,8 @@ final class BulkSender {
         return;
       }
     }
-    long maxBytes = shared.context.options().maxTransferBytes();
     if (transfers.size() >= MAX_TRANSFERS
-        || pendingBytes + message.length > maxBytes / 2
-        || shared.pendingBytes + message.length > maxBytes) {
+        || !shared.context.options().admitsTransfer(message.length, pendingBytes, shared.pendingBytes)) {
       shared.context.counters().increment(TransportCounters.MESSAGES_OVERFLOW);
       return;
     }

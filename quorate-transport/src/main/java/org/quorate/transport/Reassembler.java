@@ -133,14 +133,13 @@ final class Reassembler {
     if (finished.containsKey(key)) {
       return transfer;
     }
-    long maxBytes = context.options().maxTransferBytes();
-    long senderBytes = bytesBySender.getOrDefault(key.senderKey(), 0L) + messageBytes;
-    if (senderBytes > maxBytes / 2 || totalBytes + messageBytes > maxBytes) {
+    long senderBytes = bytesBySender.getOrDefault(key.senderKey(), 0L);
+    if (!context.options().admitsTransfer(messageBytes, senderBytes, totalBytes)) {
       context.counters().increment(TransportCounters.MESSAGES_OVERFLOW);
       finished.put(key, true);
       return transfer;
     }
-    bytesBySender.put(key.senderKey(), senderBytes);
+    bytesBySender.put(key.senderKey(), senderBytes + messageBytes);
     totalBytes += messageBytes;
     transfer.message = new byte[messageBytes];
     transfer.missingCount = Frame.Chunk.countChunks(messageBytes);

@@ -80,6 +80,15 @@ public record TransportOptions(
         version);
   }
 
+  /**
+   * Returns whether a message fits beside the bytes in transfer with its peer and with all peers. A
+   * peer may hold only as much as stays free, so a few slow ones cannot block the others.
+   */
+  boolean admitsTransfer(int messageBytes, long peerBytes, long totalBytes) {
+    long freeBytes = maxTransferBytes - totalBytes - messageBytes;
+    return peerBytes <= freeBytes && peerBytes + messageBytes <= maxTransferBytes / 2;
+  }
+
   private static void checkPositive(String name, long value) {
     checkArgument(value > 0, "%s must be positive, got %s", name, value);
   }

@@ -160,15 +160,15 @@ class BulkTransferTest {
   }
 
   @Test
-  void boundsSendMemoryPerPeerAndInTotal() {
+  void boundsSendMemoryAndLeavesSomeForEachFurtherPeer() {
     for (Host target : List.of(receiver, network.addHost(), network.addHost())) {
       for (int id = 1; id <= 7; id++) {
         sender.sendMessage(target, createMessage(id, MEBIBYTE));
       }
     }
 
-    assertThat(sender.transport.getPendingBytes()).isEqualTo(12L * MEBIBYTE);
-    assertThat(sender.getCount(MESSAGES_OVERFLOW)).isEqualTo(9);
+    assertThat(sender.transport.getPendingBytes()).isEqualTo((6L + 3 + 2) * MEBIBYTE);
+    assertThat(sender.getCount(MESSAGES_OVERFLOW)).isEqualTo(10);
   }
 
   @Test
