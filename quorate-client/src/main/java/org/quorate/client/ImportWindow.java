@@ -1,15 +1,17 @@
 package org.quorate.client;
 
-import org.quorate.protocol.coordinator.PeerContext;
-import org.quorate.protocol.wire.RouteRequest;
-import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.transport.QueueDetector;
 import com.google.common.collect.Iterables;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.transport.QueueDetector;
+
 /**
  * How many batches an import may have in flight. An import has dozens of connections, whose
- * congestion windows together would displace other traffic, so it shrinks while its link has a queue.
+ * congestion windows together would displace other traffic, so it shrinks while its link has a
+ * queue.
  */
 final class ImportWindow {
   private static final double MIN_BATCH_COUNT = 0.25;
@@ -72,7 +74,10 @@ final class ImportWindow {
     context.schedule(PROBE_TIMEOUT_MILLIS, () -> context.requester().unregisterHandler(requestId));
     for (Peer owner : Iterables.limit(route.owners(), PROBED_NODE_COUNT)) {
       context.send(
-          owner, Message.newBuilder().setRequestId(requestId).setRouteRequest(RouteRequest.getDefaultInstance()));
+          owner,
+          Message.newBuilder()
+              .setRequestId(requestId)
+              .setRouteRequest(RouteRequest.getDefaultInstance()));
     }
   }
 
@@ -80,7 +85,11 @@ final class ImportWindow {
     detector.addSample(nowMillis - startMillis, nowMillis);
     roundMinMillis = Math.min(roundMinMillis, nowMillis - startMillis);
     if (++sampleCount % PROBES_PER_ROUND == 0) {
-      double next = batchCount * (detector.computeQueueDelayMillis(roundMinMillis) > MAX_QUEUE_DELAY_MILLIS ? 0.5 : 1.25);
+      double next =
+          batchCount
+              * (detector.computeQueueDelayMillis(roundMinMillis) > MAX_QUEUE_DELAY_MILLIS
+                  ? 0.5
+                  : 1.25);
       batchCount = Math.max(MIN_BATCH_COUNT, Math.min(next, MAX_BATCH_COUNT));
       roundMinMillis = Long.MAX_VALUE;
     }

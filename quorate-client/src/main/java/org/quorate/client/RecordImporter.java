@@ -1,6 +1,5 @@
 package org.quorate.client;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -9,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -193,7 +193,8 @@ final class RecordImporter {
     long startNanos = System.nanoTime();
     waitForBatches((int) Math.ceil(batchCount) - 1);
     long idleNanos = (long) ((System.nanoTime() - startNanos) * (1 / batchCount - 1));
-    Uninterruptibles.sleepUninterruptibly(Math.min(idleNanos, MAX_IDLE_NANOS), TimeUnit.NANOSECONDS);
+    Uninterruptibles.sleepUninterruptibly(
+        Math.min(idleNanos, MAX_IDLE_NANOS), TimeUnit.NANOSECONDS);
   }
 
   private void waitForBatches(int maxBatchCount) {

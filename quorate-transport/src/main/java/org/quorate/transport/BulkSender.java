@@ -121,7 +121,10 @@ final class BulkSender {
       }
     }
     if (transfers.size() >= MAX_TRANSFERS
-        || !shared.context.options().admitsTransfer(message.length, pendingBytes, shared.pendingBytes)) {
+        || !shared
+            .context
+            .options()
+            .admitsTransfer(message.length, pendingBytes, shared.pendingBytes)) {
       shared.context.counters().increment(TransportCounters.MESSAGES_OVERFLOW);
       return;
     }

@@ -135,7 +135,8 @@ final class CongestionWindow {
 
   private void finishRound(long nowMillis) {
     // A small window has few samples per round, so jitter alone keeps their minimum high.
-    if (roundMinRttMillis - minRttMillis > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * queueDetector.getJitterMillis()) {
+    if (roundMinRttMillis - minRttMillis
+        > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * queueDetector.getJitterMillis()) {
       if (windowChunks <= MIN_CHUNKS + 1) {
         // The delay does not come from this window: the path changed or other traffic fills it.
         minRttMillis = (minRttMillis + roundMinRttMillis) / 2;

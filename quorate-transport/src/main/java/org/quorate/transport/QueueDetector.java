@@ -1,6 +1,8 @@
 package org.quorate.transport;
 
-/** Tells from round trips whether a path has a standing queue, so that background work can yield. */
+/**
+ * Tells from round trips whether a path has a standing queue, so that background work can yield.
+ */
 public final class QueueDetector {
   private static final long MAX_QUEUE_DELAY_MILLIS = 15;
   private static final double JITTER_FACTOR = 5;
@@ -34,9 +36,12 @@ public final class QueueDetector {
     return rttMillis - Math.min(periodMinMillis, previousPeriodMinMillis);
   }
 
-  /** Returns whether {@code recentMinMillis}, the fastest of a few samples, is beyond mere jitter. */
+  /**
+   * Returns whether {@code recentMinMillis}, the fastest of a few samples, is beyond mere jitter.
+   */
   boolean hasQueue(long recentMinMillis) {
-    return computeQueueDelayMillis(recentMinMillis) > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis;
+    return computeQueueDelayMillis(recentMinMillis)
+        > MAX_QUEUE_DELAY_MILLIS + JITTER_FACTOR * jitterMillis;
   }
 
   double getJitterMillis() {

@@ -1,6 +1,5 @@
 package org.quorate.transport;
 
-import org.quorate.protocol.wire.RangeReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.transport.TestMessages.createMessage;
 import static org.quorate.transport.TransportCounters.BYTES_SENT;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RangeReply;
 import org.quorate.transport.TestNetwork.Delivery;
 import org.quorate.transport.TestNetwork.Host;
 
@@ -69,7 +69,9 @@ class BulkTransferTest {
     Host copyReceiver = network.addHost();
     sender.sendMessage(
         copyReceiver,
-        createMessage(1, 2_000_000).toBuilder().setRangeReply(RangeReply.getDefaultInstance()).build());
+        createMessage(1, 2_000_000).toBuilder()
+            .setRangeReply(RangeReply.getDefaultInstance())
+            .build());
     sender.sendMessage(receiver, createMessage(2, 2_000_000));
     sender.sendMessage(receiver, createMessage(3, 2_000_000));
 

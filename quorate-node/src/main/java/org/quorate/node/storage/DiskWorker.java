@@ -1,6 +1,5 @@
 package org.quorate.node.storage;
 
-import java.util.concurrent.RejectedExecutionException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -98,12 +98,12 @@ final class DiskWorker implements Closeable {
 
   private void postTask(Runnable task) {
     try {
-    loop.execute(
-        () -> {
-          if (closed.getCount() > 0) {
-            task.run();
-          }
-        });
+      loop.execute(
+          () -> {
+            if (closed.getCount() > 0) {
+              task.run();
+            }
+          });
     } catch (RejectedExecutionException exception) {
       LOGGER.debug("The event loop has stopped before a disk operation ended", exception);
     }

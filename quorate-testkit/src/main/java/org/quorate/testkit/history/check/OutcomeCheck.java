@@ -58,7 +58,7 @@ final class OutcomeCheck {
           Rule.REFUSED_APPLIED, "it was reported as aborted at", transaction.abortedMicros + " us");
     }
     for (CallSummary call : transaction.calls) {
-      if (isRefusedBy(timeline, candidate.call, call)) {
+      if (call.result().isRefused()) {
         return new Candidate.Exclusion(Rule.REFUSED_APPLIED, "it is refused by the", call);
       }
     }
@@ -67,13 +67,6 @@ final class OutcomeCheck {
           Rule.APPLIED_TWICE, "it was submitted after the commit of", transaction);
     }
     return null;
-  }
-
-  /** Returns whether {@code refusal} promises that {@code call} never commits. */
-  @SuppressWarnings("ReferenceEquality") // Two calls may have equal fields.
-  static boolean isRefusedBy(Timeline timeline, CallSummary call, CallSummary refusal) {
-    return refusal.result().isRefused()
-        && (call == refusal || timeline.isBefore(call.startMicros(), refusal.startMicros()));
   }
 
   /** Keeps the earliest of each set of retries that no observation could tell apart. */

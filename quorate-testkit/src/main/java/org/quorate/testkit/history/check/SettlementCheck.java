@@ -132,9 +132,7 @@ final class SettlementCheck {
             transaction.settledMicros,
             Math.min(transaction.acknowledgedMicros, transaction.abortedMicros));
     for (CallSummary refusal : transaction.calls) {
-      if (refusal.result().isRefused()
-          && transaction.calls.stream()
-              .allMatch(call -> OutcomeCheck.isRefusedBy(timeline, call, refusal))) {
+      if (refusal.result().isRefused()) {
         settledMicros = Math.min(settledMicros, refusal.endMicros());
       }
     }

@@ -187,12 +187,12 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsCommitOfIdAfterItsRefusal() {
+  void reportsCommitOfIdAfterItsRefusal() {
     history
         .addCreation(1, 0, 1, REFUSED_UNAVAILABLE, "x")
         .addCreation(1, 2, 3, COMMITTED, "x")
         .addAudit(X1)
-        .assertValid();
+        .assertViolations(Rule.OUTCOMES_DISAGREE);
   }
 
   @Test
