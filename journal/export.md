@@ -99,7 +99,9 @@ so the command now picks each key's line beforehand, from a sorted array of hash
   prefixes would reveal the key one character at a time. The increment lists all deletions, and the
   import first lists the target's keys under the prefix.
 - **Partial.** The ranges without a quorum at the timeout are left out of a new round. A range whose
-  first position has no route is split as soon as any route inside it is known.
+  first position has no route is split as soon as any route inside it is known. We overlooked
+  locks whose decision is in the missing shard: one transaction made every shard that it touched time
+  out and count as missing. Now only such a record is listed, with its earlier version exported.
 
 ## Speed
 

@@ -44,6 +44,12 @@ final class PageRead {
     /** Passes every record that exists from the start of the page up to {@code end}. */
     void handlePage(List<Record> records, long end);
 
+    /** Returns whether the export goes on without the shard of {@code key}. */
+    boolean isMissing(ByteString key);
+
+    /** Lists {@code key} as possibly outdated, and returns false if the export must be complete. */
+    boolean tryMarkUnsettled(ByteString key);
+
     void handleFailure(String problem);
   }
 
@@ -207,6 +213,9 @@ final class PageRead {
         (key, locks) -> {
           Record record = requireNonNull(recordsByKey.get(key));
           locks.removeIf(lock -> Records.isObsolete(lock, record));
+          if (Iterables.any(locks, this::lacksDecisionOwners) && listener.tryMarkUnsettled(key)) {
+            locks.clear();
+          }
           for (Lock lock : locks) {
             if (!decisionsByAttempt.containsKey(lock.getAttemptId())) {
               queriesByAttempt.computeIfAbsent(
@@ -227,11 +236,31 @@ final class PageRead {
       return;
     }
     context.countEvent("export_pages_with_locks");
-    timers.add(
-        context.schedule(
-            timeoutMillis,
-            () -> fail("a transaction had no outcome within " + timeoutMillis + " ms")));
+    timers.add(context.schedule(timeoutMillis, this::handleOutcomeTimeout));
     queriesByAttempt.values().forEach(OutcomeQuery::start);
+  }
+
+  private boolean isUndecided(Lock lock) {
+    return !decisionsByAttempt.containsKey(lock.getAttemptId());
+  }
+
+  private boolean lacksDecisionOwners(Lock lock) {
+    return isUndecided(lock) && listener.isMissing(Keys.getReceiptKey(lock.getTransactionId()));
+  }
+
+  private void handleOutcomeTimeout() {
+    for (Map.Entry<ByteString, List<Lock>> entry : locksByKey.entrySet()) {
+      if (Iterables.any(entry.getValue(), this::isUndecided)) {
+        if (!listener.tryMarkUnsettled(entry.getKey())) {
+          fail("a transaction had no outcome within " + timeoutMillis + " ms");
+          return;
+        }
+        entry.getValue().clear();
+      }
+    }
+    cancel();
+    queriesByAttempt.clear();
+    finishPage();
   }
 
   private void handleOutcome(AttemptOutcome outcome) {

@@ -3,6 +3,7 @@ package org.quorate.protocol.bulk;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.ClientSession;
@@ -57,6 +59,10 @@ public final class StoreExport {
   private final ExportOptions options;
   private final Listener listener;
   private final Set<Long> missingRanges = new TreeSet<>();
+
+  /** The narrowest ranges of the records whose latest transaction has no known outcome. */
+  private final Set<Long> unsettledRanges = new TreeSet<>();
+
   private final Deque<Slice> slices = new ArrayDeque<>();
   private final Set<PageRead> reads = new LinkedHashSet<>();
   private final Map<Peer, Long> replyMillisByOwner = new HashMap<>();
@@ -209,7 +215,9 @@ public final class StoreExport {
       close();
       listener.handleCompletion(
           timestamp,
-          ImmutableList.copyOf(Iterables.transform(missingRanges, Shards::formatPrefix)));
+          ImmutableList.copyOf(
+              Iterables.transform(
+                  Iterables.concat(missingRanges, unsettledRanges), Shards::formatPrefix)));
     }
   }
 
@@ -256,6 +264,18 @@ public final class StoreExport {
       Map<String, VersionedValue> page = ExportFilter.selectRecords(records, options);
       session.getCoordinator().getWatches().observeRecords(page);
       listener.handlePage(page, () -> continueAt(end));
+    }
+
+    @Override
+    public boolean isMissing(ByteString key) {
+      long position = Keys.computePosition(key);
+      return Iterables.any(missingRanges, range -> Shards.containsPosition(range, position));
+    }
+
+    @Override
+    public boolean tryMarkUnsettled(ByteString key) {
+      unsettledRanges.add(Shards.getShardAt(Keys.computePosition(key), Shards.MAX_DEPTH));
+      return options.allowsPartial();
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -15,7 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
@@ -24,6 +27,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 class ExportOptionsTest {
   /** In the order in which an export reads their shards. */
@@ -59,6 +63,37 @@ class ExportOptionsTest {
     owners.forEach(SimulatedNode::restart);
     cluster.runFor(Duration.ofSeconds(90));
     assertThat(exportChanges()).containsOnlyKeys(missingKeys);
+  }
+
+  @Test
+  void keepsAvailableShardsWhoseLocksAwaitUnavailableOne() {
+    cluster.writeRecords(Maps.toMap(KEYS, key -> "0"));
+    cluster.runFor(Duration.ofSeconds(5));
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    KEYS.forEach(key -> request.put(key, "1"));
+    SimulatedClient writer = cluster.addClient();
+    TransactionId id = writer.startCreateTransactionId().awaitResult().orElseThrow();
+    MessageRule outcomes =
+        cluster.dropMessages(Messages.OUTCOME.or(Messages.REGISTER_REPLY).and(Messages.TO_NODE));
+    assertThat(writer.startCommit(id, request.build()).awaitResult())
+        .isInstanceOf(TransactionResult.Committed.class);
+    List<SimulatedNode> decisionOwners = cluster.getDecisionOwners(id);
+    writer.crash();
+    decisionOwners.forEach(SimulatedNode::crash);
+    outcomes.remove();
+
+    Map<String, VersionedValue> records = new HashMap<>(exportRecords(PARTIAL));
+
+    assertThat(records).hasSizeGreaterThan(KEYS.size() * 3 / 4);
+    assertThat(summaries.get(0).missingShards())
+        .anyMatch(range -> range.length() == Shards.MAX_DEPTH);
+    decisionOwners.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(90));
+    records.putAll(exportChanges());
+    assertThat(records.values())
+        .hasSameSizeAs(KEYS)
+        .extracting(VersionedValue::getString)
+        .containsOnly("1");
   }
 
   @Test
@@ -104,7 +139,7 @@ class ExportOptionsTest {
 
   private boolean isInMissingShard(String key) {
     long position = Keys.computePosition(Keys.encodeKey(key));
-    String digits = Shards.formatPrefix(Shards.getShardAt(position, /* depth= */ 16));
+    String digits = Shards.formatPrefix(Shards.getShardAt(position, Shards.MAX_DEPTH));
     return summaries.get(0).missingShards().stream().anyMatch(digits::startsWith);
   }
 
