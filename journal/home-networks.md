@@ -28,9 +28,10 @@ a wrong one is no worse than none.
 only UPnP and needs its own HTTP transport. The library's network thread died when the laptop's
 address changed, and no later discovery sent anything; each discovery now has new threads.
 
-`release/check_home_network.py`, one run: all nine nodes owned shards 40 s after the start, and 12 to
-26 s after each change of address. All 97 bookings committed, half of them over IPv6 only. In an
-earlier run, finding a restarted UPnP router again took 52 s.
+`release/check_home_network.py`, two runs: all nine nodes owned shards 40 and 46 s after the start, and
+12 to 33 s after each change of address. All 219 bookings committed, half of them over IPv6 only. In an
+earlier run, finding a restarted UPnP router again took 52 s. A node whose running router changed its
+address kept both shards, but needed 11 and about 22 s to notice; why it took that long is unknown.
 
 ## Yielding to other traffic
 
