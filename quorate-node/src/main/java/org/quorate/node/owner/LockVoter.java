@@ -250,6 +250,7 @@ final class LockVoter {
           .setMaxTimestamp(
               Longs.max(
                   lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
+          .setUnconditional(entry.getUnconditional())
           .setReady(lock.getReady() || entry.getReady());
     }
     return lock;

@@ -125,6 +125,7 @@ final class ReadService {
         .setVoter(role.getVoter())
         .setRecord(row.getRecord())
         .setIncomplete(true)
+        .setLatestWriter(findLatestWriter(row))
         .setHoldingLock(Records.describeLock(locks.get(0)))
         .build();
   }
@@ -150,6 +151,18 @@ final class ReadService {
       }
     }
     return latest;
+  }
+
+  private static long findLatestWriter(LiveRow row) {
+    long writer = row.getRecord().getWriter();
+    long timestamp = row.getRecord().getTimestamp();
+    for (Lock lock : row.getLocks()) {
+      if (lock.getMaxTimestamp() > timestamp) {
+        timestamp = lock.getMaxTimestamp();
+        writer = lock.getUnconditional() ? lock.getAttemptId() : 0;
+      }
+    }
+    return writer;
   }
 
   private ReadReply.Entry createAnswer(
@@ -184,6 +197,7 @@ final class ReadService {
         .setVoter(role.getVoter())
         .setRecord(Record.newBuilder().setKey(row.getKey()))
         .setLatestTimestamp(latest)
+        .setLatestWriter(findLatestWriter(row))
         .setIncomplete(true)
         .build();
   }

@@ -32,10 +32,16 @@ import org.quorate.protocol.wire.Record;
  * repeats if one has. See journal/read-order.md.
  */
 final class OrderedRead {
+  /**
+   * A restart at the first sign of a writer overlaps the wait for its outcome; a validation cannot.
+   */
+  private static final int MAX_RESTART_COUNT = 2;
 
   /** An attempt starts up to 2 round trips ahead, and the barrier takes half of one to arrive. */
   private static final double BARRIER_LEAD_ROUND_TRIP_COUNT = 2.5;
 
+  private static final int MAX_RETRIES_WITHOUT_BARRIER = 3;
+  private static final int BUSY_KEY_COMMIT_COUNT = 8;
   private static final int BARRIER_LEASE_ROUND_TRIP_COUNT = 6;
 
   private final PeerContext context;
@@ -47,11 +53,14 @@ final class OrderedRead {
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
 
   private Map<ByteString, Record> previousRecords = ImmutableMap.of();
+
+  /** The first result of this read, or the last one of the previous read. */
+  private Map<ByteString, Record> baseRecords = ImmutableMap.of();
+
   private @Nullable ValidationRound validation;
   private Timer retryTimer = Timer.NONE;
 
-  /** Set once this read has seen two changes. It then asks the owners to defer writers. */
-  private boolean isContended;
+  private int retryCount;
 
   private BarrierRequest barrier = BarrierRequest.getDefaultInstance();
   private long barrierExpiryMillis = Long.MIN_VALUE;
@@ -69,7 +78,8 @@ final class OrderedRead {
 
   /** Starts the read. Overloaded owners may reject it unless {@code sheddingRank} is exempt. */
   void start(int sheddingRank) {
-    isContended = false;
+    retryCount = 0;
+    baseRecords = previousRecords;
     startRead(sheddingRank, /* minTimestamp= */ 0);
   }
 
@@ -99,7 +109,7 @@ final class OrderedRead {
   private void startRead(int sheddingRank, long minTimestamp) {
     requiredVersions.clear();
     read.setSheddingRank(sheddingRank);
-    read.start(minTimestamp);
+    read.start(minTimestamp, keys.size() > 1 ? MAX_RESTART_COUNT : 0);
   }
 
   private void handleRecords(@Nullable Map<ByteString, Record> records) {
@@ -115,8 +125,7 @@ final class OrderedRead {
           }
         });
     previousRecords = records;
-    if (recentKeys.size() > 1 && !isContended) {
-      isContended = true;
+    if (retryCount == 0 && recentKeys.size() > 1 && needsBarrier()) {
       requestBarrier();
     }
     // The commits of one key are ordered by their versions already.
@@ -131,9 +140,7 @@ final class OrderedRead {
   }
 
   private void finishIfCurrent(Map<ByteString, Record> records) {
-    if (Iterables.any(
-        records.values(),
-        record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L))) {
+    if (isOvertaken(records)) {
       retryRead(read.getTimestamp());
     } else {
       finish(records);
@@ -143,17 +150,42 @@ final class OrderedRead {
   private void retryRead(long minTimestamp) {
     context.countEvent("read_retries");
     long delayMillis = 0;
-    if (isContended) {
+    if (needsBarrier()) {
       requestBarrier();
       // The keys keep changing until the timestamps of new attempts reach the barrier.
       delayMillis =
           (barrier.getTimestamp() - Math.max(minTimestamp, context.clock().getTimestamp())) / 1_000;
     }
-    isContended = true;
+    if (baseRecords.isEmpty()) {
+      baseRecords = previousRecords;
+    }
+    retryCount++;
     retryTimer =
         context.schedule(
             Longs.constrainToRange(delayMillis, 0, context.getSlowRoundTripMillis()),
             () -> startRead(SheddingRanks.EXEMPT, minTimestamp));
+  }
+
+  /**
+   * A barrier delays writers, so it is the last resort. A sole busy key gets none for the sake of a
+   * validation, because it needs no validation itself.
+   */
+  private boolean needsBarrier() {
+    int busyKeyCount = 0;
+    for (Record base : baseRecords.values()) {
+      long commitCount =
+          previousRecords.getOrDefault(base.getKey(), base).getVersion() - base.getVersion();
+      busyKeyCount += commitCount >= BUSY_KEY_COMMIT_COUNT ? 1 : 0;
+    }
+    return busyKeyCount > 1
+        || (retryCount >= MAX_RETRIES_WITHOUT_BARRIER
+            && (busyKeyCount == 0 || isOvertaken(previousRecords)));
+  }
+
+  private boolean isOvertaken(Map<ByteString, Record> records) {
+    return Iterables.any(
+        records.values(),
+        record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L));
   }
 
   /** The barrier lies above the timestamps of the attempts in flight, so that those can finish. */
@@ -218,12 +250,13 @@ final class OrderedRead {
 
     @Override
     protected void handleReply(Peer sender, Message message) {
+      read.addWriters(message.getReadReply());
       for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
         addReply(
             getTarget(entry.getRecord().getKey()), entry.getVoter(), entry.getLatestTimestamp());
         latestTimestamp = Math.max(latestTimestamp, entry.getLatestTimestamp());
       }
-      if (!isComplete()) {
+      if (!isComplete() && latestTimestamp <= read.getTimestamp()) {
         return;
       }
       close();

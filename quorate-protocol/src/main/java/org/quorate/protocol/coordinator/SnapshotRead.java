@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -41,6 +43,7 @@ import org.quorate.protocol.wire.Repair;
  */
 public final class SnapshotRead {
   private static final int EXPECTED_ENTRY_BYTES = 400;
+  private static final int MAX_WRITER_COUNT = 256;
 
   private final PeerContext context;
   private final Collection<ByteString> keys;
@@ -57,6 +60,13 @@ public final class SnapshotRead {
 
   private @Nullable Round round;
   private VersionAges ages;
+
+  /** The recent attempts that replies have shown to be committed or unconditionally proposed. */
+  private final Set<Long> knownWriters =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_WRITER_COUNT));
+
+  private Set<Long> writersKnownAtStart = ImmutableSet.of();
+  private int remainingRestartCount;
 
   /** True if repairs carry even large values, because this peer is an owner that folds updates. */
   private boolean isFold;
@@ -91,11 +101,16 @@ public final class SnapshotRead {
 
   /** Starts a read that reflects every commit acknowledged so far. */
   public void start() {
-    start(/* minTimestamp= */ 0);
+    start(/* minTimestamp= */ 0, /* maxRestartCount= */ 0);
   }
 
-  /** Starts such a read at {@code minTimestamp} or later. */
-  void start(long minTimestamp) {
+  /**
+   * Starts such a read at {@code minTimestamp} or later. It starts over when it learns of a recent
+   * writer, up to {@code maxRestartCount} times, so that the writer {@link #precedesStart}.
+   */
+  void start(long minTimestamp, int maxRestartCount) {
+    remainingRestartCount = maxRestartCount;
+    writersKnownAtStart = ImmutableSet.copyOf(knownWriters);
     ages = new VersionAges(context);
     for (ByteString key : keys) {
       freshnessTallies.put(key, new QuorumTally<>(timestamp -> true));
@@ -119,9 +134,21 @@ public final class SnapshotRead {
     round.start();
   }
 
-  /** Returns whether {@code record} is known to have been committed before this read began. */
+  /** Returns whether {@code record} can follow no commit that ended after this read began. */
   boolean precedesStart(Record record) {
-    return ages.precedesStart(record);
+    return ages.precedesStart(record) || writersKnownAtStart.contains(record.getWriter());
+  }
+
+  /** Notes the recent writers that {@code reply} names, and returns whether one is new. */
+  boolean addWriters(ReadReply reply) {
+    boolean hasNewWriter = false;
+    for (ReadReply.Entry entry : reply.getEntriesList()) {
+      long writer = entry.getIncomplete() ? entry.getLatestWriter() : entry.getRecord().getWriter();
+      if (writer != 0 && (entry.getIncomplete() || !precedesStart(entry.getRecord()))) {
+        hasNewWriter |= knownWriters.add(writer);
+      }
+    }
+    return hasNewWriter;
   }
 
   /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
@@ -183,6 +210,15 @@ public final class SnapshotRead {
       ReadReply reply = message.getReadReply();
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
       ages.addReply(reply);
+      // A reply without the time is large, and a validation costs less than its repetition.
+      if (addWriters(reply) && remainingRestartCount > 0 && reply.getNetworkTimeMillis() != 0) {
+        long minTimestamp = timestamp;
+        for (ReadReply.Entry entry : reply.getEntriesList()) {
+          minTimestamp = Math.max(minTimestamp, entry.getLatestTimestamp());
+        }
+        SnapshotRead.this.start(minTimestamp, remainingRestartCount - 1);
+        return;
+      }
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         if (entry.getOmittedValueBytes() > maxValueBytes) {
           finish(ImmutableMap.of());

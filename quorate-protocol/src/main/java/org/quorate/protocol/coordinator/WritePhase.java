@@ -125,7 +125,9 @@ final class WritePhase {
 
     @Override
     protected LockRequest.Entry.Builder createEntry(ByteString key) {
-      return writeSet.getEntry(key).toBuilder().setReady(isConfirmation() && appends.isReady(key));
+      return writeSet.getEntry(key).toBuilder()
+          .setUnconditional(!writeSet.hasConditions())
+          .setReady(isConfirmation() && appends.isReady(key));
     }
 
     @Override

@@ -37,8 +37,7 @@ public final class PeerDriver implements Callable<Integer> {
 
   private enum Peer {
     ETCD,
-    POSTGRESQL,
-    ZOOKEEPER
+    POSTGRESQL
   }
 
   private enum ReadMode {
@@ -142,7 +141,7 @@ public final class PeerDriver implements Callable<Integer> {
     InetAddress memberHost = getMemberHosts().getAddress(memberIndex);
     return switch (peer) {
       case POSTGRESQL -> new PostgresConnection(clientHost, memberHost);
-      case ZOOKEEPER -> new ZooKeeperConnection(clientHost, memberHost);
+      
       case ETCD ->
           new EtcdConnection(
               new EtcdCluster(getMemberHosts(), getClientHosts(), leaderIndex),

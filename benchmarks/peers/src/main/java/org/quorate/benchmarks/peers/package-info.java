@@ -1,5 +1,5 @@
 /**
- * Runs the booking workload on PostgreSQL, etcd or ZooKeeper. The {@code compare} script starts the
+ * Runs the booking workload on PostgreSQL or etcd. The {@code compare} script starts the
  * members.
  */
 @NullMarked
