@@ -27,7 +27,7 @@ public final class BackgroundBudget {
   static final int MAINTENANCE = MOVE + 1;
 
   /** Waiting this long is worth one level of priority, so that no page starves. */
-  private static final long PRIORITY_STEP_MILLIS = 1_000;
+  private static final long PRIORITY_STEP_MILLIS = 5_000;
 
   private static final long MAX_PAUSE_MILLIS = 500;
 

@@ -21,6 +21,7 @@ import org.quorate.protocol.wire.RoleState;
 /** Serves this node's rows to peers that copy or reconcile a shard. */
 final class CopyServer {
   static final int PAGE_BYTES = 256 * 1024;
+  static final int SMALL_REPLY_BYTES = 4_096;
   static final int MAX_PROBE_COUNT = 64;
 
   private static final int MAX_RECENT_REQUEST_COUNT = 256;
@@ -172,7 +173,7 @@ final class CopyServer {
 
   private void sendReply(Peer sender, Message request, Message.Builder reply) {
     Message built = reply.setRequestId(request.getRequestId()).build();
-    if (built.getSerializedSize() > 4_096) {
+    if (built.getSerializedSize() > SMALL_REPLY_BYTES) {
       largeReplyMillis.put(request.getRequestId(), context.getMonotonicMillis());
     }
     context.peer().environment().network().send(sender, built);

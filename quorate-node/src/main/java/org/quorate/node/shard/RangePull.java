@@ -35,7 +35,7 @@ final class RangePull {
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
   private static final int MAX_WINDOW_PAGE_COUNT = 16;
 
-  /** A page that takes longer than this halves the window, so that none reaches its timeout. */
+  /** A page that is merged later than this halves the window, which keeps the queues short. */
   private static final long SLOW_PAGE_MILLIS = 5_000;
 
   private final ShardContext context;
@@ -177,18 +177,23 @@ final class RangePull {
     if (cursor == null) {
       cursor = latestCursor;
     }
+
+    reply.getPartsList().forEach(part -> Region.decode(part.getRegion()));
+    if (reply.getSerializedSize() <= CopyServer.SMALL_REPLY_BYTES) {
+      mergePage(page, sentMillis, reply);
+    } else {
+      context.budget().submitTask(reply.getPriority(), () -> mergePage(page, sentMillis, reply));
+    }
+  }
+
+  private void mergePage(List<Range> page, long sentMillis, RangeReply reply) {
+    if (isClosed) {
+      return;
+    }
     windowPageCount =
         context.getMonotonicMillis() - sentMillis > SLOW_PAGE_MILLIS
             ? Math.max(1, windowPageCount / 2)
             : Math.min(MAX_WINDOW_PAGE_COUNT, windowPageCount + 2);
-    reply.getPartsList().forEach(part -> Region.decode(part.getRegion()));
-    context.budget().submitTask(reply.getPriority(), () -> mergePage(page, reply));
-  }
-
-  private void mergePage(List<Range> page, RangeReply reply) {
-    if (isClosed) {
-      return;
-    }
     int mergedCount = 0;
     for (Record record : reply.getRecordsList()) {
       if (!context.isDeletedReceipt(record.getKey()) && context.rows().mergeRecord(record)) {

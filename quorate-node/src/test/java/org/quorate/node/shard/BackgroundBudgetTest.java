@@ -57,11 +57,11 @@ class BackgroundBudgetTest implements Scheduler {
   @Test
   void oldMaintenancePagePrecedesNewRepairPage() {
     submitPage("maintenance", BackgroundBudget.MAINTENANCE);
-    nowMillis = 5_000;
+    nowMillis = 25_000;
     submitPage("repair", BackgroundBudget.REPAIR);
     runTimers();
 
-    assertThat(starts).containsExactly("maintenance 5000", "repair 5040");
+    assertThat(starts).containsExactly("maintenance 25000", "repair 25040");
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -230,7 +231,15 @@ public final class BenchmarkRun {
             });
     results.getMeasurements().addCount("aged_outcomes", rowCount);
     LOGGER.info("Restarted the nodes with {} outcomes", rowCount);
-    testbed.waitUntilReady();
+    // A move of an aged shard takes minutes, and may continue during the measurement.
+    loops.runOnFirstLoop(
+        () ->
+            observer.pollStatuses(
+                polled ->
+                    isComplete(polled)
+                        && polled.stream().allMatch(status -> status.getNode().getEligible()),
+                RESTART_TIMEOUT));
+    loops.runOnFirstLoop(() -> observer.measureRepairMillis(Set.of()));
     waitForShares("restarted");
   }
 

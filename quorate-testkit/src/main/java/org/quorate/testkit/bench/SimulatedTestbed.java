@@ -271,7 +271,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
     }
     cluster.runFor(Duration.ofMillis(100));
     nodes.forEach(SimulatedNode::restart);
-    cluster.runFor(Duration.ofMillis(cluster.getSettings().genesis().getEligibilityMillis()));
+
     return rowCount;
   }
 

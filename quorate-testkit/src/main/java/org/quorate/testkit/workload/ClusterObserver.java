@@ -121,7 +121,7 @@ public final class ClusterObserver {
   }
 
   /** Returns the time until the running nodes' shards have all their owners, and no victim. */
-  CompletableFuture<Integer> measureRepairMillis(Set<Peer> victims) {
+  public CompletableFuture<Integer> measureRepairMillis(Set<Peer> victims) {
     return measureMillisUntil(role -> isRepaired(role, victims), MAX_REPAIR_TIME);
   }
 
