@@ -93,7 +93,6 @@ final class Attempt implements RegisterCall.Listener {
   /** The lowest commit timestamp that the requests sent and the grants counted permit. */
   private long minTimestamp;
 
-  private int progressCount;
   private boolean hasReceiptLock;
   private boolean mayQueue;
   private boolean hasWaited;
@@ -656,12 +655,12 @@ final class Attempt implements RegisterCall.Listener {
             .setLearner(getLearner());
     for (Peer owner : findLockOwners(receiptKey)) {
       // R11: an owner whose grant is late may be behind.
-      if (voters.contains(owner)
-          || (progressCount < 2 && !context.requester().hasRecentOverload())) {
+      if (liveDecisionOwners.size() >= Shards.getQuorumSize(findOwners(receiptKey).size())
+          || voters.contains(owner)
+          || !context.requester().hasRecentOverload()) {
         context.send(owner, Message.newBuilder().setProgress(progress));
       }
     }
-    progressCount++;
     scheduleProgress();
   }
 

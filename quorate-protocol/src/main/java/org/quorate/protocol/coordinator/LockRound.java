@@ -123,6 +123,11 @@ abstract class LockRound extends QuorumCall<Vote> {
           && tally.hasQuorum(vote -> true)
           && !tally.hasQuorum(vote -> !isRefusal(vote))) {
         abandonRefused(refusals.get(0));
+      } else if (tally.countReplies(LockRound::isLagging) > 0
+          && tally.hasQuorum(vote -> true)
+          && !tally.hasQuorum(vote -> !isLagging(vote) && !isRefusal(vote))) {
+        // The expected version may not exist. If it does, a snapshot brings it to these owners.
+        attempt.abandon(new AttemptFailure(Kind.CHECK_FAILED, target.getKey()));
       } else if (isLongWait) {
         handleLongWait(target);
       }
@@ -170,6 +175,10 @@ abstract class LockRound extends QuorumCall<Vote> {
         context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS;
     long remainingMillis = attempt.getPlan().expiresAtMillis() - context.clock().getMillis();
     return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
+  }
+
+  private static boolean isLagging(Vote vote) {
+    return vote.getKind() == Vote.Kind.LAGGING;
   }
 
   private static boolean isWaiting(Vote vote) {

@@ -27,6 +27,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   private final OutcomeRequest request;
   private final OutcomeProof proof;
   private final Consumer<AttemptOutcome> callback;
+  private Runnable onWriteSeen = () -> {};
 
   /** Creates a query that sends {@code request} to the decision owners. */
   public OutcomeQuery(
@@ -87,6 +88,11 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
         owner -> context.environment().network().send(owner, message, EXPECTED_REPLY_BYTES));
   }
 
+  /** Runs {@code listener} at each reply which shows that the attempt has sent its changes. */
+  void setWriteListener(Runnable listener) {
+    onWriteSeen = listener;
+  }
+
   @Override
   protected Message.Builder buildRequest(List<Target<RegisterReply>> owned) {
     return Message.newBuilder()
@@ -110,6 +116,10 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
       proof.addRegisterReply(evidence);
     }
     reply.getVotes().getVotesList().forEach(proof::addVote);
+    if (reply.hasVotes()
+        || Records.isCommit(reply.getRegisterReply().getRegister().getAccepted())) {
+      onWriteSeen.run();
+    }
     Decision decision = proof.findDecision();
     if (decision != null) {
       finish(Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision));

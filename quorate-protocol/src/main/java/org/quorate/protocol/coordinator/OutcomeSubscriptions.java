@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -17,6 +18,7 @@ final class OutcomeSubscriptions {
 
   private final PeerContext context;
   private final Runnable onDecision;
+  private LongConsumer onWriteSeen = attemptId -> {};
   private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>(2);
   private final Map<Long, Decision> decisionsByAttempt = new HashMap<>(2);
 
@@ -30,6 +32,11 @@ final class OutcomeSubscriptions {
     return lock.getCommitTimestamp() != 0
         ? Records.createCommit(lock.getCommitTimestamp())
         : decisionsByAttempt.get(lock.getAttemptId());
+  }
+
+  /** See {@link OutcomeQuery#setWriteListener}; {@code listener} gets the attempt's ID. */
+  void setWriteListener(LongConsumer listener) {
+    onWriteSeen = listener;
   }
 
   boolean isEmpty() {
@@ -54,6 +61,7 @@ final class OutcomeSubscriptions {
                 .build(),
             this::handleOutcome);
     queriesByAttempt.put(lock.getAttemptId(), query);
+    query.setWriteListener(() -> onWriteSeen.accept(lock.getAttemptId()));
     query.start();
     if (context.getCopyCount() > 1) {
       query.sendDuplicates();

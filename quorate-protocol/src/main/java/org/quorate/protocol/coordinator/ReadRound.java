@@ -62,6 +62,12 @@ final class ReadRound extends LockRound {
     this.valueKeys = valueKeys;
     this.callback = callback;
     this.predecessors = new OutcomeSubscriptions(context, this::evaluateVotes);
+    predecessors.setWriteListener(
+        attemptId -> {
+          if (checkedWriters.add(attemptId)) {
+            restartCheck();
+          }
+        });
     this.downloads = new ValueDownloads(context, this::evaluateVotes);
     for (ByteString key : keys) {
       KeyGrants grants = new KeyGrants(key, predecessors);
@@ -194,6 +200,9 @@ final class ReadRound extends LockRound {
       context.countEvent("lock_checks");
       check = new LockCheck(attempt, this::evaluateVotes);
       check.start();
+      if (hasWaited() && context.getCopyCount() > 1) {
+        check.sendDuplicates();
+      }
     }
   }
 

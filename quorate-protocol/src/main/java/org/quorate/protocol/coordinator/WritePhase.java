@@ -137,7 +137,7 @@ final class WritePhase {
 
     @Override
     protected void observeVote(Peer sender, Vote vote, long networkMillis) {
-      mayFail |= isRefusal(vote) || vote.getKind() == Vote.Kind.WAITING;
+      mayFail |= !isGrant(vote);
     }
 
     @Override

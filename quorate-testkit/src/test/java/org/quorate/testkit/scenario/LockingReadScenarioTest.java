@@ -107,6 +107,78 @@ class LockingReadScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void expectedVersionThatDoesNotExistIsConflict() {
+    startCluster(3);
+
+    assertRefused(
+        startCommit(TransactionRequest.newBuilder().expect(KEY, 7).put(KEY, "9").build()),
+        RefusalReason.CONFLICT);
+
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void ownersThatGrantAfterTheQuorumGetProgressMessagesToo() {
+    startCluster(7);
+    SimulatedClient client = addClient();
+    List<Envelope> promises = watchMessages(Messages.UNASKED_PROMISE);
+
+    startTransaction(
+        client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}));
+    runSeconds(2);
+
+    assertThat(promises).isEmpty();
+    assertThat(getCount(client, "attempts_released")).isOne();
+  }
+
+  @Test
+  void commitAfterAbandonedReadLockIsAboveItsReadBound() {
+    startCluster(3);
+    SimulatedClient reader = addClient();
+    TransactionId id = reader.createTransactionId();
+    advanceNetworkTime(reader, 60_000);
+    List<Envelope> requests = watchMessages(LOCK_REQUEST.and(matchSenders(reader)));
+    assertRefused(
+        startTransaction(
+            reader,
+            id,
+            transaction ->
+                transaction.read(List.of(KEY), records -> transaction.cancel(), () -> {})),
+        RefusalReason.ABORTED);
+
+    assertCommitted(startIncrement(addClient()));
+
+    verifyRecord(2, "11");
+    assertThat(getStoredRecord(nodeA, KEY).getTimestamp())
+        .isGreaterThan(requests.get(0).message().getLockRequest().getReadBound());
+  }
+
+  @Test
+  void slowClientHoldsNoRecordLockWhileItReads() {
+    startCluster(3);
+    SimulatedClient slow = cluster.addClient();
+    SimulatedClient rival = addClient();
+    LinkModel links = cluster.getSettings().links();
+    cluster
+        .getNetwork()
+        .setLinkModel(
+            (sender, recipient, random) ->
+                links.sampleDelayMicros(sender, recipient, random)
+                    + (sender.equals(slow.getHost()) ? 1_000_000 : 0));
+    for (int index = 0; index < 5; index++) {
+      slow.readSnapshot(List.of(KEY));
+    }
+    Call call = startIncrement(slow);
+    waitUntil(() -> !reads.isEmpty());
+
+    assertThat(countStoredLocks(nodeA, KEY)).isZero();
+    assertCommitted(startIncrement(rival));
+
+    assertCommitted(call);
+    verifyRecord(3, "12");
+  }
+
+  @Test
   void readLockIncludesGuardedUpdatesThatNoOwnerHasFolded() {
     startCluster(3);
     List<SimulatedClient> updaters = addClients(2);
