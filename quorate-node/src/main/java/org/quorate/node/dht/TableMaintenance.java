@@ -19,7 +19,7 @@ import org.quorate.protocol.wire.FindPeersRequest;
  */
 final class TableMaintenance {
   private static final long MIN_EXCHANGE_INTERVAL_MILLIS = 250;
-  private static final long MAX_EXCHANGE_INTERVAL_MILLIS = 12_000;
+  private static final long MAX_EXCHANGE_INTERVAL_MILLIS = 15_000;
   private static final int EXCHANGE_PEER_COUNT = 8;
   private static final long BUCKET_CHECK_INTERVAL_MILLIS = 60_000;
   private static final int MIN_BUCKET_ENTRY_COUNT = 4;

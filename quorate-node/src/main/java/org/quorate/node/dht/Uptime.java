@@ -10,7 +10,7 @@ final class Uptime {
   private static final long SLEEP_MILLIS = 10_000;
 
   /** A node that hears from no peer for this long, which is several exchanges, is offline. */
-  private static final long OFFLINE_MILLIS = 45_000;
+  private static final long OFFLINE_MILLIS = 55_000;
 
   private static final int MAX_DELAY_FACTOR = 16;
 

@@ -27,7 +27,7 @@ final class HandoffDriver implements StagingRound.Listener {
   private static final int MOVING_RANK_COUNT = 3;
 
   private static final long RETRY_MILLIS = 2_000;
-  private static final long LOOKUP_INTERVAL_MILLIS = 300_000;
+  private static final long LOOKUP_INTERVAL_MILLIS = 600_000;
 
   /** A move or split waits for an overload to end, but not for good: it may be what ends it. */
   private static final long OVERLOAD_DELAY_MILLIS = 120_000;

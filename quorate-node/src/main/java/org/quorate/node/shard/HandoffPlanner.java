@@ -204,7 +204,7 @@ final class HandoffPlanner {
     return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
         && ((failedMillis < OwnerSelection.GRACE_MILLIS
                 && countReliableOwners() == Shards.OWNER_COUNT - 1)
-            || context.getMonotonicMillis() - quorumLostMillis < OwnerSelection.GRACE_MILLIS / 2);
+            || context.getMonotonicMillis() - quorumLostMillis < OwnerSelection.GRACE_MILLIS);
   }
 
   private int countInShard(List<Candidate> peers) {

@@ -49,7 +49,7 @@ final class OwnerSelection {
   }
 
   /** A failed owner stays this long if the shard can spare it, which covers a restart. */
-  static final long GRACE_MILLIS = 8_000;
+  static final long GRACE_MILLIS = 5_000;
 
   /** Shrinking for one failed owner drops a live one too, so it waits for a short outage to end. */
   private static final long OUTAGE_MILLIS = 120_000;

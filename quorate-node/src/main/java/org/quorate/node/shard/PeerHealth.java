@@ -118,4 +118,8 @@ final class PeerHealth {
   long getUptimeMillis(long tick) {
     return latest.getUptimeSeconds() * 1_000L + (tick - heardTick) * FailureDetector.TICK_MILLIS;
   }
+
+  long getWriteSequence() {
+    return latest.getMark().getSequence();
+  }
 }

@@ -10,9 +10,14 @@ import org.quorate.protocol.runtime.Timer;
 final class Reconciler {
   private static final long MIN_INTERVAL_MILLIS = 20_000;
 
+  /** After this many turns without a write by any co-owner, only one turn in this many is used. */
+  private static final int IDLE_TURN_COUNT = 8;
+
   private final ShardContext context;
   private final Role role;
   private Timer timer;
+  private long sequenceSum;
+  private int idleTurnCount;
 
   Reconciler(ShardContext context, Role role) {
     this.context = context;
@@ -38,7 +43,8 @@ final class Reconciler {
     if (others.isEmpty()) {
       return;
     }
-    if (role.missingOutcomes != null
+    if (pollIdleTurn()
+        || role.missingOutcomes != null
         || context.store().isBacklogged()
         || context.peer().environment().load().isOverloaded()) {
       timer = schedulePull();
@@ -58,5 +64,16 @@ final class Reconciler {
           context.peer().countEvent("reconciliations");
           timer = schedulePull();
         });
+  }
+
+  /** Counts a turn, and returns whether it is skipped because no co-owner has written for long. */
+  private boolean pollIdleTurn() {
+    long sum = 0;
+    for (Role.OwnerView view : role.views) {
+      sum += view.health.getWriteSequence();
+    }
+    idleTurnCount = sum == sequenceSum ? idleTurnCount + 1 : 0;
+    sequenceSum = sum;
+    return idleTurnCount > IDLE_TURN_COUNT && idleTurnCount % IDLE_TURN_COUNT != 0;
   }
 }

@@ -8,12 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.testkit.profile.Profile;
 import org.quorate.testkit.profile.Profiles;
 import org.quorate.testkit.profile.SessionProfile;
 
+@Tag("slow")
 class SessionRunTest {
   @Test
   void keepsQuorumsAndCommitsThroughAnHourOfSessions() {

@@ -89,7 +89,7 @@ class FailureDetectorScenarioTest extends Scenario {
     } else {
       nodeB.pause();
     }
-    runSeconds(11);
+    runSeconds(9);
     if (crashes) {
       nodeB.start();
     } else {
