@@ -17,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 import org.slf4j.Logger;
@@ -30,11 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class StatusCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusCollector.class);
   private static final int MAX_PARALLEL_REQUEST_COUNT = 64;
-  private static final long MAX_REQUEST_TIMEOUT_MILLIS = 3_000;
+  private static final long REQUEST_TIMEOUT_MILLIS = 3_000;
 
   private final ClientSession session;
-  private final Scheduler scheduler;
-  private final long deadlineMillis;
+  private final Timer deadline;
   private final Consumer<NetworkStatus> callback;
   private final Set<Peer> knownPeers = new HashSet<>();
   private final Queue<Peer> queuedPeers = new ArrayDeque<>();
@@ -43,6 +43,7 @@ public final class StatusCollector {
   private final List<NodeStatus> unreachableNodes = new ArrayList<>();
   private final Set<ShardRoute> recheckedRoutes = new HashSet<>();
   private int pendingRequestCount;
+  private boolean isFinished;
 
   private StatusCollector(
       ClientSession session,
@@ -50,9 +51,8 @@ public final class StatusCollector {
       long timeoutMillis,
       Consumer<NetworkStatus> callback) {
     this.session = session;
-    this.scheduler = scheduler;
-    this.deadlineMillis = scheduler.getMonotonicMillis() + timeoutMillis;
     this.callback = callback;
+    this.deadline = scheduler.schedule(timeoutMillis, this::reportStatus);
   }
 
   /**
@@ -73,6 +73,9 @@ public final class StatusCollector {
   }
 
   private void startRound(List<Peer> additionalPeers) {
+    if (isFinished) {
+      return;
+    }
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
     for (ShardRoute route : shardMap.getLeafRoutes()) {
       route.owners().forEach(this::enqueuePeer);
@@ -86,8 +89,16 @@ public final class StatusCollector {
     }
     sendRequests();
     if (pendingRequestCount == 0) {
-      callback.accept(shardMap.computeStatus(reachableNodes, unreachableNodes));
+      reportStatus();
     }
+  }
+
+  private void reportStatus() {
+    isFinished = true;
+    deadline.cancel();
+    queuedPeers.clear();
+    ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
+    callback.accept(shardMap.computeStatus(reachableNodes, unreachableNodes));
   }
 
   /** A handoff may have ended since the owners answered, so they are asked once more. */
@@ -110,17 +121,16 @@ public final class StatusCollector {
   }
 
   private void sendRequests() {
-    long timeoutMillis =
-        Math.min(MAX_REQUEST_TIMEOUT_MILLIS, deadlineMillis - scheduler.getMonotonicMillis());
-    while (timeoutMillis > 0
-        && pendingRequestCount < MAX_PARALLEL_REQUEST_COUNT
-        && !queuedPeers.isEmpty()) {
+    while (pendingRequestCount < MAX_PARALLEL_REQUEST_COUNT && !queuedPeers.isEmpty()) {
       pendingRequestCount++;
-      session.fetchStatus(queuedPeers.remove(), timeoutMillis, this::handleReply);
+      session.fetchStatus(queuedPeers.remove(), REQUEST_TIMEOUT_MILLIS, this::handleReply);
     }
   }
 
   private void handleReply(@Nullable StatusReply reply) {
+    if (isFinished) {
+      return;
+    }
     pendingRequestCount--;
     if (reply != null) {
       addReply(reply);
