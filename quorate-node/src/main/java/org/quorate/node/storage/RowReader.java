@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.storage.BlockIndex.Block;
 import org.quorate.node.storage.BlockPage.Cell;
 import org.quorate.node.storage.SqliteEngine.Connection;
 
@@ -25,6 +26,10 @@ final class RowReader {
   private final Path file;
   private final Supplier<BlockIndex> latestIndex;
   private BlockIndex index;
+
+  // The block of the last read. A copy looks up many ascending keys in one block.
+  private @Nullable Block lastBlock;
+  private byte @Nullable [] lastContent;
 
   /** Creates a reader; {@code latestIndex} changes before a checkpoint commits. */
   RowReader(Connection connection, Path file, Supplier<BlockIndex> latestIndex) throws IOException {
@@ -86,6 +91,15 @@ final class RowReader {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A rewritten page always gets a new instance.
+  private byte @Nullable [] readBlock(Block block, int[] checksums) throws IOException {
+    if (block != lastBlock || lastContent == null) {
+      lastContent = pages.readVerifiedPage(block.pageId(), checksums);
+      lastBlock = block;
+    }
+    return lastContent;
+  }
+
   /** Returns null, or the first unvisited key if a page fails its checksum. */
   private byte @Nullable [] scanBlocks(
       BlockIndex blocks, byte[] start, byte[] end, Predicate<Entry> visitor) throws IOException {
@@ -93,8 +107,7 @@ final class RowReader {
     for (int blockIndex = Math.max(0, blocks.findBlockIndex(start));
         blockIndex < blocks.blocks.size() && BlockPage.KEY_ORDER.compare(nextKey, end) < 0;
         blockIndex++) {
-      byte[] content =
-          pages.readVerifiedPage(blocks.blocks.get(blockIndex).pageId(), blocks.checksums);
+      byte[] content = readBlock(blocks.blocks.get(blockIndex), blocks.checksums);
       if (content == null) {
         return nextKey;
       }
