@@ -48,3 +48,29 @@ intersect. Durability needs more: predecessors count only complete owners before
 because they also delete when they see a later epoch, an incomplete owner does not vote on successors.
 The deferral is offered only where the continuing owners are a majority, so old IDs stay available.
 The second copy reuses the first one's rule and code.
+
+## Measurements
+
+Seven node processes and the clients on 8 cores, on loopback; 1,500,000 records of 256 bytes in 8 shards;
+100 bookings/s of 2 to 8 records. A restart is a SIGKILL and a start 10 s later, and a sleep is 20 s of
+SIGSTOP. One run of each row. The stores of 0.1.0 were migrated in place for the later rows.
+
+| Build | Event | Failed bookings | p99, s | All shards at target after |
+|---|---|---|---|---|
+| 0.1.0 | Restart | 7,758 of 12,054 | none | not within 113 s and 703 CPU-seconds |
+| Digest tree | Restart | 0 of 7,045 | 0.05 | 13 s and 40 CPU-seconds, of which the load takes 30 |
+| | Sleep | 0 of 5,967 | 0.04 | 8 s |
+| The same with locking reads, and 4,000,000 outcomes | Restart | 0 of 4,823 | 0.12 | 15 s |
+| | Sleep | 0 of 4,452 | 0.05 | at the first check, after 3 s |
+| | An eighth node joins | 0 of 17,041 | 0.09 | not within 170 s; it served 3 shards |
+
+A first copy is limited by the new owner's event loop, at about 5 MB/s on a busy machine. Its profile is
+flat: 55% merging, half of that the check of each row against the store, and 22% decryption. Keeping the
+last block read aims at that check; its gain was not measured by itself. One shard's 500,000 old outcomes
+took 24 s.
+
+## Left open
+
+An owner that reports its locks as settled, then loses the applied row to damage and gets back only a
+co-owner's lock, still counts in that sweep. A loss needs those locks to stay unresolved until the
+decision record is deleted, a week after the commit. No model covers damage and retention together.

@@ -67,4 +67,27 @@ log and in the status.
 300,000 outcomes written in time order, 250 for each checkpoint, 6,000 in each period, with
 fingerprints: **38.8 bytes** of `rows.db` each.
 
+On one real node after 60,000 commits of 2 to 8 keys, `rows.db` had 149 bytes an outcome in 0.1.0 and
+**38.7** now. A store of 1,500,000 records went from 730 MiB, redo log included, to 494.
+
+`StorageBenchmark`, 35,000 rows, C1, a heap of 1 GB, three alternating runs:
+
+| Load | Format | CPU a booking, us | Disk KB a booking |
+|---|---|---|---|
+| 150/s, 1 key | 1 | 946, 910, 915 | 9.8 |
+| | 2 | 812, 835, 817 | 8.1 |
+| 3,000/s, 6 keys | 1 | 203, 203, 211 | 10.4 |
+| | 2 | 218, 245, 222 | 8.3 |
+
+So the store costs 11% less at a node's usual load and 11% more at a high one. The overlay's cap fell
+from 64 to 16 MiB and the read cache with it, which is the suspected cause and was not isolated. With
+2,000,000 rows and uniform keys at 3,000/s, format 1 took 341 us and 22 KB, and format 2 479 us and
+43 KB, in one run each and the second on busier cores.
+
+The first run wrote 70 KB a booking. Preallocating 256 KiB with one write apparently made Linux cache a
+large folio, which each sync dirtied whole; writing the zeros 4 KiB at a time gave 8 KB.
+
+Of 1,000 flipped bytes in `rows.db`, mostly aimed at headers and the schema, 536 lost nothing, 325 lost
+ranges and 139 the store. Of 1,000 in the redo log, 993 counted as a rollback and 7 lost nothing. None gave wrong data.
+
 The write-through baseline of [storage.md](storage.md) was removed with format 1; it is in release 0.1.0.
