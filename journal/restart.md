@@ -46,6 +46,11 @@ probe in about 2% of restarts, by calculation.
   is 16 now, at 10 bytes each. It is still a limit.
 - The planner built successors' routes from nothing, which dropped the list: 881 of 1,000 seeds
   stopped their own chain as a fork.
+- A resuming node looked up its route once, with an empty routing table. A random run restored a
+  founder at a new address, where no probe arrived, and it forked. The lookup now repeats.
+- An owner whose rows were being discarded refused its co-owners' merges, and readers' repairs kept
+  refilling those rows after the one deletion pass. Two random runs never resumed. It now reports the
+  rows as lost, and the deletion repeats.
 - Three seeds killed a node before a three-node network had three owners, and then waited for
   service. The run's operator now adds the missing node.
 

@@ -1,13 +1,16 @@
 package org.quorate.testkit.workload;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Scheduler;
@@ -31,6 +34,7 @@ final class OutageDriver {
   private final String name;
   private final PeerSample sample;
   private final List<Integer> victimIndexes = new ArrayList<>();
+  private final Set<Peer> replacedPeers = new HashSet<>();
   private List<ShardRoute> routes = List.of();
 
   OutageDriver(
@@ -83,23 +87,26 @@ final class OutageDriver {
                   .thenCompose(ignored -> endOutage())
                   .thenRun(() -> recordEnd(entry, measurement));
             })
-        .thenCompose(unused -> observer.measureRepairMillis(Set.of()))
+        .thenCompose(unused -> observer.measureRepairMillis(replacedPeers))
         .thenAccept(measurements.getHistogram(name + ".repair")::addLatency);
   }
 
   private void selectVictims(List<StatusReply> statuses, int firstNodeCount) {
-    Set<InetSocketAddress> addresses =
-        statuses.stream()
-            .map(status -> Peer.decode(status.getNode().getPeer()))
-            .filter(peer -> sample.containsPeer(peer.publicKey()))
-            .map(Peer::address)
-            .collect(Collectors.toSet());
+    Map<InetSocketAddress, Peer> peersByAddress =
+        Maps.uniqueIndex(
+            Lists.transform(statuses, status -> Peer.decode(status.getNode().getPeer())),
+            Peer::address);
     nodes
         .getRunningNodes()
         .forEach(
-            (index, peer) -> {
-              if (index < firstNodeCount || addresses.contains(peer.address())) {
+            (index, node) -> {
+              Peer peer = peersByAddress.get(node.address());
+              if (peer != null
+                  && (index < firstNodeCount || sample.containsPeer(peer.publicKey()))) {
                 victimIndexes.add(index);
+                if (outage.kind() == RepairProfile.Kind.REPLACE) {
+                  replacedPeers.add(peer);
+                }
               }
             });
     measurements.addCount(name + ".nodes", victimIndexes.size());
