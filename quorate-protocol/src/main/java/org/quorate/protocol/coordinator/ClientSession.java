@@ -106,6 +106,8 @@ public final class ClientSession implements MessageHandler {
 
   @Override
   public void handleMessage(Peer sender, Message message) {
+    Environment environment = context.environment();
+    environment.load().addSample(sender, environment.network().getQueueDelayMillis());
     context.requester().dispatchReply(sender, message);
   }
 }

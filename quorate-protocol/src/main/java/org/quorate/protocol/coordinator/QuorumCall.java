@@ -47,6 +47,12 @@ public abstract class QuorumCall<T> {
   /** A route whose owners have answered in part is looked up after this long without a quorum. */
   private static final long MIN_DOUBT_MILLIS = 1_500;
 
+  /** A call that waits this long for a lock or a lost shard makes room for other new calls. */
+  private static final long MAX_WINDOW_MILLIS = 500;
+
+  /** A new call that gets no room in the window for this long is refused as overloaded. */
+  private static final long MAX_QUEUED_MILLIS = 3_000;
+
   /** One key of a call. */
   public static final class Target<T> {
     private final ByteString key;
@@ -95,7 +101,7 @@ public abstract class QuorumCall<T> {
   private boolean isShed;
   private boolean isProbing;
   private Timer timer = Timer.NONE;
-  private Timer upload = Timer.NONE;
+  private Timer windowEntry = Timer.NONE;
 
   protected QuorumCall(PeerContext context, Collection<ByteString> keys, Predicate<T> isPositive) {
     this.context = context;
@@ -139,16 +145,18 @@ public abstract class QuorumCall<T> {
     return requestId;
   }
 
-  /** Sends the first requests; those of an upload, once the {@link UploadQueue} has room. */
+  /** Sends the first requests; those of an upload or a new call, once its window has room. */
   public final void start() {
-    if (countUploadBytes() == 0) {
-      sendFirstRequests();
+    Requester requester = context.requester();
+    startMillis = context.getMonotonicMillis();
+    if (countUploadBytes() > 0) {
+      windowEntry = requester.getUploads().submitCall(countUploadBytes(), this::sendFirstRequests);
+    } else if (sheddingRank != SheddingRanks.EXEMPT) {
+      timer = context.schedule(MAX_QUEUED_MILLIS, this::shedCall);
+      windowEntry = requester.getRounds().submitCall(1, this::sendFirstRequests);
     } else {
-      upload =
-          context
-              .requester()
-              .getUploads()
-              .submitUpload(countUploadBytes(), this::sendFirstRequests);
+      windowEntry = requester.getRounds().addRunningCall();
+      sendFirstRequests();
     }
   }
 
@@ -157,7 +165,19 @@ public abstract class QuorumCall<T> {
     return 0;
   }
 
+  /** Makes room for a new call, and reports whether this one has met an overload. */
+  private void leaveWindow(boolean isOverloaded) {
+    if (countUploadBytes() == 0 && windowEntry != Timer.NONE) {
+      if (sendCount > 0) {
+        context.requester().getRounds().adaptLimit(isOverloaded || context.environment().load().isOverloaded());
+      }
+      windowEntry.cancel();
+      windowEntry = Timer.NONE;
+    }
+  }
+
   private void sendFirstRequests() {
+    timer.cancel();
     startMillis = context.getMonotonicMillis();
     progressMillis = startMillis;
     isProbing = sheddingRank != SheddingRanks.EXEMPT && context.requester().hasRecentOverload();
@@ -169,7 +189,7 @@ public abstract class QuorumCall<T> {
     context.schedule(
         1,
         () -> {
-          if (!closed && !context.requester().hasRecentOverload()) {
+          if (!closed && sendCount > 0 && !context.requester().hasRecentOverload()) {
             sendRequests(/* onlyRerouted= */ false);
           }
         });
@@ -178,7 +198,7 @@ public abstract class QuorumCall<T> {
   /** Stops retransmitting and drops further replies. */
   public final void close() {
     closed = true;
-    upload.cancel();
+    windowEntry.cancel();
     timer.cancel();
     context.requester().unregisterHandler(requestId);
   }
@@ -255,6 +275,9 @@ public abstract class QuorumCall<T> {
     }
     if (!hadQuorum && target.tally.hasQuorum()) {
       quorumCount++;
+      if (isComplete()) {
+        leaveWindow(/* isOverloaded= */ sendCount > 1);
+      }
       if (target.route != null) {
         context.routes().clearOutage(target.route.getShard());
       }
@@ -298,6 +321,9 @@ public abstract class QuorumCall<T> {
         context.requester().recordOverload();
         isProbing = true;
       }
+      if (context.getMonotonicMillis() - startMillis >= MAX_WINDOW_MILLIS && !isRejected(/* requiresSustained= */ false)) {
+        leaveWindow(/* isOverloaded= */ false);
+      }
       transmit();
     }
   }
@@ -330,14 +356,18 @@ public abstract class QuorumCall<T> {
       context.requester().recordOverload();
     }
     if (!isShed && isRejected(/* requiresSustained= */ true)) {
-      context.countEvent("calls_shed");
-      isShed = true;
-      long endMillis = startMillis + MIN_SHED_MILLIS + context.drawDelayMillis(MIN_SHED_MILLIS);
-      timer.cancel();
-      timer =
-          context.schedule(
-              Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
+      shedCall();
     }
+  }
+
+  private void shedCall() {
+    context.countEvent("calls_shed");
+    isShed = true;
+    leaveWindow(/* isOverloaded= */ true);
+    long endMillis = startMillis + MIN_SHED_MILLIS + context.drawDelayMillis(MIN_SHED_MILLIS);
+    timer.cancel();
+    timer =
+        context.schedule(Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
   }
 
   private boolean isRejected(boolean requiresSustained) {

@@ -18,11 +18,18 @@ public final class Requester {
   /** A transfer from the peer may be the reply, and extends a timeout by at most this much. */
   private static final long MAX_EXTENSION_MILLIS = 120_000;
 
+  /** More concurrent uploads would evict each other from the owners' memory. */
+  private static final int MAX_UPLOAD_BYTES = 2 << 20;
+
+  private static final int MIN_ROUND_COUNT = 32;
+  private static final int INITIAL_ROUND_COUNT = 256;
+
   /** How long a rejection by an overloaded node counts as recent. */
   private static final long OVERLOAD_MEMORY_MILLIS = 30_000;
 
   private final Environment environment;
-  private final UploadQueue uploads;
+  private final CallWindow uploads;
+  private final CallWindow rounds;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
@@ -31,7 +38,8 @@ public final class Requester {
   /** Creates a requester with no request outstanding. */
   public Requester(Environment environment) {
     this.environment = environment;
-    this.uploads = new UploadQueue(environment.scheduler());
+    this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
+ this.rounds = new CallWindow(environment.scheduler(), MIN_ROUND_COUNT, INITIAL_ROUND_COUNT);
   }
 
   /** Returns the estimate that all of this peer's requests share. */
@@ -44,7 +52,11 @@ public final class Requester {
     return roundTrip.getRetransmitMillis(sendCount) + environment.load().getDelayMillis();
   }
 
-  UploadQueue getUploads() {
+  CallWindow getRounds() {
+    return rounds;
+  }
+
+  CallWindow getUploads() {
     return uploads;
   }
 

@@ -21,6 +21,8 @@ class FloodScenarioTest extends Scenario {
   void refusesFloodingClientOnlyAndFreesItsLocks() {
     startCluster(3);
     SimulatedClient flooder = addClient();
+    // A default client limits itself before it reaches the owners' limit.
+    flooder.execute(() -> flooder.getSession().getCoordinator().exemptFromShedding());
     SimulatedClient other = addClient();
     cluster.getNodes().forEach(node -> node.setSyncLatency(Duration.ofMillis(300)));
     List<Call> flood =
