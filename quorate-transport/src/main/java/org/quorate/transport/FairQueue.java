@@ -21,10 +21,10 @@ public final class FairQueue<T> {
   static final long MAX_WAIT_MILLIS = 1_000;
 
   /**
-   * A co-owner sends as much as many clients. With one datagram a turn, the votes and outcomes of
+   * A co-owner sends as much as many clients. With short turns, the votes and outcomes of
    * admitted calls would wait longest and be dropped first.
    */
-  static final int DATAGRAMS_PER_TURN = 16;
+  static final int DATAGRAMS_PER_TURN = 128;
 
   /** Approximates the heap that a queued datagram uses beyond its length. */
   private static final int ENTRY_HEAP_BYTES = 256;

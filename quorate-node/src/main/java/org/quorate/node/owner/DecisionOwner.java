@@ -147,8 +147,17 @@ final class DecisionOwner {
     }
   }
 
+  /** Like {@link #recordDecision}, but forgets an ID whose only trace here is a shed attempt. */
+  void recordOutcome(LiveRow row, AttemptOutcome outcome) {
+    if (outcome.getShed() && !row.isPending()) {
+      receiptTimers.cancelTimer(row.getKey());
+    } else {
+      recordDecision(row, outcome.getAttemptId(), outcome.getDecision());
+    }
+  }
+
   /** Keeps {@code decision} in the register until the receipt answers for it. */
-  void recordDecision(LiveRow row, long attemptId, Decision decision) {
+  private void recordDecision(LiveRow row, long attemptId, Decision decision) {
     Register register = row.getRegister(attemptId);
     if (row.getRecord().getVersion() == 0 && !register.hasChosen()) {
       context.rows().putRegister(row, register.toBuilder().setChosen(decision).build());

@@ -206,7 +206,7 @@ public final class RecordOwner {
         (key, entry) -> {
           queues.removeWaiter(key, attemptId);
           if (context.roles().findLatestRole(context.rows().getPosition(key)) != null) {
-            applyDecision(context.rows().getRow(key), attemptId, decision, entry, fetchDelayMillis);
+            applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
         });
   }
@@ -235,10 +235,11 @@ public final class RecordOwner {
 
   private void applyDecision(
       LiveRow row,
-      long attemptId,
-      Decision decision,
+      AttemptOutcome outcome,
       AttemptOutcome.Entry entry,
       long fetchDelayMillis) {
+    long attemptId = outcome.getAttemptId();
+    Decision decision = outcome.getDecision();
     RowStore rows = context.rows();
     Lock lock = row.getLock(attemptId);
     long timestamp = decision.getCommitTimestamp();
@@ -260,7 +261,7 @@ public final class RecordOwner {
       repairer.scheduleFold(row);
     }
     if (Keys.isReceiptKey(row.getKey())) {
-      decisions.recordDecision(row, attemptId, decision);
+      decisions.recordOutcome(row, outcome);
     }
     releaseRow(row);
   }

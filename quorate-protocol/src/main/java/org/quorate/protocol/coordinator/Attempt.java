@@ -57,6 +57,11 @@ final class Attempt implements RegisterCall.Listener {
   interface Listener {
     default void handleStep(CommitStep step) {}
 
+    /** Returns whether the call can be refused without an aborted receipt (R9). */
+    default boolean canRefuseAlone() {
+      return false;
+    }
+
     /** The attempt has ended. {@code failure} applies unless it has committed. */
     void handleOutcome(AttemptOutcome outcome, AttemptFailure failure);
   }
@@ -436,6 +441,7 @@ final class Attempt implements RegisterCall.Listener {
     AttemptOutcome outcome =
         Records.createOutcome(plan.transactionId(), attemptId, Records.ABANDON).toBuilder()
             .setDeclined(isDeclined)
+            .setShed(failure.kind() == Kind.OVERLOADED && listener.canRefuseAlone())
             .build();
     announceOutcome(outcome, requestedKeys);
     listener.handleStep(CommitStep.SENT_NEXT_STEP);

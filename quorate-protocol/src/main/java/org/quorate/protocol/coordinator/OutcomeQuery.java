@@ -94,6 +94,11 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   }
 
   @Override
+  protected long getExpectedSilenceMillis() {
+    return 2 * MIN_FALLBACK_DELAY_MILLIS;
+  }
+
+  @Override
   protected Message.Builder buildRequest(List<Target<RegisterReply>> owned) {
     return Message.newBuilder()
         .setOutcomeRequest(request.toBuilder().setEpoch(owned.get(0).getEpoch()));

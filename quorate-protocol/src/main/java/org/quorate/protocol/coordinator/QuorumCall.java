@@ -1,4 +1,5 @@
 package org.quorate.protocol.coordinator;
+import java.util.Comparator;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -47,7 +48,7 @@ public abstract class QuorumCall<T> {
   /** A route whose owners have answered in part is looked up after this long without a quorum. */
   private static final long MIN_DOUBT_MILLIS = 1_500;
 
-  /** A call that waits this long for a lock or a lost shard makes room for other new calls. */
+  /** A new call that waits this long for a lock or a lost shard makes room for others. */
   private static final long MAX_WINDOW_MILLIS = 500;
 
   /** A new call that gets no room in the window for this long is refused as overloaded. */
@@ -80,6 +81,10 @@ public abstract class QuorumCall<T> {
       return route == null ? 0 : route.getEpoch();
     }
 
+    private boolean hasReply() {
+      return tally.countReplies(reply -> true) > 0;
+    }
+
     /** Returns the owners that the request last went to. */
     public List<Peer> getOwners() {
       return route == null ? ImmutableList.of() : route.owners();
@@ -89,6 +94,7 @@ public abstract class QuorumCall<T> {
   protected final PeerContext context;
   private final Map<ByteString, Target<T>> targets = new LinkedHashMap<>();
   private final Set<Peer> sampledPeers = new HashSet<>();
+  private final Set<Peer> sparedOwners = new HashSet<>();
   private final RejectionTally rejections = new RejectionTally();
 
   private int sheddingRank = SheddingRanks.EXEMPT;
@@ -99,7 +105,10 @@ public abstract class QuorumCall<T> {
   private int quorumCount;
   private boolean closed;
   private boolean isShed;
-  private boolean isProbing;
+
+  /** While it is set, only a few owners of this key are asked. */
+  private @Nullable Target<T> probedTarget;
+
   private Timer timer = Timer.NONE;
   private Timer windowEntry = Timer.NONE;
 
@@ -124,6 +133,11 @@ public abstract class QuorumCall<T> {
   /** Returns how long to wait for the replies to the latest transmission. */
   protected long computeRetransmitMillis() {
     return context.requester().getRetransmitMillis(sendCount);
+  }
+
+  /** Returns how long the owners may work on a request before they answer. */
+  protected long getExpectedSilenceMillis() {
+    return 0;
   }
 
   /** Runs before each retransmission. */
@@ -180,7 +194,9 @@ public abstract class QuorumCall<T> {
     timer.cancel();
     startMillis = context.getMonotonicMillis();
     progressMillis = startMillis;
-    isProbing = sheddingRank != SheddingRanks.EXEMPT && context.requester().hasRecentOverload();
+    if (sheddingRank != SheddingRanks.EXEMPT && context.requester().hasRecentOverload()) {
+      startProbing();
+    }
     transmit();
   }
 
@@ -229,9 +245,9 @@ public abstract class QuorumCall<T> {
     return quorumCount == targets.size();
   }
 
-  /** Returns whether {@code owner} has rejected a request as overloaded. */
+  /** Returns whether {@code owner} has rejected a request as overloaded, or was spared it. */
   final boolean isRejectedBy(Peer owner) {
-    return rejections.hasRejection(owner);
+    return sendCount == 0 || rejections.hasRejection(owner) || sparedOwners.contains(owner);
   }
 
   /** Returns the time since the first requests. */
@@ -317,12 +333,14 @@ public abstract class QuorumCall<T> {
     }
     handleTimeout();
     if (!closed) {
-      if (rejections.countRejections(/* requiresSustained= */ false) > 0 && !hasAnyReply()) {
-        context.requester().recordOverload();
-        isProbing = true;
+      if (rejections.countRejections(/* requiresSustained= */ false) > 0
+          && !Iterables.any(targets.values(), Target::hasReply)) {
+        startProbing();
       }
-      if (context.getMonotonicMillis() - startMillis >= MAX_WINDOW_MILLIS && !isRejected(/* requiresSustained= */ false)) {
-        leaveWindow(/* isOverloaded= */ false);
+      boolean isNew = sheddingRank != SheddingRanks.EXEMPT;
+      if (getElapsedMillis() >= (isNew ? MAX_WINDOW_MILLIS : MAX_QUEUED_MILLIS)
+          && findRejectedTarget(/* requiresSustained= */ false) == null) {
+        leaveWindow(/* isOverloaded= */ !isNew);
       }
       transmit();
     }
@@ -340,8 +358,8 @@ public abstract class QuorumCall<T> {
     }
     if (!reply.hasRouteUpdate()) {
       handleReply(sender, reply);
-      if (isProbing && !closed && !isShed) {
-        isProbing = false;
+      if (probedTarget != null && !closed && !isShed) {
+        probedTarget = null;
         sendRequests(/* onlyRerouted= */ false);
       }
       return;
@@ -352,10 +370,16 @@ public abstract class QuorumCall<T> {
 
   private void addRejection(Peer sender, boolean isSustained) {
     rejections.addRejection(sender, isSustained);
-    if (isRejected(/* requiresSustained= */ false)) {
-      context.requester().recordOverload();
+    Target<T> rejected = findRejectedTarget(/* requiresSustained= */ false);
+    if (rejected != null && rejected.route != null) {
+      context.requester().recordOverload(rejected.route.getShard());
     }
-    if (!isShed && isRejected(/* requiresSustained= */ true)) {
+    rejected = findRejectedTarget(/* requiresSustained= */ true);
+    if (!isShed && rejected != null) {
+      if (!rejected.hasReply()) {
+        // Its other owners have about the same limit.
+        sparedOwners.addAll(rejected.getOwners());
+      }
       shedCall();
     }
   }
@@ -370,16 +394,22 @@ public abstract class QuorumCall<T> {
         context.schedule(Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
   }
 
-  private boolean isRejected(boolean requiresSustained) {
-    return (isProbing && rejections.countRejections(requiresSustained) >= PROBED_OWNER_COUNT)
-        || Iterables.any(
-            targets.values(),
-            target ->
-                !target.tally.hasQuorum() && rejections.isRejected(target, requiresSustained));
+  private @Nullable Target<T> findRejectedTarget(boolean requiresSustained) {
+    if (probedTarget != null && rejections.countRejections(requiresSustained) >= PROBED_OWNER_COUNT) {
+      return probedTarget;
+    }
+    return Iterables.find(
+        targets.values(),
+        target -> !target.tally.hasQuorum() && rejections.isRejected(target, requiresSustained),
+        null);
   }
 
-  private boolean hasAnyReply() {
-    return Iterables.any(targets.values(), target -> target.tally.countReplies(reply -> true) > 0);
+  /** Probes the shard that is likeliest to reject the call, before it locks keys of other shards. */
+  private void startProbing() {
+    probedTarget =
+        Collections.max(
+            targets.values(),
+            Comparator.comparingLong(target -> context.requester().findOverloadMillis(target.position)));
   }
 
   private void sendRerouted() {
@@ -394,12 +424,13 @@ public abstract class QuorumCall<T> {
    * second.
    */
   private boolean isRouteInDoubt(Target<T> target) {
-    boolean hasReply = target.tally.countReplies(reply -> true) > 0;
+    boolean hasReply = target.hasReply();
     long silentMillis = context.getMonotonicMillis() - progressMillis;
     return sendCount > (hasReply ? 2 : 1)
         && (silentMillis >= MIN_DOUBT_MILLIS
             || !(hasReply || context.environment().load().isOverloaded()))
-        && !isProbing
+        && silentMillis >= getExpectedSilenceMillis()
+        && (probedTarget == null || (probedTarget.equals(target) && rejections.countRejections(/* requiresSustained= */ false) == 0))
         && !target.tally.hasQuorum(reply -> true)
         && !rejections.isRejected(target, /* requiresSustained= */ false);
   }
@@ -437,11 +468,19 @@ public abstract class QuorumCall<T> {
         }
       }
     }
-    if (isProbing) {
-      List<Peer> owners = new ArrayList<>(targetsByPeer.keySet());
+    if (probedTarget != null) {
+      if (sendCount == 1 && !onlyRerouted) {
+        sparedOwners.addAll(targetsByPeer.keySet());
+      }
+      List<Peer> owners = new ArrayList<>(probedTarget.getOwners());
+      owners.retainAll(targetsByPeer.keySet());
       Collections.shuffle(owners, context.environment().random());
-      Iterables.skip(owners, PROBED_OWNER_COUNT).forEach(targetsByPeer::remove);
+      targetsByPeer.clear();
+      for (Peer owner : Iterables.limit(owners, PROBED_OWNER_COUNT)) {
+        targetsByPeer.put(owner, ImmutableList.of(probedTarget));
+      }
     }
+    sparedOwners.removeAll(targetsByPeer.keySet());
     targetsByPeer.forEach(
         (owner, owned) ->
             context

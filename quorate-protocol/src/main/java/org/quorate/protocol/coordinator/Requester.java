@@ -1,4 +1,6 @@
 package org.quorate.protocol.coordinator;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.BoundedMap;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +23,7 @@ public final class Requester {
   /** More concurrent uploads would evict each other from the owners' memory. */
   private static final int MAX_UPLOAD_BYTES = 2 << 20;
 
+  private static final int MAX_OVERLOADED_SHARD_COUNT = 16;
   private static final int MIN_ROUND_COUNT = 32;
   private static final int INITIAL_ROUND_COUNT = 256;
 
@@ -33,6 +36,7 @@ public final class Requester {
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
+  private final Map<Long, Long> overloadMillisByShard = new BoundedMap<>(MAX_OVERLOADED_SHARD_COUNT);
   private long overloadExpiryMillis = Long.MIN_VALUE;
 
   /** Creates a requester with no request outstanding. */
@@ -65,8 +69,20 @@ public final class Requester {
   }
 
   /** Notes that an overloaded quorum has rejected a call. */
-  void recordOverload() {
+  void recordOverload(long shard) {
+    overloadMillisByShard.put(shard, environment.getMonotonicMillis());
     overloadExpiryMillis = environment.getMonotonicMillis() + OVERLOAD_MEMORY_MILLIS;
+  }
+
+  /** Returns when the shard of {@code position} last rejected a call, or the minimum value. */
+  long findOverloadMillis(long position) {
+    long latestMillis = Long.MIN_VALUE;
+    for (Map.Entry<Long, Long> entry : overloadMillisByShard.entrySet()) {
+      if (Shards.containsPosition(entry.getKey(), position)) {
+        latestMillis = Math.max(latestMillis, entry.getValue());
+      }
+    }
+    return latestMillis;
   }
 
   boolean hasRecentOverload() {

@@ -423,6 +423,11 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   @Override
+  public boolean canRefuseAlone() {
+    return isOnlyUse;
+  }
+
+  @Override
   public void handleStep(CommitStep step) {
     body.observeStep(step);
   }

@@ -149,10 +149,6 @@ final class ClientPool {
       measurements.addCount("faults.wrong_clocks", 1);
     }
     Client client = new Client(nextId++, host, random, counters, clockErrorMillis);
-    if (workload.profile().load().closedLoopConcurrency() > 0) {
-      // A closed loop measures the capacity, and slows down by itself.
-      client.getCoordinator().exemptFromShedding();
-    }
     client.getLink().applyProfile(workload.profile().app());
     openClients.add(client);
     return client;
