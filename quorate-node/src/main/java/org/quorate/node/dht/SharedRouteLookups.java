@@ -18,6 +18,10 @@ final class SharedRouteLookups {
   private static final int MAX_GROUP_COUNT = 512;
   private static final int MAX_WAITER_COUNT = 8_192;
 
+  // R11: a budget for the lookups that only confirm the caller's route, as after a late reply.
+  private static final long FUTILE_COST_MILLIS = 500;
+  private static final long MAX_FUTILE_DEBT_MILLIS = 5_000;
+
   private record Waiter(long position, long knownEpoch, Runnable callback) {}
 
   private final Environment environment;
@@ -30,6 +34,7 @@ final class SharedRouteLookups {
   private final Map<Long, List<Waiter>> waitersByPrefix = new HashMap<>();
 
   private int waiterCount;
+  private long futileUntilMillis;
 
   SharedRouteLookups(
       Environment environment,
@@ -64,7 +69,11 @@ final class SharedRouteLookups {
         knownEpoch > 0 && environment.load().isOverloaded()
             ? 1
             : environment.load().scaleBudget(MAX_GROUP_COUNT);
-    if (waiterCount >= MAX_WAITER_COUNT
+    boolean isOverBudget =
+        knownEpoch > 0
+            && knownEpoch == routes.getEpoch(position)
+            && futileUntilMillis - environment.getMonotonicMillis() > MAX_FUTILE_DEBT_MILLIS;
+    if (isOverBudget || waiterCount >= MAX_WAITER_COUNT
         || (waiters == null && waitersByPrefix.size() >= maxGroupCount)) {
       environment.counters().increment("dht_route_lookups_shed");
       return;
@@ -97,6 +106,9 @@ final class SharedRouteLookups {
     long position = waiters.get(0).position();
     if (!confirmed) {
       routes.setAgeMillis(position, REFRESH_AGE_MILLIS - FAILURE_RETRY_MILLIS);
+    } else if (waiters.get(0).knownEpoch() == routes.getEpoch(position)) {
+      futileUntilMillis =
+          Math.max(futileUntilMillis, environment.getMonotonicMillis()) + FUTILE_COST_MILLIS;
     }
     List<Waiter> nextWaiters = new ArrayList<>();
     waitersByPrefix.put(prefix, nextWaiters);

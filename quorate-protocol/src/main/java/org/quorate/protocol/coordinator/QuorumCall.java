@@ -1,4 +1,5 @@
 package org.quorate.protocol.coordinator;
+import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 
 import com.google.common.collect.ImmutableList;
@@ -267,7 +268,7 @@ public abstract class QuorumCall<T> {
     boolean isStalled = silentMillis > STALL_MILLIS;
     for (Target<T> target : targets.values()) {
       ShardRoute route = target.route;
-      if (route == null || target.tally.hasQuorum(reply -> true)) {
+      if (route == null || probedTarget != null || target.tally.hasQuorum(reply -> true)) {
         continue;
       }
       if (silentMillis > STALL_MILLIS) {
@@ -336,6 +337,12 @@ public abstract class QuorumCall<T> {
       if (rejections.countRejections(/* requiresSustained= */ false) > 0
           && !Iterables.any(targets.values(), Target::hasReply)) {
         startProbing();
+        // The other owners are probably too far behind even to reject the call.
+        if (rejections.countRejections(/* requiresSustained= */ true) > 0
+            && getElapsedMillis() >= MAX_LATE_SAMPLE_MILLIS) {
+          shedTarget(requireNonNull(probedTarget));
+          return;
+        }
       }
       boolean isNew = sheddingRank != SheddingRanks.EXEMPT;
       if (getElapsedMillis() >= (isNew ? MAX_WINDOW_MILLIS : MAX_QUEUED_MILLIS)
@@ -376,12 +383,19 @@ public abstract class QuorumCall<T> {
     }
     rejected = findRejectedTarget(/* requiresSustained= */ true);
     if (!isShed && rejected != null) {
-      if (!rejected.hasReply()) {
-        // Its other owners have about the same limit.
-        sparedOwners.addAll(rejected.getOwners());
-      }
-      shedCall();
+      shedTarget(rejected);
     }
+  }
+
+  private void shedTarget(Target<T> rejected) {
+    if (rejected.route != null) {
+      context.requester().recordOverload(rejected.route.getShard());
+    }
+    if (!rejected.hasReply()) {
+      // Its other owners have about the same limit.
+      sparedOwners.addAll(rejected.getOwners());
+    }
+    shedCall();
   }
 
   private void shedCall() {
@@ -430,9 +444,9 @@ public abstract class QuorumCall<T> {
         && (silentMillis >= MIN_DOUBT_MILLIS
             || !(hasReply || context.environment().load().isOverloaded()))
         && silentMillis >= getExpectedSilenceMillis()
-        && (probedTarget == null || (probedTarget.equals(target) && rejections.countRejections(/* requiresSustained= */ false) == 0))
+        && (probedTarget == null || probedTarget.equals(target))
         && !target.tally.hasQuorum(reply -> true)
-        && !rejections.isRejected(target, /* requiresSustained= */ false);
+        && !Iterables.any(target.getOwners(), rejections::hasRejection);
   }
 
   private void sendRequests(boolean onlyRerouted) {

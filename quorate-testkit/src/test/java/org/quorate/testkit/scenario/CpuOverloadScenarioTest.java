@@ -38,7 +38,7 @@ class CpuOverloadScenarioTest extends Scenario {
     runLoad(clients, NORMAL_RATE, 5);
     List<Call> later = runLoad(clients, NORMAL_RATE, 3);
 
-    assertThat(burst).allMatch(call -> call.result().isDone());
+    assertThat(burst).filteredOn(call -> !call.result().isDone()).isEmpty();
     assertThat(burst).noneMatch(call -> call.awaitResult() instanceof TransactionResult.Unknown);
     assertThat(countCommits(burst)).isBetween(12L * NORMAL_RATE, burst.size() / 2L);
     assertThat(countCommits(later)).isEqualTo(later.size());
