@@ -46,9 +46,6 @@ public abstract class QuorumCall<T> {
   /** After an overload, a new call first asks this many owners whether they admit it. */
   private static final int PROBED_OWNER_COUNT = 2;
 
-  /** A route whose owners have answered in part is looked up after this long without a quorum. */
-  private static final long MIN_DOUBT_MILLIS = 1_500;
-
   /** A new call that waits this long for a lock or a lost shard makes room for others. */
   private static final long MAX_WINDOW_MILLIS = 500;
 
@@ -138,7 +135,7 @@ public abstract class QuorumCall<T> {
 
   /** Returns how long the owners may work on a request before they answer. */
   protected long getExpectedSilenceMillis() {
-    return 0;
+    return Requester.BACKOFF_MILLIS;
   }
 
   /** Runs before each retransmission. */
@@ -337,6 +334,7 @@ public abstract class QuorumCall<T> {
       if (rejections.countRejections(/* requiresSustained= */ false) > 0
           && !Iterables.any(targets.values(), Target::hasReply)) {
         startProbing();
+        context.requester().startBackoff();
         // The other owners are probably too far behind even to reject the call.
         if (rejections.countRejections(/* requiresSustained= */ true) > 0
             && getElapsedMillis() >= MAX_LATE_SAMPLE_MILLIS) {
@@ -433,17 +431,14 @@ public abstract class QuorumCall<T> {
   }
 
   /**
-   * A route lookup costs the nodes about 40 datagrams. If some owner has replied without a newer
-   * route, the first timeout more likely means loss or distance, so the lookup waits for the
-   * second.
+   * A route lookup costs the nodes about 40 datagrams, and an owner that is only behind would have
+   * sent a newer route itself. The lookup therefore waits for longer than any inbound queue (R11).
    */
   private boolean isRouteInDoubt(Target<T> target) {
-    boolean hasReply = target.hasReply();
-    long silentMillis = context.getMonotonicMillis() - progressMillis;
-    return sendCount > (hasReply ? 2 : 1)
-        && (silentMillis >= MIN_DOUBT_MILLIS
-            || !(hasReply || context.environment().load().isOverloaded()))
-        && silentMillis >= getExpectedSilenceMillis()
+    long minSilentMillis =
+        context.requester().isBackingOff() ? STALL_MILLIS / 2 : getExpectedSilenceMillis();
+    return sendCount > (target.hasReply() ? 2 : 1)
+        && context.getMonotonicMillis() - progressMillis >= minSilentMillis
         && (probedTarget == null || probedTarget.equals(target))
         && !target.tally.hasQuorum(reply -> true)
         && !Iterables.any(target.getOwners(), rejections::hasRejection);

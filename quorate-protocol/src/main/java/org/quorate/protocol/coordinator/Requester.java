@@ -14,6 +14,9 @@ import org.quorate.protocol.wire.Message;
 
 /** Matches replies to requests, and retransmits requests that go to a single peer. */
 public final class Requester {
+  /** Exceeds the longest wait in an inbound queue. */
+  static final long BACKOFF_MILLIS = 1_200;
+
   private static final int MAX_SAMPLED_REPLY_BYTES = 4_096;
   private static final int EXPECTED_REPLY_BYTES = 1_000;
 
@@ -37,6 +40,7 @@ public final class Requester {
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
   private final Map<Long, Long> overloadMillisByShard = new BoundedMap<>(MAX_OVERLOADED_SHARD_COUNT);
+  private long backoffExpiryMillis = Long.MIN_VALUE;
   private long overloadExpiryMillis = Long.MIN_VALUE;
 
   /** Creates a requester with no request outstanding. */
@@ -53,7 +57,20 @@ public final class Requester {
 
   /** Returns the delay before the next transmission. A reply may be in the inbound queue (R11). */
   long getRetransmitMillis(int sendCount) {
-    return roundTrip.getRetransmitMillis(sendCount) + environment.load().getDelayMillis();
+    return applyBackoff(roundTrip.getRetransmitMillis(sendCount)) + 2 * environment.load().getDelayMillis();
+  }
+
+  /** Lengthens {@code timeoutMillis} during an overload, faster than late replies would. */
+  long applyBackoff(long timeoutMillis) {
+    return isBackingOff() ? Math.max(timeoutMillis, BACKOFF_MILLIS) : timeoutMillis;
+  }
+
+  void startBackoff() {
+    backoffExpiryMillis = environment.getMonotonicMillis() + 4 * BACKOFF_MILLIS;
+  }
+
+  boolean isBackingOff() {
+    return environment.getMonotonicMillis() < backoffExpiryMillis;
   }
 
   CallWindow getRounds() {
@@ -70,6 +87,7 @@ public final class Requester {
 
   /** Notes that an overloaded quorum has rejected a call. */
   void recordOverload(long shard) {
+    startBackoff();
     overloadMillisByShard.put(shard, environment.getMonotonicMillis());
     overloadExpiryMillis = environment.getMonotonicMillis() + OVERLOAD_MEMORY_MILLIS;
   }

@@ -39,6 +39,8 @@ public final class RoundTripEstimator {
   /** Returns the delay before the next transmission of a request sent {@code sendCount} times. */
   public long getRetransmitMillis(int sendCount) {
     long slowMillis = getSlowMillis();
-    return Math.min(slowMillis * (sendCount + 1) / 2, Math.max(slowMillis, 1_500));
+    // Two losses in a row are common. After more, a queue is likelier, so the delay doubles.
+    long delayMillis = sendCount <= 3 ? slowMillis * (sendCount + 1) / 2 : slowMillis << Math.min(sendCount - 2, 4);
+    return Math.min(delayMillis, Math.max(slowMillis, 1_500));
   }
 }
