@@ -24,7 +24,7 @@ public final class LoadMonitor {
 
   private final Scheduler scheduler;
 
-  /** The shortest delay of each sender in the current interval, which a brief burst leaves low. */
+  /** The longest delay of each sender in the current interval. Its turn ends with short ones. */
   private final Map<Peer, Long> delaysBySender = new LinkedHashMap<>();
 
   private long intervalStartMillis;
@@ -41,7 +41,7 @@ public final class LoadMonitor {
   public void addSample(Peer sender, long queueDelayMillis) {
     advanceInterval();
     if (delaysBySender.size() < MAX_SENDER_COUNT) {
-      delaysBySender.merge(sender, queueDelayMillis, Math::min);
+      delaysBySender.merge(sender, queueDelayMillis, Math::max);
     }
   }
 
@@ -78,7 +78,8 @@ public final class LoadMonitor {
   private void advanceInterval() {
     long nowMillis = scheduler.getMonotonicMillis();
     long elapsedMillis = nowMillis - intervalStartMillis;
-    if (elapsedMillis < INTERVAL_MILLIS) {
+    // On a slow node, the turn of one sender can fill an interval.
+    if (elapsedMillis < (delaysBySender.size() == 1 ? 3 : 1) * INTERVAL_MILLIS) {
       return;
     }
     delayMillis = 0;
