@@ -21,8 +21,8 @@ public final class FairQueue<T> {
   static final long MAX_WAIT_MILLIS = 1_000;
 
   /**
-   * A co-owner sends as much as many clients. With short turns, the votes and outcomes of
-   * admitted calls would wait longest and be dropped first.
+   * A co-owner sends as much as many clients. With short turns, the votes and outcomes of admitted
+   * calls would wait longest and be dropped first.
    */
   static final int DATAGRAMS_PER_TURN = 128;
 

@@ -73,7 +73,8 @@ final class SharedRouteLookups {
         knownEpoch > 0
             && knownEpoch == routes.getEpoch(position)
             && futileUntilMillis - environment.getMonotonicMillis() > MAX_FUTILE_DEBT_MILLIS;
-    if (isOverBudget || waiterCount >= MAX_WAITER_COUNT
+    if (isOverBudget
+        || waiterCount >= MAX_WAITER_COUNT
         || (waiters == null && waitersByPrefix.size() >= maxGroupCount)) {
       environment.counters().increment("dht_route_lookups_shed");
       return;

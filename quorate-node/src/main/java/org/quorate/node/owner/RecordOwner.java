@@ -234,10 +234,7 @@ public final class RecordOwner {
   }
 
   private void applyDecision(
-      LiveRow row,
-      AttemptOutcome outcome,
-      AttemptOutcome.Entry entry,
-      long fetchDelayMillis) {
+      LiveRow row, AttemptOutcome outcome, AttemptOutcome.Entry entry, long fetchDelayMillis) {
     long attemptId = outcome.getAttemptId();
     Decision decision = outcome.getDecision();
     RowStore rows = context.rows();

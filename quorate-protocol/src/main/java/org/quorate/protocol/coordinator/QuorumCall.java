@@ -1,6 +1,6 @@
 package org.quorate.protocol.coordinator;
+
 import static java.util.Objects.requireNonNull;
-import java.util.Comparator;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -181,7 +182,10 @@ public abstract class QuorumCall<T> {
   private void leaveWindow(boolean isOverloaded) {
     if (countUploadBytes() == 0 && windowEntry != Timer.NONE) {
       if (sendCount > 0) {
-        context.requester().getRounds().adaptLimit(isOverloaded || context.environment().load().isOverloaded());
+        context
+            .requester()
+            .getRounds()
+            .adaptLimit(isOverloaded || context.environment().load().isOverloaded());
       }
       windowEntry.cancel();
       windowEntry = Timer.NONE;
@@ -403,11 +407,13 @@ public abstract class QuorumCall<T> {
     long endMillis = startMillis + MIN_SHED_MILLIS + context.drawDelayMillis(MIN_SHED_MILLIS);
     timer.cancel();
     timer =
-        context.schedule(Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
+        context.schedule(
+            Math.max(endMillis - context.getMonotonicMillis(), 0), this::handleOverload);
   }
 
   private @Nullable Target<T> findRejectedTarget(boolean requiresSustained) {
-    if (probedTarget != null && rejections.countRejections(requiresSustained) >= PROBED_OWNER_COUNT) {
+    if (probedTarget != null
+        && rejections.countRejections(requiresSustained) >= PROBED_OWNER_COUNT) {
       return probedTarget;
     }
     return Iterables.find(
@@ -416,12 +422,15 @@ public abstract class QuorumCall<T> {
         null);
   }
 
-  /** Probes the shard that is likeliest to reject the call, before it locks keys of other shards. */
+  /**
+   * Probes the shard that is likeliest to reject the call, before it locks keys of other shards.
+   */
   private void startProbing() {
     probedTarget =
         Collections.max(
             targets.values(),
-            Comparator.comparingLong(target -> context.requester().findOverloadMillis(target.position)));
+            Comparator.comparingLong(
+                target -> context.requester().findOverloadMillis(target.position)));
   }
 
   private void sendRerouted() {

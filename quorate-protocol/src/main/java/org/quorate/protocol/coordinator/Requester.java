@@ -1,12 +1,12 @@
 package org.quorate.protocol.coordinator;
-import org.quorate.protocol.Shards;
-import org.quorate.protocol.BoundedMap;
 
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Timer;
@@ -39,7 +39,8 @@ public final class Requester {
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
   private final ShardLatencies shardLatencies = new ShardLatencies();
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
-  private final Map<Long, Long> overloadMillisByShard = new BoundedMap<>(MAX_OVERLOADED_SHARD_COUNT);
+  private final Map<Long, Long> overloadMillisByShard =
+      new BoundedMap<>(MAX_OVERLOADED_SHARD_COUNT);
   private long backoffExpiryMillis = Long.MIN_VALUE;
   private long overloadExpiryMillis = Long.MIN_VALUE;
 
@@ -47,7 +48,7 @@ public final class Requester {
   public Requester(Environment environment) {
     this.environment = environment;
     this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
- this.rounds = new CallWindow(environment.scheduler(), MIN_ROUND_COUNT, INITIAL_ROUND_COUNT);
+    this.rounds = new CallWindow(environment.scheduler(), MIN_ROUND_COUNT, INITIAL_ROUND_COUNT);
   }
 
   /** Returns the estimate that all of this peer's requests share. */
@@ -57,7 +58,8 @@ public final class Requester {
 
   /** Returns the delay before the next transmission. A reply may be in the inbound queue (R11). */
   long getRetransmitMillis(int sendCount) {
-    return applyBackoff(roundTrip.getRetransmitMillis(sendCount)) + 2 * environment.load().getDelayMillis();
+    return applyBackoff(roundTrip.getRetransmitMillis(sendCount))
+        + 2 * environment.load().getDelayMillis();
   }
 
   /** Lengthens {@code timeoutMillis} during an overload, faster than late replies would. */

@@ -40,7 +40,10 @@ public final class RoundTripEstimator {
   public long getRetransmitMillis(int sendCount) {
     long slowMillis = getSlowMillis();
     // Two losses in a row are common. After more, a queue is likelier, so the delay doubles.
-    long delayMillis = sendCount <= 3 ? slowMillis * (sendCount + 1) / 2 : slowMillis << Math.min(sendCount - 2, 4);
+    long delayMillis =
+        sendCount <= 3
+            ? slowMillis * (sendCount + 1) / 2
+            : slowMillis << Math.min(sendCount - 2, 4);
     return Math.min(delayMillis, Math.max(slowMillis, 1_500));
   }
 }
