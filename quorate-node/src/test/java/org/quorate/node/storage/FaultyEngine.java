@@ -15,8 +15,10 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
   /** Each sync of the redo log takes one permit. */
   volatile Semaphore logCommitPermits = new Semaphore(Integer.MAX_VALUE);
 
-  @Override
-  public void syncData(FileChannel channel) throws IOException {
+  /** Runs when a checkpoint is in SQLite's WAL, and not yet in the database file. */
+volatile TransactionBody beforeWalFlush = () -> {};
+
+@Override public void syncData(FileChannel channel) throws IOException {
     if (fullFileName.equals("redo.log")) {
       throw new IOException("redo.log: the disk is full");
     }
@@ -35,7 +37,8 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
 
       @Override
       public void query(String sql, RowVisitor visitor, Object... arguments) throws IOException {
-        delegate.query(sql, visitor, arguments);
+        if (sql.startsWith("PRAGMA wal_checkpoint")) { beforeWalFlush.executeStatements(); }
+delegate.query(sql, visitor, arguments);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.invariant;
 
+import org.quorate.protocol.wire.Votes;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,15 +53,16 @@ public final class DurabilityInvariant implements MessageObserver {
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
-    if (message.hasVotes()) {
-      for (Vote vote : message.getVotes().getVotesList()) {
+    if (message.hasVotes() || message.hasVoteCopy()) {
+      Votes votes = message.hasVotes() ? message.getVotes() : message.getVoteCopy();
+      for (Vote vote : votes.getVotesList()) {
         if (vote.getKind() == Vote.Kind.GRANTED) {
-          Field field = new GrantEpoch(message.getVotes().getAttemptId(), vote.getKey());
+          Field field = new GrantEpoch(votes.getAttemptId(), vote.getKey());
           checkDurable(sender, field, vote.getVoter().getEpoch());
         }
       }
-    } else if (message.hasRegisterReply()) {
-      RegisterReply reply = message.getRegisterReply();
+    } else if (message.hasRegisterReply() || message.hasRegisterCopy()) {
+      RegisterReply reply = message.hasRegisterReply() ? message.getRegisterReply() : message.getRegisterCopy();
       if (reply.getKind() != RegisterReply.Kind.REJECTED) {
         boolean accepted = reply.getKind() == RegisterReply.Kind.ACCEPTED;
         checkDurable(sender, new RegisterBallot(reply.getAttemptId(), accepted), reply.getBallot());

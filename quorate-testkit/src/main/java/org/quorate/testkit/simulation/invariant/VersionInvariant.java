@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.invariant;
 
+import org.quorate.protocol.wire.Vote;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.quorate.protocol.Keys;
@@ -34,7 +35,13 @@ public final class VersionInvariant implements MessageObserver {
           }
         }
       }
-      case REPAIR ->
+      case VOTES -> {
+for (Vote vote : message.getVotes().getVotesList()) {
+if (vote.getRecord().hasValue()) {
+checkRecord(vote.getRecord().toBuilder().setKey(vote.getKey()).build(), sender);
+}}}
+case FETCH_REPLY -> message.getFetchReply().getRecordsList().forEach(record -> checkRecord(record, sender));
+case REPAIR ->
           message.getRepair().getRecordsList().forEach(record -> checkRecord(record, sender));
       case RANGE_REPLY ->
           message.getRangeReply().getRecordsList().forEach(record -> checkRecord(record, sender));
