@@ -30,9 +30,17 @@ look for it. The mark is a receipt, because a record would appear in exports and
 ID with the network's creation time would fail whenever the new network is started before the old
 one stops.
 
-What is left: an ID made without an invite is judged by its time, so a clock that was ahead by more
-than the gap between its commit and the import lets it pay again. So does a retry that reaches the
-new network before the import starts.
+An ID made without an invite is judged by its time, so a clock that was ahead by more than the gap
+between its commit and the import let it pay again.
+
+| Option | Verdict |
+|---|---|
+| Expire every such ID after an import | Rejected. `new-id` without an invite would never work again in that network. |
+| Commit no such ID before network time reaches it | Rejected. A clock that is a minute ahead would stop a script in every network. |
+| Measure its age on the caller's clock too, and expire it if it is ahead of both clocks | Chosen. A constant error cancels out, and a fresh ID still commits. |
+
+What is left: the ID pays again if its clock was ahead, and the retry comes from a correct clock once
+the ID's date has passed. So does a retry that reaches the new network before the import starts.
 
 ## The decision shard
 

@@ -16,9 +16,10 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
   volatile Semaphore logCommitPermits = new Semaphore(Integer.MAX_VALUE);
 
   /** Runs when a checkpoint is in SQLite's WAL, and not yet in the database file. */
-volatile TransactionBody beforeWalFlush = () -> {};
+  volatile TransactionBody beforeWalFlush = () -> {};
 
-@Override public void syncData(FileChannel channel) throws IOException {
+  @Override
+  public void syncData(FileChannel channel) throws IOException {
     if (fullFileName.equals("redo.log")) {
       throw new IOException("redo.log: the disk is full");
     }
@@ -37,8 +38,10 @@ volatile TransactionBody beforeWalFlush = () -> {};
 
       @Override
       public void query(String sql, RowVisitor visitor, Object... arguments) throws IOException {
-        if (sql.startsWith("PRAGMA wal_checkpoint")) { beforeWalFlush.executeStatements(); }
-delegate.query(sql, visitor, arguments);
+        if (sql.startsWith("PRAGMA wal_checkpoint")) {
+          beforeWalFlush.executeStatements();
+        }
+        delegate.query(sql, visitor, arguments);
       }
 
       @Override

@@ -43,7 +43,10 @@ class StoreCorruptionTest {
     ROLLED_BACK
   }
 
-  /** Holds "closed", a store with checkpointed rows and a redo log, and "killed", whose last checkpoint is in the WAL. */
+  /**
+   * Holds "closed", a store with checkpointed rows and a redo log, and "killed", whose last
+   * checkpoint is in the WAL.
+   */
   @TempDir private static Path images;
 
   private final ManualLoop loop = new ManualLoop();
@@ -62,20 +65,23 @@ class StoreCorruptionTest {
       TestFiles.copyDirectory(live, images.resolve("closed"));
     }
     try (SqliteStorage storage = openStorage(images.resolve("closed"), 1 << 20, loop)) {
-      writeBatches(storage, loop, random, 5); }
-Path running = images.resolve("running");
-TestFiles.copyDirectory(images.resolve("closed"), running);
-FaultyEngine engine = new FaultyEngine();
-try (SqliteStorage storage = SqliteStorage.open(running, new StoreOptions(engine, 1 << 20, Long.MAX_VALUE), loop, loop)) {
-engine.beforeWalFlush = () -> TestFiles.copyDirectory(running, images.resolve("killed"));
-storage.put(PROBE_KEY, PROBE_VALUE);
-storage.sync(() -> {});
-loop.waitUntil(() -> storage.getBacklogBytes() == 0);
-loop.advanceTimers(Duration.ofSeconds(10));
-loop.waitUntil(storage::isCheckpointing);
-loop.waitUntil(() -> !storage.isCheckpointing());
-engine.beforeWalFlush = () -> {};
-}
+      writeBatches(storage, loop, random, 5);
+    }
+    Path running = images.resolve("running");
+    TestFiles.copyDirectory(images.resolve("closed"), running);
+    FaultyEngine engine = new FaultyEngine();
+    try (SqliteStorage storage =
+        SqliteStorage.open(
+            running, new StoreOptions(engine, 1 << 20, Long.MAX_VALUE), loop, loop)) {
+      engine.beforeWalFlush = () -> TestFiles.copyDirectory(running, images.resolve("killed"));
+      storage.put(PROBE_KEY, PROBE_VALUE);
+      storage.sync(() -> {});
+      loop.waitUntil(() -> storage.getBacklogBytes() == 0);
+      loop.advanceTimers(Duration.ofSeconds(10));
+      loop.waitUntil(storage::isCheckpointing);
+      loop.waitUntil(() -> !storage.isCheckpointing());
+      engine.beforeWalFlush = () -> {};
+    }
   }
 
   @BeforeEach
@@ -85,7 +91,7 @@ engine.beforeWalFlush = () -> {};
 
   @ParameterizedTest
   @CsvSource({"closed, rows.db", "closed, redo-*.log", "killed, rows.db-wal"})
-void flippedByteIsDetectedOrHarmless(String image, String glob) throws IOException {
+  void flippedByteIsDetectedOrHarmless(String image, String glob) throws IOException {
     Random random = new Random(7);
     Path original = TestFiles.findFile(images.resolve(image), glob);
     Path fileName = original.getFileName();
@@ -100,15 +106,18 @@ void flippedByteIsDetectedOrHarmless(String image, String glob) throws IOExcepti
             default -> random.nextInt(size / PAGE_BYTES) * PAGE_BYTES + random.nextInt(24);
           };
       int mask = random.nextBoolean() ? 1 << random.nextInt(8) : 1 + random.nextInt(255);
-      restoreImage(image); TestFiles.flipBits(directory.resolve(fileName), offset, mask);
+      restoreImage(image);
+      TestFiles.flipBits(directory.resolve(fileName), offset, mask);
       resultCounts.merge(verifyStore("offset " + offset + ", mask " + mask), 1, Integer::sum);
     }
 
     System.out.println(fileName + ": " + resultCounts);
     if (image.equals("killed")) {
-// The redo log outlives the WAL, and restores what SQLite discards.
-assertThat(resultCounts).containsOnlyKeys(Result.INTACT);
-} else { assertThat(resultCounts.getOrDefault(Result.INTACT, 0)).isLessThan(FLIP_COUNT); }
+      // The redo log outlives the WAL, and restores what SQLite discards.
+      assertThat(resultCounts).containsOnlyKeys(Result.INTACT);
+    } else {
+      assertThat(resultCounts.getOrDefault(Result.INTACT, 0)).isLessThan(FLIP_COUNT);
+    }
   }
 
   @Test
@@ -278,9 +287,13 @@ assertThat(resultCounts).containsOnlyKeys(Result.INTACT);
     }
   }
 
-  private void restoreImage() throws IOException { restoreImage("closed"); }
+  private void restoreImage() throws IOException {
+    restoreImage("closed");
+  }
 
-private void restoreImage(String image) throws IOException { DurableFiles.deleteDirectory(directory); TestFiles.copyDirectory(images.resolve(image), directory);
+  private void restoreImage(String image) throws IOException {
+    DurableFiles.deleteDirectory(directory);
+    TestFiles.copyDirectory(images.resolve(image), directory);
   }
 
   private static void writeBatches(

@@ -1,5 +1,6 @@
 package org.quorate.protocol.coordinator;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.UUID;
@@ -69,16 +70,41 @@ final class RestoreMarks {
   void checkImported(TransactionId id, Consumer<Boolean> callback) {
     findLastMark(
         last -> {
-          // An offline ID names no network, so only its time can show that no export contains it.
-          boolean followsImport =
-              TransactionIdTag.OFFLINE.matchesUuid(id.uuid())
-                  && id.getCreationMillis() > last.timestamp() / 1_000;
-          if (last.number() == 0 || followsImport) {
+          if (last.number() == 0) {
             callback.accept(false);
-          } else {
-            readReceipt(id, receipt -> callback.accept(receipt.getVersion() == 0));
+            return;
           }
+          context
+              .resolver()
+              .synchronizeClock(
+                  ImmutableList.of(),
+                  getRemainingMillis(),
+                  isSynchronized -> {
+                    if (!isSynchronized) {
+                      onUnavailable.run();
+                    } else if (followsImport(id, last)) {
+                      callback.accept(false);
+                    } else {
+                      readReceipt(id, receipt -> callback.accept(receipt.getVersion() == 0));
+                    }
+                  });
         });
+  }
+
+  /**
+   * An offline ID names no network, so only its time can show that no export contains it. A local
+   * clock that is ahead has probably dated the ID, and its lead is subtracted. An ID that is ahead
+   * of both clocks has no known age.
+   */
+  private boolean followsImport(TransactionId id, Mark mark) {
+    long nowMillis = context.clock().getMillis();
+    long leadMillis =
+        Math.max(context.environment().scheduler().getWallClockMillis() - nowMillis, 0);
+    long creationMillis = id.getCreationMillis() - leadMillis;
+    return TransactionIdTag.OFFLINE.matchesUuid(id.uuid())
+        && creationMillis > mark.timestamp() / 1_000
+        && (creationMillis <= nowMillis
+            || !context.clock().isContradicted(creationMillis, /* roundTripMillis= */ 0));
   }
 
   /** A mark, numbered from 1; number 0 stands for none. */

@@ -52,7 +52,7 @@ class OverloadScenarioTest extends Scenario {
     assertThat(snapshot.awaitResult()).isEmpty();
     assertThat(getCount(client, "attempts")).isEqualTo(2);
     assertThat(votes).isEmpty();
-assertThat(cluster.getNodes()).allMatch(node -> NodeState.countStoredLocks(node, KEY) == 0);
+    assertThat(cluster.getNodes()).allMatch(node -> NodeState.countStoredLocks(node, KEY) == 0);
 
     setQueueDelay(cluster.getNodes(), Duration.ZERO);
     runSeconds(1);

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -78,10 +79,7 @@ class TransactionIdScenarioTest extends ShardedScenario {
 
     for (int importCount = 1; importCount <= 5; importCount++) {
       TransactionId earlierId = TransactionId.create(clock.getAsLong(), random);
-      AtomicBoolean isMarked = new AtomicBoolean();
-      client.execute(
-          () -> client.getSession().getCoordinator().markRestored(20_000, isMarked::set));
-      waitUntil(isMarked::get);
+      markImport(client);
 
       assertThat(startCommit(client, earlierId, createDecrement()).awaitResult())
           .isEqualTo(new TransactionResult.Expired(earlierId));
@@ -99,6 +97,28 @@ class TransactionIdScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void importExpiresOfflineIdOfClockThatIsAhead() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    client.setClockOffset(Duration.ofDays(1));
+    Random random = new Random(1);
+    LongSupplier clock =
+        client.getSession().getContext().environment().scheduler()::getWallClockMillis;
+    TransactionId earlierId = TransactionId.create(clock.getAsLong(), random);
+    runSeconds(1);
+    markImport(addClient());
+    runSeconds(1);
+
+    for (SimulatedClient caller : List.of(client, addClient())) {
+      assertThat(startCommit(caller, earlierId, createDecrement()).awaitResult())
+          .isEqualTo(new TransactionResult.Expired(earlierId));
+    }
+    assertCommitted(
+        startCommit(client, TransactionId.create(clock.getAsLong(), random), createDecrement()));
+    verifyRecord(2, "9");
+  }
+
+  @Test
   void commitsWhileOnlyOwnersOfItsRecordAreReachable() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
@@ -113,5 +133,11 @@ class TransactionIdScenarioTest extends ShardedScenario {
     }
 
     verifyRecord(11, "0");
+  }
+
+  private void markImport(SimulatedClient client) {
+    AtomicBoolean isMarked = new AtomicBoolean();
+    client.execute(() -> client.getSession().getCoordinator().markRestored(20_000, isMarked::set));
+    waitUntil(isMarked::get);
   }
 }

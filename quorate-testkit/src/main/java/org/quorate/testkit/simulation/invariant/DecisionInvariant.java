@@ -41,9 +41,9 @@ public final class DecisionInvariant implements MessageObserver {
           sender);
     } else if (message.hasRegisterReply()) {
       checkReply(message.getRegisterReply(), sender);
-} else if (message.hasRegisterCopy()) {
-checkReply(message.getRegisterCopy(), sender);
-}
+    } else if (message.hasRegisterCopy()) {
+      checkReply(message.getRegisterCopy(), sender);
+    }
   }
 
   private void checkReply(RegisterReply reply, SimulatedHost sender) {

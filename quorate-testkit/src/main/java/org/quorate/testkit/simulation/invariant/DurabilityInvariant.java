@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation.invariant;
 
-import org.quorate.protocol.wire.Votes;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Row;
 import org.quorate.protocol.wire.SuccessorReply;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
@@ -62,7 +62,8 @@ public final class DurabilityInvariant implements MessageObserver {
         }
       }
     } else if (message.hasRegisterReply() || message.hasRegisterCopy()) {
-      RegisterReply reply = message.hasRegisterReply() ? message.getRegisterReply() : message.getRegisterCopy();
+      RegisterReply reply =
+          message.hasRegisterReply() ? message.getRegisterReply() : message.getRegisterCopy();
       if (reply.getKind() != RegisterReply.Kind.REJECTED) {
         boolean accepted = reply.getKind() == RegisterReply.Kind.ACCEPTED;
         checkDurable(sender, new RegisterBallot(reply.getAttemptId(), accepted), reply.getBallot());

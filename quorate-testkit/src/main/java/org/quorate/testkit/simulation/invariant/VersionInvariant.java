@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation.invariant;
 
-import org.quorate.protocol.wire.Vote;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.quorate.protocol.Keys;
@@ -8,6 +7,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.MessageTracer;
 import org.quorate.testkit.simulation.network.SimulatedHost;
@@ -36,12 +36,15 @@ public final class VersionInvariant implements MessageObserver {
         }
       }
       case VOTES -> {
-for (Vote vote : message.getVotes().getVotesList()) {
-if (vote.getRecord().hasValue()) {
-checkRecord(vote.getRecord().toBuilder().setKey(vote.getKey()).build(), sender);
-}}}
-case FETCH_REPLY -> message.getFetchReply().getRecordsList().forEach(record -> checkRecord(record, sender));
-case REPAIR ->
+        for (Vote vote : message.getVotes().getVotesList()) {
+          if (vote.getRecord().hasValue()) {
+            checkRecord(vote.getRecord().toBuilder().setKey(vote.getKey()).build(), sender);
+          }
+        }
+      }
+      case FETCH_REPLY ->
+          message.getFetchReply().getRecordsList().forEach(record -> checkRecord(record, sender));
+      case REPAIR ->
           message.getRepair().getRecordsList().forEach(record -> checkRecord(record, sender));
       case RANGE_REPLY ->
           message.getRangeReply().getRecordsList().forEach(record -> checkRecord(record, sender));

@@ -19,11 +19,11 @@ final class FaultInjector implements MessageObserver {
   private static final List<Message.BodyCase> TRIGGER_KINDS =
       List.of(
           Message.BodyCase.VOTES,
-Message.BodyCase.VOTE_COPY,
+          Message.BodyCase.VOTE_COPY,
           Message.BodyCase.REGISTER_REQUEST,
           Message.BodyCase.REGISTER_REPLY,
-Message.BodyCase.REGISTER_COPY,
-Message.BodyCase.OUTCOME_REPLY,
+          Message.BodyCase.REGISTER_COPY,
+          Message.BodyCase.OUTCOME_REPLY,
           Message.BodyCase.OUTCOME_ANNOUNCEMENT,
           Message.BodyCase.STAGE_REPLY,
           Message.BodyCase.SUCCESSOR_REQUEST,

@@ -1,8 +1,5 @@
 package org.quorate.testkit.simulation.invariant;
 
-import org.quorate.protocol.wire.FetchReply;
-import org.quorate.protocol.wire.Votes;
-import org.quorate.protocol.wire.Vote;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +13,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.FetchReply;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -24,7 +22,9 @@ import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
 import org.quorate.protocol.wire.Row;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
+import org.quorate.protocol.wire.Votes;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.network.SimulatedNetwork;
@@ -86,28 +86,42 @@ class InvariantTest {
   }
 
   @Test
-void checksRecordsInGrantsAndFetchReplies() {
-MessageObserver invariant = new VersionInvariant();
-sendMessage(invariant, createRepair(/* version= */ 1, "a"));
-Record rival = createRepair(/* version= */ 1, "b").getRepair().getRecords(0);
+  void checksRecordsInGrantsAndFetchReplies() {
+    MessageObserver invariant = new VersionInvariant();
+    sendMessage(invariant, createRepair(/* version= */ 1, "a"));
+    Record rival = createRepair(/* version= */ 1, "b").getRepair().getRecords(0);
 
-assertViolation("two_values", invariant, Message.newBuilder().setVotes(Votes.newBuilder().addVotes(Vote.newBuilder().setRecord(rival))));
-assertViolation("two_values", invariant, Message.newBuilder().setFetchReply(FetchReply.newBuilder().addRecords(rival)));
-}
+    assertViolation(
+        "two_values",
+        invariant,
+        Message.newBuilder()
+            .setVotes(Votes.newBuilder().addVotes(Vote.newBuilder().setRecord(rival))));
+    assertViolation(
+        "two_values",
+        invariant,
+        Message.newBuilder().setFetchReply(FetchReply.newBuilder().addRecords(rival)));
+  }
 
-@Test
-void checksCopiesOfGrantsAndAccepts() {
-MessageObserver invariant = new DecisionInvariant();
-Message.Builder acceptCopy = Message.newBuilder().setRegisterCopy(createAccept(/* voterIndex= */ 1).getRegisterReply());
-sendMessage(invariant, createAccept(/* voterIndex= */ 0));
-sendMessage(invariant, acceptCopy);
+  @Test
+  void checksCopiesOfGrantsAndAccepts() {
+    MessageObserver invariant = new DecisionInvariant();
+    Message.Builder acceptCopy =
+        Message.newBuilder().setRegisterCopy(createAccept(/* voterIndex= */ 1).getRegisterReply());
+    sendMessage(invariant, createAccept(/* voterIndex= */ 0));
+    sendMessage(invariant, acceptCopy);
 
-assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
-assertViolation("unsynced_reply", new DurabilityInvariant(), acceptCopy);
-assertViolation("unsynced_reply", new DurabilityInvariant(), Message.newBuilder().setVoteCopy(Votes.newBuilder().addVotes(Vote.newBuilder().setKind(Vote.Kind.GRANTED))));
-}
+    assertViolation("two_decisions", invariant, createOutcome(/* attemptId= */ 1, 0));
+    assertViolation("unsynced_reply", new DurabilityInvariant(), acceptCopy);
+    assertViolation(
+        "unsynced_reply",
+        new DurabilityInvariant(),
+        Message.newBuilder()
+            .setVoteCopy(
+                Votes.newBuilder().addVotes(Vote.newBuilder().setKind(Vote.Kind.GRANTED))));
+  }
 
-@Test void rejectsAcceptBeforeItsWriteIsDurable() {
+  @Test
+  void rejectsAcceptBeforeItsWriteIsDurable() {
     DurabilityInvariant invariant = new DurabilityInvariant();
     BiConsumer<ByteString, @Nullable ByteString> durableWrites = invariant.watchStore(host);
     Message.Builder accept = createAccept(/* voterIndex= */ 0);
