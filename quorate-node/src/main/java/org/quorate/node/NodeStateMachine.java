@@ -1,7 +1,5 @@
 package org.quorate.node;
 
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.Random;
 import org.quorate.node.dht.AddressPolicy;
 import org.quorate.node.dht.Dht;
@@ -42,7 +40,6 @@ import org.quorate.protocol.wire.StatusReply;
 public final class NodeStateMachine implements MessageHandler {
   private final Environment environment;
   private final AddressBook addresses;
-  private final Requester requester;
   private final NodeStore store;
   private final RoleTable roles;
   private final RowStore rows;
@@ -50,10 +47,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final Dht dht;
   private final ShardManager shards;
   private final RecordOwner owner;
-  private final LoadShedder shedder;
-  private final TimestampFilter timestamps;
-  private final Map<Message.BodyCase, MessageHandler> handlers =
-      new EnumMap<>(Message.BodyCase.class);
+  private final MessageDispatcher dispatcher;
   private final long startMillis;
   private boolean isStarted;
 
@@ -61,7 +55,7 @@ public final class NodeStateMachine implements MessageHandler {
   public NodeStateMachine(Environment environment, Storage storage, NodeSettings settings) {
     this.environment = environment;
     startMillis = environment.getMonotonicMillis();
-    shedder = new LoadShedder(environment);
+    LoadShedder shedder = new LoadShedder(environment);
     addresses = new AddressBook(environment.network(), settings.self());
     Environment forwarding =
         new Environment(
@@ -70,7 +64,7 @@ public final class NodeStateMachine implements MessageHandler {
             environment.random(),
             environment.counters(),
             environment.load());
-    requester = new Requester(forwarding);
+    Requester requester = new Requester(forwarding);
     store = new NodeStore(storage, environment::getMonotonicMillis);
     StoreDamage damage = StoreDamage.takeReports(store);
     StartLineage lineage =
@@ -94,7 +88,7 @@ public final class NodeStateMachine implements MessageHandler {
     roles.recordLostRegions(damage.lostRegions());
     rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);
-    timestamps =
+    TimestampFilter timestamps =
         new TimestampFilter(
             peer,
             store,
@@ -125,7 +119,10 @@ public final class NodeStateMachine implements MessageHandler {
         new RecordOwner(
             new OwnerContext(
                 peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this)));
-    handlers.putAll(owner.getHandlers());
+    dispatcher = new MessageDispatcher(timestamps, shedder, requester);
+    dispatcher.addHandlers(owner.getHandlers());
+    dispatcher.addHandlers(shards.getHandlers());
+    dispatcher.addHandlers(dht.getHandlers());
   }
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
@@ -205,18 +202,8 @@ public final class NodeStateMachine implements MessageHandler {
                   .setRequestId(message.getRequestId())
                   .setStatusReply(getStatus())
                   .build());
-    } else if (isStarted
-        && !timestamps.rejectMessage(sender, message)
-        && !shedder.rejectMessage(sender, message)) {
-      handlers
-          .getOrDefault(message.getBodyCase(), this::handleOtherMessage)
-          .handleMessage(sender, message);
-    }
-  }
-
-  private void handleOtherMessage(Peer sender, Message message) {
-    if (!shards.handleMessage(sender, message) && !dht.handleMessage(sender, message)) {
-      requester.dispatchReply(sender, message);
+    } else if (isStarted) {
+      dispatcher.handleMessage(sender, message);
     }
   }
 

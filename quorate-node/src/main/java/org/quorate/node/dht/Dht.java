@@ -3,6 +3,7 @@ package org.quorate.node.dht;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.FindPeersReply;
 import org.quorate.protocol.wire.FindPeersRequest;
@@ -128,38 +130,45 @@ public final class Dht implements PeerDirectory {
     bootstrap.restart();
   }
 
-  /**
-   * Handles {@code message} if it belongs to the DHT.
-   *
-   * @return whether the message was consumed
-   * @throws IllegalArgumentException if the message is malformed
-   */
-  public boolean handleMessage(Peer sender, Message message) {
-    long requestId = message.getRequestId();
-    switch (message.getBodyCase()) {
-      case FIND_PEERS_REQUEST -> answerQuery(sender, requestId, message.getFindPeersRequest());
-      case FIND_PEERS_REPLY -> {
-        FindPeersReply reply = message.getFindPeersReply();
-        queries.handleReply(recordSender(sender, reply.getSender()), requestId, reply);
-      }
-      case REACHABILITY_REQUEST ->
-          probes.handleRequest(reachability.getSelf(), sender, message.getReachabilityRequest());
-      case REACHABILITY_PROBE -> reachability.handleProbe(message.getReachabilityProbe());
-      case OBSERVED_PEER ->
-          reachability.recordObservation(Peer.decode(message.getObservedPeer()).address());
-      case ROUTE_REQUEST -> {
-        // Each reply carries the network time. The client retransmits until this node has one.
-        if (clock.isSynchronized()) {
-          routeService.handleRequest(sender, requestId, message.getRouteRequest());
-        } else {
-          sampleClock();
-        }
-      }
-      default -> {
-        return false;
-      }
-    }
-    return true;
+  /** Returns the handler of each kind of message for the DHT. */
+  public Map<Message.BodyCase, MessageHandler> getHandlers() {
+    return ImmutableMap.<Message.BodyCase, MessageHandler>builder()
+        .put(
+            Message.BodyCase.FIND_PEERS_REQUEST,
+            (sender, message) ->
+                answerQuery(sender, message.getRequestId(), message.getFindPeersRequest()))
+        .put(
+            Message.BodyCase.FIND_PEERS_REPLY,
+            (sender, message) -> {
+              FindPeersReply reply = message.getFindPeersReply();
+              queries.handleReply(
+                  recordSender(sender, reply.getSender()), message.getRequestId(), reply);
+            })
+        .put(
+            Message.BodyCase.REACHABILITY_REQUEST,
+            (sender, message) ->
+                probes.handleRequest(
+                    reachability.getSelf(), sender, message.getReachabilityRequest()))
+        .put(
+            Message.BodyCase.REACHABILITY_PROBE,
+            (sender, message) -> reachability.handleProbe(message.getReachabilityProbe()))
+        .put(
+            Message.BodyCase.OBSERVED_PEER,
+            (sender, message) ->
+                reachability.recordObservation(Peer.decode(message.getObservedPeer()).address()))
+        .put(
+            Message.BodyCase.ROUTE_REQUEST,
+            (sender, message) -> {
+              // Each reply carries the network time. The client retransmits until this node has
+              // one.
+              if (clock.isSynchronized()) {
+                routeService.handleRequest(
+                    sender, message.getRequestId(), message.getRouteRequest());
+              } else {
+                sampleClock();
+              }
+            })
+        .buildOrThrow();
   }
 
   /** Returns the conditions that an operator should know about, each a full sentence. */

@@ -243,7 +243,7 @@ public final class RecordOwner {
     Record record = row.getRecord();
     if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
       rows.removeLock(row, attemptId);
-    } else if (lock == null || !lock.hasChange()) {
+    } else if (lock == null || !canApply(record, lock)) {
       repairer.fetchRecord(row.getKey(), 0, timestamp, fetchDelayMillis);
       if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
         // The read lock stays, or this owner would grant the old version to the next attempt.
@@ -261,6 +261,12 @@ public final class RecordOwner {
       decisions.recordOutcome(row, outcome);
     }
     releaseRow(row);
+  }
+
+  /** A read lock has no change, and a damaged page may have taken the version under a lock. */
+  private static boolean canApply(Record record, Lock lock) {
+    return lock.hasChange()
+        && (Records.isShared(lock.getChange()) || Records.canReplace(record, lock.getChange()));
   }
 
   /** R10: every commit that old is applied at a quorum, so the newest record there settles it. */

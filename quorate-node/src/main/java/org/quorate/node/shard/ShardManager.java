@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
@@ -61,30 +63,36 @@ public final class ShardManager {
     handleTick();
   }
 
-  /** Handles {@code message} and returns true if it concerns shard management. */
-  public boolean handleMessage(Peer sender, Message message) {
-    switch (message.getBodyCase()) {
-      case HEARTBEAT -> heartbeats.handleHeartbeat(sender, message.getHeartbeat());
-      case HANDOFF -> handleHandoff(sender, message.getHandoff());
-      case STAGE_REQUEST -> copies.handleStageRequest(sender, message);
-      case SUCCESSOR_REQUEST -> acceptor.handleRequest(sender, message);
-      case RANGE_REQUEST -> copyServer.handleRangeRequest(sender, message);
-      case SETTLEMENT_REQUEST -> RetentionSweep.handleRequest(context, sender, message);
-      case DELTA_REQUEST -> copyServer.handleDeltaRequest(sender, message);
-      case REVIVE_REQUEST -> revivals.handleRequest(sender, message);
-      case REPLACING_ROUTE -> handleReplacingRoute(message.getReplacingRoute());
-      case COMMIT_LIST_REQUEST -> revivals.handleCommitListRequest(sender, message);
-      case EPOCH_PROBE -> prober.handleProbe(sender, message.getEpochProbe());
-      case ROUTE_REQUEST -> {
-        message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);
-        // The DHT answers the request.
-        return false;
-      }
-      default -> {
-        return false;
-      }
-    }
-    return true;
+  /** Returns the handler of each kind of message about shards. */
+  public Map<Message.BodyCase, MessageHandler> getHandlers() {
+    return ImmutableMap.<Message.BodyCase, MessageHandler>builder()
+        .put(
+            Message.BodyCase.HEARTBEAT,
+            (sender, message) -> heartbeats.handleHeartbeat(sender, message.getHeartbeat()))
+        .put(
+            Message.BodyCase.HANDOFF,
+            (sender, message) -> handleHandoff(sender, message.getHandoff()))
+        .put(Message.BodyCase.STAGE_REQUEST, copies::handleStageRequest)
+        .put(Message.BodyCase.SUCCESSOR_REQUEST, acceptor::handleRequest)
+        .put(Message.BodyCase.RANGE_REQUEST, copyServer::handleRangeRequest)
+        .put(
+            Message.BodyCase.SETTLEMENT_REQUEST,
+            (sender, message) -> RetentionSweep.handleRequest(context, sender, message))
+        .put(Message.BodyCase.DELTA_REQUEST, copyServer::handleDeltaRequest)
+        .put(Message.BodyCase.REVIVE_REQUEST, revivals::handleRequest)
+        .put(
+            Message.BodyCase.REPLACING_ROUTE,
+            (sender, message) -> handleReplacingRoute(message.getReplacingRoute()))
+        .put(Message.BodyCase.COMMIT_LIST_REQUEST, revivals::handleCommitListRequest)
+        .put(
+            Message.BodyCase.EPOCH_PROBE,
+            (sender, message) -> prober.handleProbe(sender, message.getEpochProbe()))
+        .put(
+            Message.BodyCase.ROUTE_REQUEST,
+            (sender, message) -> {
+              message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);
+            })
+        .buildOrThrow();
   }
 
   /** Asks to be replaced everywhere, and runs {@code onDrained} once this node has no role. */

@@ -20,6 +20,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Storage;
@@ -93,7 +94,10 @@ final class FakeNode implements Scheduler, Network, Storage {
   }
 
   void receiveMessage(Peer sender, Message message) {
-    if (!getDht().handleMessage(sender, message)) {
+    MessageHandler handler = getDht().getHandlers().get(message.getBodyCase());
+    if (handler != null) {
+      handler.handleMessage(sender, message);
+    } else {
       unconsumedMessages.add(message);
     }
   }
