@@ -1,5 +1,7 @@
 # Load shedding
 
+This is the first design. [Overload that feeds itself](feedback-loops.md) has what replaced parts of it.
+
 ## Problem
 
 Above the nodes' CPU capacity almost nothing committed. Each owner dropped different datagrams after

@@ -4,7 +4,7 @@ import org.quorate.protocol.wire.Message;
 
 /**
  * The CPU time that a host with a slowdown of 1 spends on what it sends or receives. The costs
- * include the handlers and the store, and are fitted to a saturated node; see journal/overload.md.
+ * include the handlers and the store, and suit a saturated node; see journal/feedback-loops.md.
  */
 final class CpuCosts {
   static final double DATAGRAM_MICROS = 15;
