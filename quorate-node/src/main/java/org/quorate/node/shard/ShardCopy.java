@@ -198,8 +198,9 @@ final class ShardCopy {
       return;
     }
     handleProgress();
-    if (isClosed
-        || context.getMonotonicMillis() - joinMillis < FALLBACK_MILLIS
+    // Once a majority is active, the predecessor retires and refuses the final merge.
+    boolean isLate = !isBackfill && role.countActivatedOwners() >= role.getQuorumSize();
+    if (isClosed || (!isLate && context.getMonotonicMillis() - joinMillis < FALLBACK_MILLIS)
         || (Iterables.any(sources, SourceCopy::isComparing) && isFirstCopy())) {
       return;
     }
