@@ -3,9 +3,12 @@ package org.quorate.node.shard;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.StageRequest;
 
 /**
  * Relates shards and their owners to the size of the network. A <em>load</em> is a part of the key
@@ -24,7 +27,13 @@ final class Capacity {
   /** Room is judged by the highest node count of this period, so a flapping peer moves no shard. */
   private static final long PEAK_MILLIS = 300_000;
 
+  /** Several times the interval at which a handoff polls its copies. */
+  private static final long RESERVATION_MILLIS = 6_000;
+
+  private static final int MAX_RESERVATION_COUNT = 256;
+
   private final ShardContext context;
+  private final Map<Long, Long> reservedMillisByShard = new BoundedMap<>(MAX_RESERVATION_COUNT);
   private final long ownPosition;
   private long surplusShard;
   private int peakNodeCount = 1;
@@ -56,6 +65,25 @@ final class Capacity {
     return getCountedFraction(shard) <= peer.getSpareFraction();
   }
 
+  /** Counts a staged shard, and returns false if it expects room that concurrent moves took. */
+  boolean reserveRoom(StageRequest request) {
+    if (context.roles().findRole(Configurations.getRoleId(request.getSource())) != null) {
+      return true;
+    }
+    long nowMillis = context.getMonotonicMillis();
+    reservedMillisByShard.values().removeIf(millis -> nowMillis - millis > RESERVATION_MILLIS);
+    Set<Long> shards = listOwnedShards();
+    shards.addAll(reservedMillisByShard.keySet());
+    if (shards.add(request.getShard())
+        && request.getExpectsRoom()
+        && getCountedFraction(request.getShard()) > 0
+        && isExcessive(sumFractions(shards))) {
+      return false;
+    }
+    reservedMillisByShard.put(request.getShard(), nowMillis);
+    return true;
+  }
+
   /** Returns the shard that this node would give up, or 0. */
   long getSurplusShard() {
     return surplusShard;
@@ -66,27 +94,43 @@ final class Capacity {
    * shard.
    */
   float measureSpareFraction() {
-    Set<Long> shards = new HashSet<>();
-    double fraction = 0;
-    for (Role role : context.roles().getRoles()) {
-      double counted = getCountedFraction(role.getShard());
-      if (counted > 0 && !role.state.hasSuccessors() && shards.add(role.getShard())) {
-        fraction += counted;
-      }
-    }
+    Set<Long> shards = listOwnedShards();
+    double fraction = sumFractions(shards);
     int nodeCount = Math.max(context.directory().getNodeCount(), 1);
     if (nodeCount >= peakNodeCount || context.getMonotonicMillis() - peakMillis > PEAK_MILLIS) {
       peakNodeCount = nodeCount;
       peakMillis = context.getMonotonicMillis();
     }
     surplusShard =
-        fraction * nodeCount / Shards.OWNER_COUNT <= MAX_KEPT_LOAD
+        !isExcessive(fraction)
             ? 0
             : Collections.max(
                 shards,
                 Comparator.comparingLong(shard -> Shards.computePoint(shard) ^ ownPosition));
     double spare = MAX_ACCEPTED_LOAD * Shards.OWNER_COUNT / peakNodeCount - fraction;
     return spare <= 0 ? 0 : Math.scalb(1f, Math.min(0, Math.getExponent(spare)));
+  }
+
+  private Set<Long> listOwnedShards() {
+    Set<Long> shards = new HashSet<>();
+    for (Role role : context.roles().getRoles()) {
+      if (!role.state.hasSuccessors() && getCountedFraction(role.getShard()) > 0) {
+        shards.add(role.getShard());
+      }
+    }
+    return shards;
+  }
+
+  private double sumFractions(Set<Long> shards) {
+    double fraction = 0;
+    for (long shard : shards) {
+      fraction += getCountedFraction(shard);
+    }
+    return fraction;
+  }
+
+  private boolean isExcessive(double fraction) {
+    return fraction * context.directory().getNodeCount() / Shards.OWNER_COUNT > MAX_KEPT_LOAD;
   }
 
   /** A shard that is about to split counts for nothing, because its children will move. */

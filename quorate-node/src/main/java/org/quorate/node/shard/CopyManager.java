@@ -60,7 +60,7 @@ final class CopyManager {
     return Iterables.transform(copies.values(), ShardCopy::getShard);
   }
 
-  void handleStageRequest(Peer sender, Message message) {
+  void handleStageRequest(Peer sender, Message message, boolean hasRoom) {
     StageRequest request = message.getStageRequest();
     long sourceShard = request.getSource().getRoute().getShard();
     checkArgument(
@@ -78,6 +78,7 @@ final class CopyManager {
             .setShard(id.shard())
             .setIncarnation(context.lineage().getIncarnation());
     if (!admitSource(sender, id.source())
+        || !hasRoom
         || context.availability().isDiskStalled()
         || context.roles().getFences().isReplacedByRevival(source)
         || (own == null && (context.availability().isDraining() || !reserveSpace(id, request)))) {

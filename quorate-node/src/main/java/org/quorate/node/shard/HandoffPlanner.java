@@ -36,13 +36,15 @@ final class HandoffPlanner {
    * @param skipped the owners that are kept only to fill the configuration
    * @param newOwners the peers that are not owners yet
    * @param isRepair whether it concerns an owner that is not live or has restarted
+   * @param expectsRoom whether it is a move to peers that were chosen for their room
    */
   record Plan(
       Successors successors,
       Set<ByteString> mustCopy,
       Set<ByteString> skipped,
       List<Peer> newOwners,
-      boolean isRepair) {}
+      boolean isRepair,
+      boolean expectsRoom) {}
 
   private record Located(Peer peer, long position) {}
 
@@ -141,6 +143,8 @@ final class HandoffPlanner {
   long computeInputHash() {
     long hash = 31 * context.directory().getOfferChangeCount() + context.directory().getNodeCount();
     hash = 31 * hash + splits.countChangedSamples();
+    excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
+    hash = 31 * hash + excludedUntilMillis.size();
     for (int index = 0; index < role.views.size(); index++) {
       hash = 2 * hash + (isSurplus(index) ? 1 : 0);
     }
@@ -333,7 +337,13 @@ final class HandoffPlanner {
     for (long shard : shards) {
       successors.addConfigurations(configuration.setRoute(route.setShard(shard)).build());
     }
-    return new Plan(successors.build(), mustCopy, skipped, newOwners, isRepair);
+    return new Plan(
+        successors.build(),
+        mustCopy,
+        skipped,
+        newOwners,
+        isRepair,
+        !isRepair && Iterables.all(owners, owner -> owner.isOwner() || !owner.isFull()));
   }
 
   private boolean isExcluded(Peer peer) {

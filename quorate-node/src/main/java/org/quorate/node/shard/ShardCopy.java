@@ -200,7 +200,8 @@ final class ShardCopy {
     handleProgress();
     // Once a majority is active, the predecessor retires and refuses the final merge.
     boolean isLate = !isBackfill && role.countActivatedOwners() >= role.getQuorumSize();
-    if (isClosed || (!isLate && context.getMonotonicMillis() - joinMillis < FALLBACK_MILLIS)
+    if (isClosed
+        || (!isLate && context.getMonotonicMillis() - joinMillis < FALLBACK_MILLIS)
         || (Iterables.any(sources, SourceCopy::isComparing) && isFirstCopy())) {
       return;
     }

@@ -72,7 +72,11 @@ public final class ShardManager {
         .put(
             Message.BodyCase.HANDOFF,
             (sender, message) -> handleHandoff(sender, message.getHandoff()))
-        .put(Message.BodyCase.STAGE_REQUEST, copies::handleStageRequest)
+        .put(
+            Message.BodyCase.STAGE_REQUEST,
+            (sender, message) ->
+                copies.handleStageRequest(
+                    sender, message, capacity.reserveRoom(message.getStageRequest())))
         .put(Message.BodyCase.SUCCESSOR_REQUEST, acceptor::handleRequest)
         .put(Message.BodyCase.RANGE_REQUEST, copyServer::handleRangeRequest)
         .put(

@@ -35,6 +35,7 @@ final class StagingRound {
   private final ShardContext context;
   private final Role role;
   private final Listener listener;
+  private final boolean expectsRoom;
   private final List<Copy> copies = new ArrayList<>();
   private Timer stragglerTimer = Timer.NONE;
 
@@ -42,6 +43,7 @@ final class StagingRound {
     this.context = context;
     this.role = role;
     this.listener = listener;
+    this.expectsRoom = plan.expectsRoom();
     for (Configuration successor : plan.successors().getConfigurationsList()) {
       List<Peer> owners = Configurations.decodeOwners(successor);
       for (int index = 0; index < owners.size(); index++) {
@@ -115,6 +117,7 @@ final class StagingRound {
       StageRequest.Builder request =
           StageRequest.newBuilder()
               .setSource(role.getConfiguration())
+              .setExpectsRoom(expectsRoom)
               .setShard(successor.getRoute().getShard())
               .setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
       request.setByteCount(
