@@ -58,7 +58,7 @@ class MobileDeviceTest {
 
     assertThat(node.getStatus().getRolesList()).isEmpty();
     assertThat(node.getStatus().getWarningsList())
-        .anyMatch(warning -> warning.contains("behind a NAT"));
+        .anyMatch(warning -> warning.contains("a NAT or firewall blocks inbound UDP"));
   }
 
   @Test

@@ -1,5 +1,11 @@
 package org.quorate.testkit.simulation.swarm;
 
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -32,13 +38,24 @@ class RandomRunTest {
     assertThat(summary.describeExceededBounds()).isEmpty();
   }
 
-  /** In these seeds the only node changes its address before most clients have contacted it. */
-  @ParameterizedTest
-  @ValueSource(longs = {10_405_404, 11_531_569, 11_771_817})
-  void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
-    RunResult result = new RandomRun(seed).execute();
+@ParameterizedTest
+@ValueSource(longs = {1, 2, 3})
+void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
+Choices choices = new Choices(new Random(seed));
+RunPlan plan = Stream.generate(() -> RunPlan.drawPlan(choices)).filter(drawn -> drawn.nodeCount() == 1 && drawn.workload().clientCount() > 2).findFirst().orElseThrow();
+SimulatedCluster cluster = new SimulatedCluster(plan.createSettings(seed));
+SimulatedNode node = cluster.addNode();
+cluster.waitUntilSettled();
+Counters counters = new Counters();
+RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
+workload.start();
+node.changeAddress();
+node.start();
 
-    assertThat(result.failure()).isNull();
-    assertThat(result.counters()).containsKey("workload_stale_client_replaced");
-  }
+workload.stopFaults();
+cluster.waitUntil(workload::isFinished, Duration.ofMinutes(10));
+
+assertThat(counters.getCounts()).containsEntry("workload_stale_client_replaced", plan.workload().clientCount() - 1L);
+assertThat(workload.getTransactions()).hasSizeGreaterThanOrEqualTo(plan.workload().transactionCount());
+}
 }
