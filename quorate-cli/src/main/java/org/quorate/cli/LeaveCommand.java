@@ -92,7 +92,7 @@ final class LeaveCommand implements Callable<Integer> {
     }
     try {
       QuorateNode node = QuorateNode.start(config.build());
-      spec.commandLine().getErr().println("Started the stopped node " + node.getPeer());
+      spec.commandLine().getErr().println("Started the stopped node " + node.getAddress());
       return node;
     } catch (DataDirectory.InUseException exception) {
       return null;

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.api.KeyLocation;
 import java.io.IOException;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.protocol.routing.ShardRoute;
@@ -18,9 +19,9 @@ final class LocateCommand extends ClientCommand {
   public Integer call() throws IOException {
     return runWithClient(
         client -> {
-          ShardRoute route = client.locate(key);
+          KeyLocation location = client.locate(key);
           printResult(
-              () -> JsonForms.formatLocation(key, route), () -> TextForms.formatLocation(route));
+              () -> JsonForms.formatLocation(key, location), () -> TextForms.formatLocation(location));
           return ExitCodes.SUCCESS;
         });
   }

@@ -78,7 +78,7 @@ final class SurplusNodes {
       if (!node.leave(timeout)) {
         throw new IOException(
             "node %s still holds shards after %s s; its directory is kept"
-                .formatted(node.getPeer(), timeout.toSeconds()));
+                .formatted(node.getAddress(), timeout.toSeconds()));
       }
     }
   }

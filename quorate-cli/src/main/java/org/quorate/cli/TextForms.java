@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.quorate.api.NodeAddress;
+import org.quorate.api.KeyLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -52,11 +54,11 @@ final class TextForms {
                 + escapeText(String.join(", ", summary.missingShards())));
   }
 
-  static String formatLocation(ShardRoute route) {
-    StringJoiner lines = new StringJoiner("\n");
-    lines.add("shard " + formatShard(route.getShard()) + ", epoch " + route.getEpoch());
-    for (Peer owner : route.owners()) {
-      lines.add("owner " + owner.getId() + " " + owner.formatAddress());
+  static String formatLocation(KeyLocation location) {
+StringJoiner lines = new StringJoiner("\n");
+lines.add("shard " + formatShard(location.shard()) + ", epoch " + location.epoch());
+for (NodeAddress owner : location.owners()) {
+lines.add("owner " + owner.id() + " " + owner.address());
     }
     return lines.toString();
   }
@@ -115,8 +117,9 @@ final class TextForms {
   }
 
   static String formatShard(long shard) {
-    return shard == Shards.ROOT ? "(root)" : Shards.formatPrefix(shard);
-  }
+    return formatShard(Shards.formatPrefix(shard)); }
+
+private static String formatShard(String prefix) { return prefix.isEmpty() ? "(root)" : prefix; }
 
   private static String formatValue(VersionedValue record) {
     byte[] bytes = record.getBytes();

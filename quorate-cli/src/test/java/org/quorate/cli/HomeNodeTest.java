@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,7 +46,7 @@ class HomeNodeTest {
         QuorateNode node =
             QuorateNode.start(createConfig().setInvite(cluster.getInvite()).build())) {
       QuorateClient client = cluster.connectClient();
-      Peer peer = node.getPeer();
+      Peer peer = Peer.decode(node.getStatus().getNode().getPeer());
       waitUntilOwner(node);
 
       node.pause(Duration.ofSeconds(10));
@@ -57,7 +58,7 @@ class HomeNodeTest {
           .isTrue();
       node.resume();
       waitUntilOwner(node);
-      assertThat(node.getPeer()).isEqualTo(peer);
+      assertThat(node.getAddress()).isEqualTo(peer.toNodeAddress());
       node.pause(Duration.ZERO);
     }
   }
@@ -99,7 +100,7 @@ class HomeNodeTest {
                 loop,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Identity.generate(),
-                invite.getSecret(),
+                ByteString.copyFrom(invite.getSecret()),
                 new Counters(),
                 TransportOptions.DEFAULT.withWireVersion(3));
         QuorateClient client =

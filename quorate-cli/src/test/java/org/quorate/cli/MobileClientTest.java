@@ -186,8 +186,8 @@ class MobileClientTest {
         QuorateClient client = QuorateClient.connect(invite)) {
       assertThat(client.commit(client.createTransactionId(), createPut("1")))
           .isInstanceOf(TransactionResult.Committed.class);
-      assertThat(client.locate("item").owners()).containsExactly(ipv6Node.getPeer());
-      assertThat(ipv6Node.getPeer().formatAddress()).startsWith("[::1]:");
+      assertThat(client.locate("item").owners()).containsExactly(ipv6Node.getAddress());
+      assertThat(ipv6Node.getAddress().address()).startsWith("[::1]:");
     }
   }
 

@@ -55,7 +55,7 @@ final class OverloadedNode implements Closeable {
             loop,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Identity.generate(),
-            network.getSecret(),
+            ByteString.copyFrom(network.getSecret()),
             counters);
     resources.register(endpoint::close);
     Peer self = endpoint.getLocalPeer();

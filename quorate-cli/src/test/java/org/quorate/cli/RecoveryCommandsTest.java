@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.protocol.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -87,7 +88,7 @@ class RecoveryCommandsTest {
       assertThat(
               shortTimeoutClient
                   .getOperatorCalls()
-                  .requestLeave(nodes.get(0).getPeer(), otherSecret))
+                  .requestLeave(Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret))
           .isNull();
     }
 
@@ -214,7 +215,7 @@ class RecoveryCommandsTest {
 
     CommandResult plan = runCommand(ExitCodes.ERROR, "recover", inviteOption, "--wait=0s");
     assertThat(plan.output())
-        .contains("3 of 5 owners are missing", "missing " + nodes.get(4).getPeer(), "half applied");
+        .contains("3 of 5 owners are missing", "missing " + nodes.get(4).getAddress(), "half applied");
     assertThat(getStatus().isAvailable()).isFalse();
     waitUntil(
         () ->
@@ -295,7 +296,7 @@ class RecoveryCommandsTest {
     }
     waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().getLockCount() == 0));
     List<QuorateNode> lostNodes =
-        nodes.stream().filter(node -> lostRoute.owners().contains(node.getPeer())).toList();
+        nodes.stream().filter(node -> lostRoute.toKeyLocation().owners().contains(node.getAddress())).toList();
     lostNodes.parallelStream().forEach(QuorateNode::close);
     nodes.removeAll(lostNodes);
     invite = nodes.get(0).getInvite();

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
@@ -44,7 +45,7 @@ class StoreFixtureTest {
       Map.ofEntries(
           entry("text", createRecord(1, "é\n")),
           entry("empty", createRecord(1, "")),
-          entry("binary", new VersionedValue(1, ByteString.fromHex("ff00"))),
+          entry("binary", new VersionedValue(1, new byte[] {-1, 0})),
           entry("large", createRecord(1, LARGE_VALUE)),
           entry("filler", createRecord(1, "1")),
           entry("replaced", createRecord(2, "new")),
@@ -138,6 +139,6 @@ class StoreFixtureTest {
   }
 
   private static VersionedValue createRecord(long version, String value) {
-    return new VersionedValue(version, ByteString.copyFromUtf8(value));
+    return new VersionedValue(version, value.getBytes(UTF_8));
   }
 }

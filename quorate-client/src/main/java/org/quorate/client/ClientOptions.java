@@ -6,7 +6,6 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.quorate.transport.EventLoop;
 
 /**
  * Settings of a {@link QuorateClient}. Start from {@link #DEFAULT} and use the {@code with}
@@ -17,7 +16,6 @@ import org.quorate.transport.EventLoop;
  * @param stateDirectory where the outbox and the route cache are kept, or null for neither
  * @param usesOutbox whether a state directory has an outbox, which only one client may use at a
  *     time; true by default
- * @param eventLoop a loop that the caller owns and may share, or null for a loop per client
  * @param localAddress the IP address that the socket binds, or null for every address
  */
 public record ClientOptions(
@@ -25,11 +23,10 @@ public record ClientOptions(
     int maxAsyncCallCount,
     @Nullable Path stateDirectory,
     boolean usesOutbox,
-    @Nullable EventLoop eventLoop,
     @Nullable InetAddress localAddress) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null);
+      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null);
 
   /**
    * Validates the options.
@@ -47,39 +44,28 @@ public record ClientOptions(
 
   /** Returns a copy with another timeout. */
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
   public ClientOptions withMaxAsyncCallCount(int maxAsyncCallCount) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
   public ClientOptions withStateDirectory(Path stateDirectory) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
   }
 
   /** Returns a copy with or without the outbox. */
   public ClientOptions withOutbox(boolean usesOutbox) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
-  }
-
-  /** Returns a copy that runs on {@code eventLoop}. Close the client before the loop. */
-  public ClientOptions withEventLoop(EventLoop eventLoop) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
   }
 
   /**
    * Returns a copy that sends only from {@code localAddress}, or from any address if it is null.
    */
   public ClientOptions withLocalAddress(@Nullable InetAddress localAddress) {
-    return new ClientOptions(
-        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, eventLoop, localAddress);
+    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -50,7 +51,6 @@ final class Connection {
 
   private final Invite invite;
   private final EventLoop loop;
-  private final boolean ownsLoop;
   private final Scheduler scheduler = new ClosableScheduler();
   private final BootstrapAddresses bootstrapAddresses;
   private final long retentionMillis;
@@ -77,9 +77,7 @@ final class Connection {
       throw new UnknownHostException("the invite has no bootstrap address, and no route is cached");
     }
     bootstrapAddresses = new BootstrapAddresses(invite.getBootstrapAddresses());
-    EventLoop sharedLoop = options.eventLoop();
-    ownsLoop = sharedLoop == null;
-    loop = sharedLoop == null ? EventLoop.start("quorate-client") : sharedLoop;
+    loop = EventLoop.start("quorate-client");
     Counters counters = new Counters();
     try {
       endpoint =
@@ -87,10 +85,10 @@ final class Connection {
               loop,
               new InetSocketAddress(options.localAddress(), 0),
               Identity.generate(),
-              invite.getSecret(),
+              ByteString.copyFrom(invite.getSecret()),
               counters);
     } catch (IOException exception) {
-      closeOwnLoop();
+      loop.close();
       throw exception;
     }
     addressSelector = new AddressSelector(endpoint);
@@ -242,6 +240,10 @@ final class Connection {
     return invite;
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   Scheduler getScheduler() {
     return scheduler;
   }
@@ -277,7 +279,7 @@ final class Connection {
                   closeTasks.clear();
                   return session.getRouteCache().getRoutes();
                 }));
-    closeOwnLoop();
+    loop.close();
     if (routeFile != null) {
       routeFile.writeRoutes(routes);
     }
@@ -305,13 +307,7 @@ final class Connection {
     }
   }
 
-  private void closeOwnLoop() {
-    if (ownsLoop) {
-      loop.close();
-    }
-  }
-
-  /** Stops the session's timers at close, even if the loop is shared and keeps running. */
+  /** Stops the session's timers at close, before the loop itself has stopped. */
   private final class ClosableScheduler implements Scheduler {
     @Override
     public long getMonotonicMillis() {

@@ -134,14 +134,15 @@ final class Execution implements Transaction {
           key,
           write == null
               ? stored
-              : new VersionedValue(stored.getVersion(), applyWrite(key, write, getValue(stored))));
+              : new VersionedValue(
+                  stored.getVersion(), toBytes(applyWrite(key, write, getValue(stored)))));
     }
     return Collections.unmodifiableMap(records);
   }
 
   @Override
   public void put(String key, byte[] value) {
-    bufferWrite(key, new Write.Put(ByteString.copyFrom(value), 0));
+    bufferWrite(key, new Write.Put(value, 0));
   }
 
   @Override
@@ -156,7 +157,7 @@ final class Execution implements Transaction {
 
   @Override
   public void append(String key, byte[] suffix) {
-    bufferWrite(key, new Write.Append(ByteString.copyFrom(suffix)));
+    bufferWrite(key, new Write.Append(suffix));
   }
 
   /**
@@ -174,7 +175,7 @@ final class Execution implements Transaction {
     boolean isGuarded = previous instanceof Write.Add || previous instanceof Write.Append;
     ByteString before = isGuarded ? getValue(get(key)) : applyWrite(key, previous, null);
     ByteString after = applyWrite(key, write, before);
-    writes.put(key, after == null ? new Write.Delete(0) : new Write.Put(after, 0));
+    writes.put(key, after == null ? new Write.Delete(0) : new Write.Put(after.toByteArray(), 0));
   }
 
   private @Nullable ByteString applyWrite(String key, Write write, @Nullable ByteString value) {
@@ -203,6 +204,10 @@ final class Execution implements Transaction {
   private static @Nullable ByteString getValue(VersionedValue record) {
     byte[] bytes = record.getBytes();
     return bytes == null ? null : ByteString.copyFrom(bytes);
+  }
+
+  private static byte @Nullable [] toBytes(@Nullable ByteString value) {
+    return value == null ? null : value.toByteArray();
   }
 
   private static final class UnwindException extends RuntimeException {

@@ -1,8 +1,10 @@
 package org.quorate.client;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.revival.Revival;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.LeaveRequest;
 import org.quorate.protocol.wire.Message;
@@ -14,12 +16,19 @@ import org.quorate.protocol.wire.StatusReply;
  * which may change with any release; applications do not need them.
  */
 public final class OperatorCalls {
+  private final QuorateClient client;
   private final Connection connection;
   private final long timeoutMillis;
 
-  OperatorCalls(Connection connection, long timeoutMillis) {
-    this.connection = connection;
-    this.timeoutMillis = timeoutMillis;
+  OperatorCalls(QuorateClient client) {
+    this.client = client;
+    connection = client.getConnection();
+    timeoutMillis = client.getTimeout().toMillis();
+  }
+
+  /** Asks the owners of every shard and {@code additionalPeers}, whose keys may be unknown. */
+  public NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
+    return client.getNetworkStatus(additionalPeers);
   }
 
   /** Returns the status of {@code node}, or null if it does not answer within the timeout. */

@@ -27,6 +27,7 @@ import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
+import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -533,13 +534,15 @@ public final class QuorateClient implements AutoCloseable {
    *
    * @throws UnavailableException if no node gives a route within the timeout
    */
-  public ShardRoute locate(String key) {
+  public KeyLocation locate(String key) {
     connection.checkCallable();
     Limits.checkKey(key);
     long position = Keys.computePosition(ByteString.copyFromUtf8(key));
-    return runOperation(
-        "no route for key \"" + key + "\"",
-        (session, callback) -> session.refreshRoute(position, getTimeoutMillis(), callback));
+    ShardRoute route =
+        runOperation(
+            "no route for key \"" + key + "\"",
+            (session, callback) -> session.refreshRoute(position, getTimeoutMillis(), callback));
+    return route.toKeyLocation();
   }
 
   /**
@@ -563,8 +566,7 @@ public final class QuorateClient implements AutoCloseable {
     return getNetworkStatus(connection.getBootstrapPeers());
   }
 
-  /** Asks the owners of every shard and {@code additionalPeers}, whose keys may be unknown. */
-  public NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
+  NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
     connection.checkCallable();
     return runOperation(
         "no network status",
@@ -575,7 +577,11 @@ public final class QuorateClient implements AutoCloseable {
 
   /** Returns the calls behind the operator's commands, with this client's timeout. */
   public OperatorCalls getOperatorCalls() {
-    return new OperatorCalls(connection, getTimeoutMillis());
+    return new OperatorCalls(this);
+  }
+
+  Connection getConnection() {
+    return connection;
   }
 
   /**

@@ -9,12 +9,11 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -49,13 +47,17 @@ final class RecordImporter {
 
   private static final VersionedValue ABSENT = new VersionedValue(0, null);
 
-  private record Item(String key, long version, @Nullable ByteString value) {
-    int getSize() {
-      return key.length() + (value == null ? 0 : value.size());
+  private record Item(String key, VersionedValue record) {
+    long getVersion() {
+      return record.getVersion();
     }
 
-    boolean hasValueOf(VersionedValue record) {
-      return record.equals(new VersionedValue(record.getVersion(), value));
+    int getSize() {
+      return key.length() + record.getSize();
+    }
+
+    boolean hasValueOf(VersionedValue other) {
+      return Arrays.equals(record.getBytes(), other.getBytes());
     }
   }
 
@@ -101,7 +103,7 @@ final class RecordImporter {
     try {
       while (records.hasNext()) {
         Collection<Item> window = readWindow(records);
-        if (!hasRestoreMark && Iterables.any(window, item -> item.version() > 0)) {
+        if (!hasRestoreMark && Iterables.any(window, item -> item.getVersion() > 0)) {
           addRestoreMark();
         }
         List<List<Item>> batches =
@@ -177,12 +179,7 @@ final class RecordImporter {
       }
       Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
       Limits.checkImportedRecord(record.getKey(), record.getValue());
-      byte[] bytes = record.getValue().getBytes();
-      Item item =
-          new Item(
-              record.getKey(),
-              record.getValue().getVersion(),
-              bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes));
+      Item item = new Item(record.getKey(), record.getValue());
       byteCount += item.getSize();
       window.put(position, item);
     }
@@ -222,16 +219,17 @@ final class RecordImporter {
 
   private boolean shouldWrite(Item item, VersionedValue current) {
     if (mode == ImportMode.OVERWRITE || current.getVersion() == 0) {
-      return item.version() > current.getVersion() || !item.hasValueOf(current);
+      return item.getVersion() > current.getVersion() || !item.hasValueOf(current);
     }
-    return mode == ImportMode.OVERWRITE_OLDER && item.version() > current.getVersion();
+    return mode == ImportMode.OVERWRITE_OLDER && item.getVersion() > current.getVersion();
   }
 
   /** A retry may take a new ID even after an unknown result: the version checks admit only one. */
   private BatchResult importBatch(QuorateClient client, List<Item> batch) {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     // Only a write checks the guess, and deleting a new key is not one.
-    boolean writesAll = Iterables.all(batch, item -> item.version() > 0 || item.value() != null);
+    boolean writesAll =
+        Iterables.all(batch, item -> item.getVersion() > 0 || item.record().isPresent());
     for (boolean skipsRead = expectsNewKeys && writesAll; ; skipsRead = false) {
       Map<String, VersionedValue> stored =
           skipsRead ? ImmutableMap.of() : readRecords(client, batch);
@@ -240,14 +238,14 @@ final class RecordImporter {
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
         if (shouldWrite(item, current)) {
-          ByteString value = item.value();
+          byte[] value = item.record().getBytes();
           builder
               .expect(item.key(), current.getVersion())
               .write(
                   item.key(),
                   value == null
-                      ? new Write.Delete(item.version())
-                      : new Write.Put(value, item.version()));
+                      ? new Write.Delete(item.getVersion())
+                      : new Write.Put(value, item.getVersion()));
         } else if (!item.hasValueOf(current)) {
           skippedKeys.add(item.key());
         }

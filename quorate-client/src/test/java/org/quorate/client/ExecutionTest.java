@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 
 class ExecutionTest {
-  private static final VersionedValue STORED = new VersionedValue(3, ByteString.copyFromUtf8("50"));
+  private static final VersionedValue STORED = new VersionedValue(3, "50".getBytes(UTF_8));
 
   private final List<List<String>> reads = new ArrayList<>();
   private boolean isDiscarded;
@@ -65,8 +64,7 @@ class ExecutionTest {
     execution.add("added", -20, 0, 100);
     execution.append("appended", "!".getBytes(UTF_8));
 
-    assertThat(execution.get("put"))
-        .isEqualTo(new VersionedValue(3, ByteString.copyFromUtf8("new")));
+    assertThat(execution.get("put")).isEqualTo(new VersionedValue(3, "new".getBytes(UTF_8)));
     assertThat(execution.get("deleted")).isEqualTo(new VersionedValue(3, null));
     assertThat(execution.get("added", Codec.LONG)).isEqualTo(30);
     assertThat(execution.get("appended", Codec.STRING)).isEqualTo("50!");
@@ -146,6 +144,6 @@ class ExecutionTest {
   }
 
   private static Write createPut(String value) {
-    return new Write.Put(ByteString.copyFromUtf8(value), 0);
+    return new Write.Put(value.getBytes(UTF_8), 0);
   }
 }

@@ -40,21 +40,17 @@ class UnreachableNetworkTest {
   @BeforeEach
   void connectClient() throws IOException {
     silentSocket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
-    loop = EventLoop.start("shared-loop");
     client =
         QuorateClient.connect(
             Invite.create(
                 List.of("127.0.0.1:" + silentSocket.getLocalPort()), Invite.DEFAULT_GENESIS),
-            ClientOptions.DEFAULT
-                .withTimeout(Duration.ofMillis(100))
-                .withMaxAsyncCallCount(2)
-                .withEventLoop(loop));
+            ClientOptions.DEFAULT.withTimeout(Duration.ofMillis(100)).withMaxAsyncCallCount(2));
+    loop = client.getConnection().getLoop();
   }
 
   @AfterEach
   void closeClient() {
     client.close();
-    loop.close();
     silentSocket.close();
   }
 

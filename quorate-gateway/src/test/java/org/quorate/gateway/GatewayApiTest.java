@@ -173,7 +173,7 @@ class GatewayApiTest {
         });
 
     assertThat(gateway.sendGet("/v1/locate?key=busy").getField("/owners/0/id"))
-        .isEqualTo(node.getPeer().getId());
+        .isEqualTo(node.getAddress().id());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.SecureRandom;
@@ -56,7 +57,7 @@ final class NodeIncarnation {
     this.leaveHandler = leaveHandler;
     rejections = new RejectionLog(runtime.getLoop());
     this.statusExtension = statusExtension;
-    endpoint = runtime.openEndpoint(config, invite.getSecret());
+    endpoint = runtime.openEndpoint(config, ByteString.copyFrom(invite.getSecret()));
     store = runtime.openStore(invite, config.storeOptions);
     hostAddresses = new HostAddresses(config, endpoint.getLocalPeer());
     peer = hostAddresses.createPolicy(hostAddresses.listLocalAddresses()).configured();

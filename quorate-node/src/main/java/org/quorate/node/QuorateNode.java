@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.api.NodeAddress;
 import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
@@ -103,7 +105,8 @@ public final class QuorateNode implements AutoCloseable {
           directory.getPath());
       HostAddresses host =
           new HostAddresses(
-              config, runtime.openEndpoint(config, invite.getSecret()).getLocalPeer());
+              config,
+              runtime.openEndpoint(config, ByteString.copyFrom(invite.getSecret())).getLocalPeer());
       Peer self = host.createPolicy(host.listLocalAddresses()).configured();
       List<String> addresses =
           config.advertiseAddresses.isEmpty()
@@ -190,8 +193,12 @@ public final class QuorateNode implements AutoCloseable {
     Adoption.adoptStore(dataDirectory, engine, OptionalLong.empty(), ImmutableList.of());
   }
 
-  /** Returns this node's public key and advertised address. */
-  public Peer getPeer() {
+  /** Returns this node's ID and advertised address. */
+  public NodeAddress getAddress() {
+    return getPeer().toNodeAddress();
+  }
+
+  Peer getPeer() {
     return supervisor.getPeer();
   }
 

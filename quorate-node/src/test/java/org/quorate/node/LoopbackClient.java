@@ -2,6 +2,7 @@ package org.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -37,7 +38,8 @@ final class LoopbackClient implements AutoCloseable {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress("127.0.0.1", 0);
     UdpEndpoint endpoint =
-        UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
+        UdpEndpoint.open(
+            loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
     Environment environment = new Environment(loop, endpoint, new SecureRandom(), counters);
     List<Peer> peers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
     session = loop.submit(() -> new ClientSession(environment, peers)).join();

@@ -145,9 +145,9 @@ public final class Invite {
   }
 
   /** Returns the secret that keys all traffic of this generation. It does not reveal the invite. */
-  public ByteString getSecret() {
+  public byte[] getSecret() {
     byte[] memberSecret = deriveKey(data.getSecret().toByteArray(), "quorate member");
-    return ByteString.copyFrom(deriveKey(memberSecret, "quorate generation " + getGeneration()));
+    return deriveKey(memberSecret, "quorate generation " + getGeneration());
   }
 
   /** Returns 16 hexadecimal digits that identify the network for life, and are safe to log. */

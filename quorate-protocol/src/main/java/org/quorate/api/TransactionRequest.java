@@ -1,9 +1,9 @@
 package org.quorate.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -56,12 +56,12 @@ public final class TransactionRequest {
 
     /** Sets {@code key} to {@code value}. */
     public Builder put(String key, byte[] value) {
-      return write(key, new Write.Put(ByteString.copyFrom(value), 0));
+      return write(key, new Write.Put(value, 0));
     }
 
     /** Sets {@code key} to the UTF-8 bytes of {@code value}. */
     public Builder put(String key, String value) {
-      return write(key, new Write.Put(ByteString.copyFromUtf8(value), 0));
+      return write(key, new Write.Put(value.getBytes(UTF_8), 0));
     }
 
     /** Deletes {@code key}. */
@@ -76,12 +76,12 @@ public final class TransactionRequest {
 
     /** Appends {@code suffix} to the value. An absent record counts as empty. */
     public Builder append(String key, byte[] suffix) {
-      return write(key, new Write.Append(ByteString.copyFrom(suffix)));
+      return write(key, new Write.Append(suffix));
     }
 
     /** Appends the UTF-8 bytes of {@code suffix}. An absent record counts as empty. */
     public Builder append(String key, String suffix) {
-      return write(key, new Write.Append(ByteString.copyFromUtf8(suffix)));
+      return write(key, new Write.Append(suffix.getBytes(UTF_8)));
     }
 
     /** Applies {@code write} to {@code key}. */
@@ -90,9 +90,9 @@ public final class TransactionRequest {
       addKey(key);
       checkArgument(!writes.containsKey(key), "key \"%s\" has more than one write", key);
       if (write instanceof Write.Put put) {
-        addValue(key, put.value());
+        addValue(key, put.getSize());
       } else if (write instanceof Write.Append append) {
-        addValue(key, append.suffix());
+        addValue(key, append.getSize());
       } else if (write instanceof Write.Add add) {
         checkArgument(
             add.min() <= add.max(), "min %s of \"%s\" exceeds max %s", add.min(), key, add.max());
@@ -119,14 +119,14 @@ public final class TransactionRequest {
       }
     }
 
-    private void addValue(String key, ByteString value) {
+    private void addValue(String key, int valueBytes) {
       checkArgument(
-          value.size() <= Limits.MAX_VALUE_BYTES,
+          valueBytes <= Limits.MAX_VALUE_BYTES,
           "value of \"%s\" has %s bytes; the limit is %s",
           key,
-          value.size(),
+          valueBytes,
           Limits.MAX_VALUE_BYTES);
-      byteCount += value.size();
+      byteCount += valueBytes;
     }
   }
 }

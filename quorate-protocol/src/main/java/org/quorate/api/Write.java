@@ -1,14 +1,40 @@
 package org.quorate.api;
 
-import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a transaction does to one record. */
 public sealed interface Write {
   /** Sets the value. A {@code minVersion} above the next version is installed in its place. */
-  record Put(ByteString value, long minVersion) implements Write {
+  @SuppressWarnings("ArrayRecordComponent") // The array is copied, and compared by content.
+  record Put(byte[] value, long minVersion) implements Write {
     /** Rejects a {@code minVersion} outside [0, {@link Limits#MAX_IMPORTED_VERSION}]. */
     public Put {
       Limits.checkRequestedVersion("minVersion", minVersion);
+      value = value.clone();
+    }
+
+    /** Returns a copy of the value. */
+    @Override
+    public byte[] value() {
+      return value.clone();
+    }
+
+    int getSize() {
+      return value.length;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Put put
+          && minVersion == put.minVersion
+          && Arrays.equals(value, put.value);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(Arrays.hashCode(value), minVersion);
     }
   }
 
@@ -24,5 +50,31 @@ public sealed interface Write {
   record Add(long delta, long min, long max) implements Write {}
 
   /** Appends {@code suffix} if the result is within the value size limit. */
-  record Append(ByteString suffix) implements Write {}
+  @SuppressWarnings("ArrayRecordComponent") // The array is copied, and compared by content.
+  record Append(byte[] suffix) implements Write {
+    /** Copies {@code suffix}. */
+    public Append {
+      suffix = suffix.clone();
+    }
+
+    /** Returns a copy of the suffix. */
+    @Override
+    public byte[] suffix() {
+      return suffix.clone();
+    }
+
+    int getSize() {
+      return suffix.length;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Append append && Arrays.equals(suffix, append.suffix);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(suffix);
+    }
+  }
 }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.NodeAddress;
 
 /**
  * A public key and a UDP address. Encoded as 32 key bytes, a 4 or 16 byte IP and a 2 byte port.
@@ -148,7 +149,12 @@ public record Peer(
 
   @Override
   public String toString() {
-    return getId().substring(0, 8) + "@" + formatAddress();
+    return toNodeAddress().toString();
+  }
+
+  /** Returns the form of the public API. */
+  public NodeAddress toNodeAddress() {
+    return new NodeAddress(getId(), formatAddress());
   }
 
   /** Returns whether {@code address} has a meaning only within one machine, site or carrier. */

@@ -172,7 +172,8 @@ public final class Records {
 
   /** Returns the version and value of {@code record} in their public form. */
   public static VersionedValue toVersionedValue(Record record) {
-    return new VersionedValue(record.getVersion(), record.hasValue() ? record.getValue() : null);
+    return new VersionedValue(
+        record.getVersion(), record.hasValue() ? record.getValue().toByteArray() : null);
   }
 
   /** Returns the receipt in {@code record}, which has a receipt key and version 1. */

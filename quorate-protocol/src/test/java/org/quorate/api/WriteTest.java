@@ -2,7 +2,6 @@ package org.quorate.api;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.google.protobuf.ByteString;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +14,7 @@ class WriteTest {
         .isThrownBy(() -> new Write.Delete(minVersion))
         .withMessage(message);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Write.Put(ByteString.EMPTY, minVersion))
+        .isThrownBy(() -> new Write.Put(new byte[0], minVersion))
         .withMessage(message);
   }
 }

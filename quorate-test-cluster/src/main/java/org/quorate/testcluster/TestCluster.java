@@ -137,7 +137,7 @@ public final class TestCluster implements AutoCloseable {
     stopNode(index);
     QuorateNode node = QuorateNode.start(createConfig(index).setInvite(getInvite()).build());
     runningNodes.put(index, node);
-    addresses.put(index, node.getPeer().formatAddress());
+    addresses.put(index, node.getAddress().address());
   }
 
   /**
@@ -153,7 +153,7 @@ public final class TestCluster implements AutoCloseable {
       for (int readyPollCount = 0; readyPollCount < READY_POLL_COUNT; ) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         List<Peer> peers = getRunningPeers();
-        Optional<String> problem = Readiness.findProblem(client.getNetworkStatus(peers), peers);
+        Optional<String> problem = Readiness.findProblem(client.getOperatorCalls().getNetworkStatus(peers), peers);
         readyPollCount = problem.isEmpty() ? readyPollCount + 1 : 0;
         if (problem.isPresent() && System.nanoTime() - startNanos > READY_TIMEOUT.toNanos()) {
           throw new IOException(
@@ -179,7 +179,7 @@ public final class TestCluster implements AutoCloseable {
 
   private synchronized List<Peer> getRunningPeers() {
     checkOpen();
-    return runningNodes.values().stream().map(QuorateNode::getPeer).toList();
+    return runningNodes.values().stream().map(node -> Peer.decode(node.getStatus().getNode().getPeer())).toList();
   }
 
   private NodeConfig.Builder createConfig(int index) {

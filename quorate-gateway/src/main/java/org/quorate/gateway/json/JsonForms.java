@@ -1,5 +1,7 @@
 package org.quorate.gateway.json;
 
+import org.quorate.api.NodeAddress;
+import org.quorate.api.KeyLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -108,11 +110,11 @@ public final class JsonForms {
   }
 
   /** Returns {@code {"key", "shard", "epoch", "owners": [{"id", "address"}]}}. */
-  public static String formatLocation(String key, ShardRoute route) {
+  public static String formatLocation(String key, KeyLocation location) {
     return formatObject(
         json -> {
           json.writeStringField("key", key);
-          writeRoute(json, route);
+          writeLocation(json, location);
         });
   }
 
@@ -131,7 +133,7 @@ public final class JsonForms {
               "silent_nodes",
               silentNodes,
               node -> {
-                writePeer(json, node.peer());
+                writeAddress(json, node.peer().toNodeAddress());
                 json.writeStringField(
                     "last_seen", node.time().truncatedTo(ChronoUnit.SECONDS).toString());
               });
@@ -229,20 +231,20 @@ public final class JsonForms {
     }
   }
 
-  private static void writeRoute(JsonGenerator json, ShardRoute route) throws IOException {
-    json.writeStringField("shard", Shards.formatPrefix(route.getShard()));
-    json.writeNumberField("epoch", route.getEpoch());
-    writeArray(json, "owners", route.owners(), owner -> writePeer(json, owner));
+  private static void writeLocation(JsonGenerator json, KeyLocation location) throws IOException {
+json.writeStringField("shard", location.shard());
+json.writeNumberField("epoch", location.epoch());
+writeArray(json, "owners", location.owners(), owner -> writeAddress(json, owner));
   }
 
-  private static void writePeer(JsonGenerator json, Peer peer) throws IOException {
-    json.writeStringField("id", peer.getId());
-    json.writeStringField("address", peer.formatAddress());
+  private static void writeAddress(JsonGenerator json, NodeAddress node) throws IOException {
+json.writeStringField("id", node.id());
+json.writeStringField("address", node.address());
   }
 
   private static void writeShard(JsonGenerator json, NetworkStatus status, ShardStatus shard)
       throws IOException {
-    writeRoute(json, shard.route());
+    writeLocation(json, shard.route().toKeyLocation());
     json.writeNumberField("active_owner_count", shard.activeOwnerCount());
     json.writeNumberField("joining_owner_count", shard.joiningOwnerCount());
     json.writeBooleanField("has_quorum", shard.hasQuorum());
@@ -253,7 +255,7 @@ public final class JsonForms {
   }
 
   private static void writeNode(JsonGenerator json, NodeStatus node) throws IOException {
-    writePeer(json, node.peer());
+    writeAddress(json, node.peer().toNodeAddress());
     StatusReply reply = node.reply();
     json.writeBooleanField("reachable", reply != null);
     writeStrings(json, "warnings", node.getWarnings());

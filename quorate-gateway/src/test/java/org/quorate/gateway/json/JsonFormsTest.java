@@ -1,5 +1,6 @@
 package org.quorate.gateway.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -20,7 +21,7 @@ class JsonFormsTest {
   @Test
   void escapesLineBreaksAndKeepsOtherCharacters() {
     String text = "é😀\n\"";
-    VersionedValue record = new VersionedValue(1, ByteString.copyFromUtf8(text));
+    VersionedValue record = new VersionedValue(1, text.getBytes(UTF_8));
 
     assertThat(JsonForms.formatRecords(Map.of(text, record)))
         .isEqualTo("{\"records\":[{\"key\":%1$s,\"version\":1,\"value\":%1$s}]}", "\"é😀\\n\\\"\"");
@@ -45,9 +46,9 @@ class JsonFormsTest {
   void formatsTextAbsentAndBinaryRecords() {
     Map<String, VersionedValue> records =
         ImmutableMap.of(
-            "\"é\"", new VersionedValue(4, ByteString.copyFromUtf8("a\nb")),
+            "\"é\"", new VersionedValue(4, "a\nb".getBytes(UTF_8)),
             "absent", new VersionedValue(0, null),
-            "binary", new VersionedValue(1, ByteString.copyFrom(new byte[] {-1, 0})));
+            "binary", new VersionedValue(1, new byte[] {-1, 0}));
 
     assertThat(JsonForms.formatRecords(records))
         .isEqualTo(

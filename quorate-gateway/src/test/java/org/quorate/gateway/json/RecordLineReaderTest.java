@@ -26,7 +26,7 @@ class RecordLineReaderTest {
 
   @Test
   void acceptsByteOrderMarkCarriageReturnsAndEmptyLines() {
-    var record = Map.entry("a", new VersionedValue(0, ByteString.copyFromUtf8("1")));
+    var record = Map.entry("a", new VersionedValue(0, "1".getBytes(UTF_8)));
 
     assertThat(readRecords(("\uFEFF" + VALID_LINE + "\r\n \r\n" + VALID_LINE).getBytes(UTF_8)))
         .containsExactly(record, record);
@@ -83,7 +83,7 @@ class RecordLineReaderTest {
     StringWriter text = new StringWriter();
     RecordLineWriter writer = new RecordLineWriter(text, ExportOptions.DEFAULT);
     writer.writeRecord(HashedKeys.hashKey("a"), new VersionedValue(3, null));
-    writer.writeRecord("b", new VersionedValue(4, ByteString.copyFrom(new byte[] {-1})));
+    writer.writeRecord("b", new VersionedValue(4, new byte[] {-1}));
     writer.writeTrailer(new ExportSummary("network", 1, "", List.of(), 2));
     byte[] export = text.toString().strip().getBytes(UTF_8);
 

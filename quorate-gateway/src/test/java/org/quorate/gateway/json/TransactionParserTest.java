@@ -37,12 +37,12 @@ class TransactionParserTest {
     assertThat(request.getWrites())
         .isEqualTo(
             Map.of(
-                "calendar/drill", new Write.Put(ByteString.copyFromUtf8("büro 🔧"), 0),
-                "photo", new Write.Put(ByteString.copyFrom(new byte[] {-1, 0}), 0),
+                "calendar/drill", new Write.Put("büro 🔧".getBytes(UTF_8), 0),
+                "photo", new Write.Put(new byte[] {-1, 0}, 0),
                 "hold/7", new Write.Delete(0),
                 "deposit/ada", new Write.Add(-20, 0, Long.MAX_VALUE),
                 "count", new Write.Add(1, Long.MIN_VALUE, 9),
-                "log", new Write.Append(ByteString.copyFromUtf8("line\n"))));
+                "log", new Write.Append("line\n".getBytes(UTF_8))));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.quorate.protocol.coordinator;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.TreeMap;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.Write;
@@ -30,13 +31,16 @@ public final class RequestFingerprint {
 
   private static void putWrite(Hasher hasher, String key, Write write) {
     if (write instanceof Write.Put put) {
-      putBytes(putKey(hasher, 'p', key), put.value()).putLong(put.minVersion());
+      putBytes(putKey(hasher, 'p', key), UnsafeByteOperations.unsafeWrap(put.value()))
+          .putLong(put.minVersion());
     } else if (write instanceof Write.Delete delete) {
       putKey(hasher, 'd', key).putLong(delete.minVersion());
     } else if (write instanceof Write.Add add) {
       putKey(hasher, '+', key).putLong(add.delta()).putLong(add.min()).putLong(add.max());
     } else {
-      putBytes(putKey(hasher, 'a', key), ((Write.Append) write).suffix());
+      putBytes(
+          putKey(hasher, 'a', key),
+          UnsafeByteOperations.unsafeWrap(((Write.Append) write).suffix()));
     }
   }
 

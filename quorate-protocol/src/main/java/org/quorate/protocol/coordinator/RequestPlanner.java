@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -140,7 +141,9 @@ final class RequestPlanner {
           checked.computeIfAbsent(
               key, unused -> expectVersion(requireNonNull(records.get(key)).getVersion()));
       if (write instanceof Write.Put put) {
-        replace.setValue(put.value()).setNewVersion(put.minVersion());
+        replace
+            .setValue(UnsafeByteOperations.unsafeWrap(put.value()))
+            .setNewVersion(put.minVersion());
       } else if (write instanceof Write.Delete delete) {
         replace.setDelete(true).setNewVersion(delete.minVersion());
       } else {
@@ -182,7 +185,9 @@ final class RequestPlanner {
 
   private static Change createGuardedChange(Write write) {
     if (!(write instanceof Write.Add add)) {
-      return Change.newBuilder().setAppend(((Write.Append) write).suffix()).build();
+      return Change.newBuilder()
+          .setAppend(UnsafeByteOperations.unsafeWrap(((Write.Append) write).suffix()))
+          .build();
     }
     Change.Add.Builder change = Change.Add.newBuilder().setDelta(add.delta());
     if (add.min() != Long.MIN_VALUE) {

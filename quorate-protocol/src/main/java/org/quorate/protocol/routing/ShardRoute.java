@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.KeyLocation;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
@@ -54,6 +55,14 @@ public final class ShardRoute {
       owners = decoded;
     }
     return decoded;
+  }
+
+  /** Returns the form of the public API. */
+  public KeyLocation toKeyLocation() {
+    return new KeyLocation(
+        Shards.formatPrefix(getShard()),
+        getEpoch(),
+        Lists.transform(owners(), Peer::toNodeAddress));
   }
 
   /** Returns the shard. */

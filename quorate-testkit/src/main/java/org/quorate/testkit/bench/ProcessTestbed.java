@@ -1,5 +1,6 @@
 package org.quorate.testkit.bench;
 
+import com.google.protobuf.ByteString;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -91,7 +92,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
           new SocketClientHost(
               loop,
               clientAddresses,
-              invite.getSecret(),
+              ByteString.copyFrom(invite.getSecret()),
               conditions,
               () ->
                   cluster == null

@@ -1,5 +1,6 @@
 package org.quorate.testkit.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -212,22 +213,17 @@ final class Bank {
     if (!records.containsKey(key)) {
       return write;
     }
-    ByteString value =
-        write instanceof Write.Add add
-            ? ByteString.copyFromUtf8(
-                Long.toString(BankInvariants.parseBalance(records, key) + add.delta()))
-            : ByteString.copyFromUtf8(BankInvariants.getText(records, key))
-                .concat(((Write.Append) write).suffix());
-    return new Write.Put(value, 0);
+    String value = write instanceof Write.Add add ? Long.toString(BankInvariants.parseBalance(records, key) + add.delta()) : BankInvariants.getText(records, key) + new String(((Write.Append) write).suffix(), UTF_8);
+return new Write.Put(value.getBytes(UTF_8), 0);
   }
 
   private static void applyWrite(Transaction transaction, String key, Write write) {
     if (write instanceof Write.Put put) {
-      transaction.put(key, put.value().toByteArray());
+      transaction.put(key, put.value());
     } else if (write instanceof Write.Add add) {
       transaction.add(key, add.delta(), add.min(), add.max());
     } else {
-      transaction.append(key, ((Write.Append) write).suffix().toByteArray());
+      transaction.append(key, ((Write.Append) write).suffix());
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.testkit.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
@@ -136,7 +137,7 @@ final class CommandLineClient {
           record.path("key").asText(),
           new VersionedValue(
               record.path("version").asLong(),
-              value == null ? null : ByteString.copyFromUtf8(value)));
+              value == null ? null : value.getBytes(UTF_8)));
     }
     return records;
   }

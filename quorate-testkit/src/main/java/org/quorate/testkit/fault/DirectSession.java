@@ -1,5 +1,6 @@
 package org.quorate.testkit.fault;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +38,7 @@ final class DirectSession implements Network, AutoCloseable {
   DirectSession(Invite invite) throws IOException {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    endpoint = UdpEndpoint.open(loop, address, Identity.generate(), invite.getSecret(), counters);
+    endpoint = UdpEndpoint.open(loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
     Environment environment = new Environment(loop, this, new SecureRandom(), counters);
     session =
         new ClientSession(

@@ -110,7 +110,7 @@ public final class HistoryRecorder {
 
   Mutation convertWrite(String key, Write write) {
     if (write instanceof Write.Put put) {
-      return new Mutation.Put(key, convertValue(key, put.value().toByteArray()), put.minVersion());
+      return new Mutation.Put(key, convertValue(key, put.value()), put.minVersion());
     }
     if (write instanceof Write.Delete delete) {
       return new Mutation.Delete(key, delete.minVersion());
@@ -118,8 +118,8 @@ public final class HistoryRecorder {
     if (write instanceof Write.Add add) {
       return new Mutation.Add(key, add.delta(), add.min(), add.max());
     }
-    ByteString suffix = ((Write.Append) write).suffix();
-    return new Mutation.Append(key, suffix.toString(StandardCharsets.ISO_8859_1));
+    byte[] suffix = ((Write.Append) write).suffix();
+    return new Mutation.Append(key, new String(suffix, StandardCharsets.ISO_8859_1));
   }
 
   private Value convertValue(String key, byte[] bytes) {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.fault;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -100,6 +101,6 @@ class BankInvariantsTest {
   }
 
   private static VersionedValue createRecord(long version, Object value) {
-    return new VersionedValue(version, ByteString.copyFromUtf8(value.toString()));
+    return new VersionedValue(version, value.toString().getBytes(UTF_8));
   }
 }

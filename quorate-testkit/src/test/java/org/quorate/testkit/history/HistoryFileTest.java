@@ -1,5 +1,6 @@
 package org.quorate.testkit.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,7 @@ class HistoryFileTest {
       new HistoryRecorder(clock::incrementAndGet, operations::add);
 
   private static Map<String, VersionedValue> createRecord(String key, long version, String value) {
-    return Map.of(key, new VersionedValue(version, ByteString.copyFromUtf8(value)));
+    return Map.of(key, new VersionedValue(version, value.getBytes(UTF_8)));
   }
 
   @Test

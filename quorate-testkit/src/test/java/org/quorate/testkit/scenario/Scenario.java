@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
@@ -126,7 +127,7 @@ abstract class Scenario {
   }
 
   static VersionedValue createValue(long version, String value) {
-    return new VersionedValue(version, ByteString.copyFromUtf8(value));
+    return new VersionedValue(version, value.getBytes(UTF_8));
   }
 
   static long parseNumber(VersionedValue record) {

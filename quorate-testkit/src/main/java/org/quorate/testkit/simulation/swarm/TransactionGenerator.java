@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.swarm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ final class TransactionGenerator {
           key,
           key.startsWith(LEDGER_PREFIX)
               ? new Write.Append(createUniqueValue(0))
-              : new Write.Put(ByteString.copyFromUtf8("0"), 0));
+              : new Write.Put("0".getBytes(UTF_8), 0));
     }
     return context -> readInSteps(context, List.of(keys), () -> context.commit(request.build()));
   }
@@ -135,7 +136,7 @@ final class TransactionGenerator {
     }
     if (isCounter) {
       int number = choices.drawInteger(0, COUNTER_BOUND);
-      return new Write.Put(ByteString.copyFromUtf8(Integer.toString(number)), minVersion);
+      return new Write.Put(Integer.toString(number).getBytes(UTF_8), minVersion);
     }
     boolean padded = key.startsWith(ITEM_PREFIX) && choices.drawChance(0.5);
     int size = padded ? (int) choices.drawLogUniform(1, maxValueBytes) : 0;
@@ -149,8 +150,8 @@ final class TransactionGenerator {
         choices.drawElement(List.of((long) COUNTER_BOUND, Long.MAX_VALUE)));
   }
 
-  private ByteString createUniqueValue(int minSize) {
+  private byte[] createUniqueValue(int minSize) {
     String text = "v" + valueCount++ + ";";
-    return ByteString.copyFromUtf8(text + ".".repeat(Math.max(0, minSize - text.length())));
+    return (text + ".".repeat(Math.max(0, minSize - text.length()))).getBytes(UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.testkit.history.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,7 +27,7 @@ final class ReferenceStore {
   }
 
   void loadRecord(String key, String value) {
-    records.put(key, new VersionedValue(1, ByteString.copyFromUtf8(value)));
+    records.put(key, new VersionedValue(1, value.getBytes(UTF_8)));
   }
 
   Outcome getOutcome(TransactionId id) {
@@ -56,9 +57,9 @@ final class ReferenceStore {
       String old = getRecord(entry.getKey()).getString();
       String value = null;
       if (entry.getValue() instanceof Write.Put put) {
-        value = put.value().toStringUtf8();
+        value = new String(put.value(), UTF_8);
       } else if (entry.getValue() instanceof Write.Append append) {
-        value = Objects.toString(old, "") + append.suffix().toStringUtf8();
+        value = Objects.toString(old, "") + new String(append.suffix(), UTF_8);
       } else if (entry.getValue() instanceof Write.Add add) {
         long sum = Long.parseLong(Objects.toString(old, "0")) + add.delta();
         if (sum < add.min() || sum > add.max()) {
@@ -74,7 +75,7 @@ final class ReferenceStore {
                 key,
                 new VersionedValue(
                     getRecord(key).getVersion() + 1,
-                    value == null ? null : ByteString.copyFromUtf8(value))));
+                    value == null ? null : value.getBytes(UTF_8))));
     receipts.put(id, Outcome.COMMITTED);
     return null;
   }

@@ -1,0 +1,18 @@
+package org.quorate.api;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+
+/**
+ * Where a key is stored.
+ *
+ * @param shard the shard's prefix in binary digits; empty if the network has one shard
+ * @param epoch the number of the shard's configuration
+ * @param owners the nodes of that configuration
+ */
+public record KeyLocation(String shard, long epoch, List<NodeAddress> owners) {
+  /** Copies {@code owners}. */
+  public KeyLocation {
+    owners = ImmutableList.copyOf(owners);
+  }
+}
