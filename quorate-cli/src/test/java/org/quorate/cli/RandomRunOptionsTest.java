@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
@@ -7,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class RandomRunOptionsTest {
   @Test
   void summaryDoesNotDependOnThreadCount() {

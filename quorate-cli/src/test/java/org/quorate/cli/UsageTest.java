@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
@@ -26,6 +27,7 @@ import org.quorate.api.TransactionId;
 import picocli.CommandLine.Command;
 
 /** The command line with no running node: help, bad input and a network that never answers. */
+@Tag("slow")
 class UsageTest {
   @TempDir Path directory;
   private DatagramSocket silentSocket;

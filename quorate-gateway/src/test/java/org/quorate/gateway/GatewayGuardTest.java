@@ -1,5 +1,6 @@
 package org.quorate.gateway;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -28,6 +29,7 @@ import org.quorate.node.QuorateNode;
 
 /** Tokens, cross-site requests and limits. Names such as other.test appear only in headers. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class GatewayGuardTest {
   private static final String TOKEN = "test-token-0123456789";
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(100);

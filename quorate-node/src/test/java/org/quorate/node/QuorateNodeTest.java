@@ -1,5 +1,6 @@
 package org.quorate.node;
 
+import org.junit.jupiter.api.Tag;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -35,6 +36,7 @@ import org.quorate.protocol.wire.StatusReply;
 
 /** Real nodes with real stores, on loopback. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class QuorateNodeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

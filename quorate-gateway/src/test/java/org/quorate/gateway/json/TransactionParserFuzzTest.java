@@ -1,5 +1,6 @@
 package org.quorate.gateway.json;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replays the seeds in a normal build, and fuzzes when {@code JAZZER_FUZZ=1} is set. */
+@Tag("slow")
 class TransactionParserFuzzTest {
   static Stream<byte[]> createSeeds() {
     return Stream.of(

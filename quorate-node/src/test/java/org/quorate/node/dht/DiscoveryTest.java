@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -12,6 +13,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.NodeState;
 import org.quorate.protocol.wire.PeerInfo;
 
+@Tag("slow")
 class DiscoveryTest {
   private final FakeOverlay overlay = FakeOverlay.createWideArea(/* seed= */ 1);
 

@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
@@ -10,6 +11,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReachabilityRequest;
 
+@Tag("slow")
 class EligibilityTest {
   private final FakeOverlay overlay = FakeOverlay.createWideArea(/* seed= */ 2);
 

@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import org.junit.jupiter.api.Tag;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -15,6 +16,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteRequest;
 
+@Tag("slow")
 class RouteServiceTest {
   private static final long REQUEST_ID = 77;
 

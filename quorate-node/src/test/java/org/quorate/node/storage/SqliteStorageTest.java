@@ -1,5 +1,6 @@
 package org.quorate.node.storage;
 
+import org.junit.jupiter.api.Tag;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.node.storage.SqliteEngine.Connection;
 
+@Tag("slow")
 class SqliteStorageTest extends SqliteStorageContract {
   private final FaultyEngine engine = new FaultyEngine();
   private final Random random = new Random(5);

@@ -1,5 +1,6 @@
 package org.quorate.node.storage;
 
+import org.junit.jupiter.api.Tag;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +30,7 @@ import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.runtime.Storage;
 
 /** Damages the files of a stopped store. {@code -Dquorate.flipCount=N} runs more flips per file. */
+@Tag("slow")
 class StoreCorruptionTest {
   private static final int FLIP_COUNT = Integer.getInteger("quorate.flipCount", 120);
   private static final int PAGE_BYTES = 4096;

@@ -1,5 +1,6 @@
 package org.quorate.node.storage;
 
+import org.junit.jupiter.api.Tag;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +23,7 @@ import org.quorate.protocol.runtime.Storage;
 
 /** Runs the store in a child process, to kill it or to give it a small file system. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class StoreProcessTest {
   private static final ByteString COUNT_KEY = copyFromUtf8("task count");
 

@@ -1,5 +1,6 @@
 package org.quorate.testkit.bench;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -22,6 +23,7 @@ import org.quorate.testkit.profile.Profiles;
 import org.quorate.testkit.workload.Share;
 
 /** Runs the whole benchmark in the simulator. */
+@Tag("slow")
 class BenchmarkRunTest {
   @Test
   void oneSeedGivesOneReport() throws IOException {

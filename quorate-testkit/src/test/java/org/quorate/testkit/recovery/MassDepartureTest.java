@@ -1,5 +1,6 @@
 package org.quorate.testkit.recovery;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +28,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.LinkModel;
 
 /** 30 of 100 simulated nodes crash at once, under load and with wide-area delay and loss. */
+@Tag("slow")
 class MassDepartureTest {
   private static final int CLUSTER_SIZE = 100;
   private static final int DEPARTING_COUNT = 30;

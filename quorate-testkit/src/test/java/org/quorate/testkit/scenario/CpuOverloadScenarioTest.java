@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
@@ -16,6 +17,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 
 /** Nodes that pay for their CPU time, under more load than they can serve (R11). */
+@Tag("slow")
 class CpuOverloadScenarioTest extends Scenario {
   /** Leaves 3 nodes a capacity between the two rates. */
   private static final double CPU_SLOWDOWN = 15;

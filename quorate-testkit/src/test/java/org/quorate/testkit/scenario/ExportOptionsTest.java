@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -29,6 +30,7 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
 
+@Tag("slow")
 class ExportOptionsTest {
   /** In the order in which an export reads their shards. */
   private static final List<String> KEYS =

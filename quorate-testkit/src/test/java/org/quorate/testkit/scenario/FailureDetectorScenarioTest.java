@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
@@ -27,6 +28,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 
 /** Which owners are replaced, and which are not (R11). */
+@Tag("slow")
 class FailureDetectorScenarioTest extends Scenario {
   @ParameterizedTest
   @EnumSource(value = GrayFailure.class, names = "CUT_LINK", mode = EnumSource.Mode.EXCLUDE)

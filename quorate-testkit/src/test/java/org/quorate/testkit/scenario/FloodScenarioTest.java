@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchVote;
 
@@ -13,6 +14,7 @@ import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** One client that asks for more locks than its limit, and then dies. */
+@Tag("slow")
 class FloodScenarioTest extends Scenario {
   private static final int CALL_COUNT = 1_500;
   private static final int SENDER_LIMIT = 1_024;

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,6 +15,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 
 /** Networks in which a node knows the routes of only a few shards. */
+@Tag("slow")
 class LargeNetworkTest {
   @Test
   void overdueLocksEndWithoutTheRouteOfTheirDecisionShard() {

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.READ_REQUEST;
@@ -42,6 +43,7 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.transport.TransportCounters;
 
 /** Values that travel to or from one owner only. */
+@Tag("slow")
 final class LargeValueScenarioTest extends Scenario {
   private static final long ONE_MEGABIT_BYTES = 125_000;
   private static final int PHOTO_COUNT = 40;

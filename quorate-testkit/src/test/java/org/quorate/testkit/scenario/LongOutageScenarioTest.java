@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
@@ -19,6 +20,7 @@ import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
 
 /** Outages that outlast every fault of a random run, so that the other nodes drop their peers. */
+@Tag("slow")
 class LongOutageScenarioTest extends Scenario {
   enum Outage {
     PARTITION,

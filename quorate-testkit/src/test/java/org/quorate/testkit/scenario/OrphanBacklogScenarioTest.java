@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -27,6 +28,7 @@ import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** One owner holds as many orphans as a sender may leave, and their decision shard is down. */
+@Tag("slow")
 class OrphanBacklogScenarioTest extends ShardedScenario {
   private static final int BACKLOG_COUNT = 1_024;
   private static final int SPARE_KEY_COUNT = 2 * BACKLOG_COUNT;

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,6 +20,7 @@ import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
 
 /** Which peers own a shard, and how many shards there are. */
+@Tag("slow")
 class OwnerChoiceScenarioTest extends Scenario {
 
   /** How the laptops are away. */

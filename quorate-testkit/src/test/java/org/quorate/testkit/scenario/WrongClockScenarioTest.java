@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -30,6 +31,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
 
 /** Wrong clocks of most or all nodes, and wrong timestamps of clients (R1 and R10). */
+@Tag("slow")
 class WrongClockScenarioTest extends ShardedScenario {
   private static final Duration WEEK = Duration.ofDays(7);
 

@@ -1,5 +1,6 @@
 package org.quorate.testkit.history.check;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.quorate.testkit.history.Request;
 import org.quorate.testkit.history.check.HistoryGenerator.Settings;
 import org.quorate.testkit.history.check.HistoryGenerator.Workload;
 
+@Tag("slow")
 class HistoryCheckerPropertyTest {
   private static final int MAX_CLOCK_OFFSET_MICROS = 400_000;
 

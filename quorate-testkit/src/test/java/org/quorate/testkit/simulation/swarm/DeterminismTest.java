@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.swarm;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
@@ -11,6 +12,7 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 
+@Tag("slow")
 class DeterminismTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
