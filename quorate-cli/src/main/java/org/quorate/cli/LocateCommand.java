@@ -1,9 +1,8 @@
 package org.quorate.cli;
 
-import org.quorate.api.KeyLocation;
 import java.io.IOException;
+import org.quorate.api.KeyLocation;
 import org.quorate.gateway.json.JsonForms;
-import org.quorate.protocol.routing.ShardRoute;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -21,7 +20,8 @@ final class LocateCommand extends ClientCommand {
         client -> {
           KeyLocation location = client.locate(key);
           printResult(
-              () -> JsonForms.formatLocation(key, location), () -> TextForms.formatLocation(location));
+              () -> JsonForms.formatLocation(key, location),
+              () -> TextForms.formatLocation(location));
           return ExitCodes.SUCCESS;
         });
   }

@@ -85,7 +85,8 @@ final class NodeCommand implements Callable<Integer> {
       }
       HeapTrimmer.start();
       CompletableFuture<String> stopSignal = StopSignal.installHandlers();
-      LOGGER.info("Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());
+      LOGGER.info(
+          "Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());
       if (metrics != null) {
         LOGGER.info("Serving metrics and health checks at {}", metrics.getUri());
       }

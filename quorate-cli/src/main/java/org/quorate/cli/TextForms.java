@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.api.NodeAddress;
-import org.quorate.api.KeyLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -10,15 +8,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.quorate.api.ExportSummary;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.NodeAddress;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.ShardStatus;
 import org.quorate.gateway.json.JsonForms;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.ShardRoute;
 
 /** Formats results for a terminal. Scripts use {@link JsonForms}, which is unambiguous. */
 final class TextForms {
@@ -55,10 +53,10 @@ final class TextForms {
   }
 
   static String formatLocation(KeyLocation location) {
-StringJoiner lines = new StringJoiner("\n");
-lines.add("shard " + formatShard(location.shard()) + ", epoch " + location.epoch());
-for (NodeAddress owner : location.owners()) {
-lines.add("owner " + owner.id() + " " + owner.address());
+    StringJoiner lines = new StringJoiner("\n");
+    lines.add("shard " + formatShard(location.shard()) + ", epoch " + location.epoch());
+    for (NodeAddress owner : location.owners()) {
+      lines.add("owner " + owner.id() + " " + owner.address());
     }
     return lines.toString();
   }
@@ -117,9 +115,12 @@ lines.add("owner " + owner.id() + " " + owner.address());
   }
 
   static String formatShard(long shard) {
-    return formatShard(Shards.formatPrefix(shard)); }
+    return formatShard(Shards.formatPrefix(shard));
+  }
 
-private static String formatShard(String prefix) { return prefix.isEmpty() ? "(root)" : prefix; }
+  private static String formatShard(String prefix) {
+    return prefix.isEmpty() ? "(root)" : prefix;
+  }
 
   private static String formatValue(VersionedValue record) {
     byte[] bytes = record.getBytes();

@@ -1,8 +1,5 @@
 package org.quorate.cli;
 
-import com.tngtech.archunit.core.domain.JavaModifier;
-import com.tngtech.archunit.core.domain.JavaMember;
-import java.util.regex.Pattern;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,8 @@ import com.google.common.base.Splitter;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMember;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -115,22 +115,37 @@ class ArchitectureTest {
   }
 
   /** {@code OperatorCalls} and {@code client.status} serve the command, and may change. */
-@Test
-void publicApiNamesNoInternalOrRenamedType() {
-Pattern publicApi = Pattern.compile("org\\.quorate\\.((api|client|testcluster)\\.(?!OperatorCalls)\\w+|node\\.(QuorateNode|NodeConfig))(\\$\\w+)?");
-Pattern forbidden = Pattern.compile("(com\\.google|org\\.bouncycastle)\\..*|.*\\.(EventLoop|Peer|ShardRoute)");
-List<JavaMember> members = classes.stream().filter(type -> publicApi.matcher(type.getName()).matches() && isPublic(type))
-.flatMap(type -> type.getMembers().stream()).filter(member -> member.getModifiers().contains(JavaModifier.PUBLIC)).toList();
+  @Test
+  void publicApiNamesNoInternalOrRenamedType() {
+    Pattern publicApi =
+        Pattern.compile(
+            "org\\.quorate\\.((api|client|testcluster)\\.(?!OperatorCalls)\\w+|node\\.(QuorateNode|NodeConfig))(\\$\\w+)?");
+    Pattern forbidden =
+        Pattern.compile("(com\\.google|org\\.bouncycastle)\\..*|.*\\.(EventLoop|Peer|ShardRoute)");
+    List<JavaMember> members =
+        classes.stream()
+            .filter(type -> publicApi.matcher(type.getName()).matches() && isPublic(type))
+            .flatMap(type -> type.getMembers().stream())
+            .filter(member -> member.getModifiers().contains(JavaModifier.PUBLIC))
+            .toList();
 
-assertThat(members).extracting(JavaMember::getName).contains("locate", "setInvite", "suffix", "stopNode");
-assertThat(members).filteredOn(member -> member.getAllInvolvedRawTypes().stream().anyMatch(type -> forbidden.matcher(type.getName()).matches())).isEmpty();
-}
+    assertThat(members)
+        .extracting(JavaMember::getName)
+        .contains("locate", "setInvite", "suffix", "stopNode");
+    assertThat(members)
+        .filteredOn(
+            member ->
+                member.getAllInvolvedRawTypes().stream()
+                    .anyMatch(type -> forbidden.matcher(type.getName()).matches()))
+        .isEmpty();
+  }
 
-private static boolean isPublic(JavaClass type) {
-return type.getModifiers().contains(JavaModifier.PUBLIC) && type.getEnclosingClass().map(ArchitectureTest::isPublic).orElse(true);
-}
+  private static boolean isPublic(JavaClass type) {
+    return type.getModifiers().contains(JavaModifier.PUBLIC)
+        && type.getEnclosingClass().map(ArchitectureTest::isPublic).orElse(true);
+  }
 
-/** Returns the row of the innermost listed package that contains {@code type}. */
+  /** Returns the row of the innermost listed package that contains {@code type}. */
   private static Row findRow(JavaClass type) {
     return rows.stream()
         .filter(row -> (type.getPackageName() + ".").startsWith(ROOT_PACKAGE + row.name() + "."))

@@ -1,11 +1,11 @@
 package org.quorate.cli;
 
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

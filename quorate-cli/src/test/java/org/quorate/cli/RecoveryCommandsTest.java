@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.protocol.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -37,6 +36,7 @@ import org.quorate.node.ControlFile;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.testkit.cluster.ClusterLayout;
@@ -88,7 +88,8 @@ class RecoveryCommandsTest {
       assertThat(
               shortTimeoutClient
                   .getOperatorCalls()
-                  .requestLeave(Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret))
+                  .requestLeave(
+                      Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret))
           .isNull();
     }
 
@@ -215,7 +216,8 @@ class RecoveryCommandsTest {
 
     CommandResult plan = runCommand(ExitCodes.ERROR, "recover", inviteOption, "--wait=0s");
     assertThat(plan.output())
-        .contains("3 of 5 owners are missing", "missing " + nodes.get(4).getAddress(), "half applied");
+        .contains(
+            "3 of 5 owners are missing", "missing " + nodes.get(4).getAddress(), "half applied");
     assertThat(getStatus().isAvailable()).isFalse();
     waitUntil(
         () ->
@@ -296,7 +298,9 @@ class RecoveryCommandsTest {
     }
     waitUntil(() -> nodes.stream().allMatch(node -> node.getStatus().getLockCount() == 0));
     List<QuorateNode> lostNodes =
-        nodes.stream().filter(node -> lostRoute.toKeyLocation().owners().contains(node.getAddress())).toList();
+        nodes.stream()
+            .filter(node -> lostRoute.toKeyLocation().owners().contains(node.getAddress()))
+            .toList();
     lostNodes.parallelStream().forEach(QuorateNode::close);
     nodes.removeAll(lostNodes);
     invite = nodes.get(0).getInvite();

@@ -70,6 +70,7 @@ final class StatusMonitor implements AutoCloseable {
   private Report collectReport() {
     Instant time = Instant.now();
     NetworkStatus status = client.getNetworkStatus();
-    return new Report(status, history.recordStatus(status, time, client.getOperatorCalls()::getNetworkStatus));
+    return new Report(
+        status, history.recordStatus(status, time, client.getOperatorCalls()::getNetworkStatus));
   }
 }

@@ -153,7 +153,8 @@ public final class TestCluster implements AutoCloseable {
       for (int readyPollCount = 0; readyPollCount < READY_POLL_COUNT; ) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         List<Peer> peers = getRunningPeers();
-        Optional<String> problem = Readiness.findProblem(client.getOperatorCalls().getNetworkStatus(peers), peers);
+        Optional<String> problem =
+            Readiness.findProblem(client.getOperatorCalls().getNetworkStatus(peers), peers);
         readyPollCount = problem.isEmpty() ? readyPollCount + 1 : 0;
         if (problem.isPresent() && System.nanoTime() - startNanos > READY_TIMEOUT.toNanos()) {
           throw new IOException(
@@ -179,7 +180,9 @@ public final class TestCluster implements AutoCloseable {
 
   private synchronized List<Peer> getRunningPeers() {
     checkOpen();
-    return runningNodes.values().stream().map(node -> Peer.decode(node.getStatus().getNode().getPeer())).toList();
+    return runningNodes.values().stream()
+        .map(node -> Peer.decode(node.getStatus().getNode().getPeer()))
+        .toList();
   }
 
   private NodeConfig.Builder createConfig(int index) {

@@ -1,7 +1,5 @@
 package org.quorate.gateway.json;
 
-import org.quorate.api.NodeAddress;
-import org.quorate.api.KeyLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.NodeAddress;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
@@ -31,9 +31,7 @@ import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.PeerHistory;
 import org.quorate.client.status.ShardStatus;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.StatusReply;
 
 /** Formats results as single-line JSON objects. */
@@ -232,14 +230,14 @@ public final class JsonForms {
   }
 
   private static void writeLocation(JsonGenerator json, KeyLocation location) throws IOException {
-json.writeStringField("shard", location.shard());
-json.writeNumberField("epoch", location.epoch());
-writeArray(json, "owners", location.owners(), owner -> writeAddress(json, owner));
+    json.writeStringField("shard", location.shard());
+    json.writeNumberField("epoch", location.epoch());
+    writeArray(json, "owners", location.owners(), owner -> writeAddress(json, owner));
   }
 
   private static void writeAddress(JsonGenerator json, NodeAddress node) throws IOException {
-json.writeStringField("id", node.id());
-json.writeStringField("address", node.address());
+    json.writeStringField("id", node.id());
+    json.writeStringField("address", node.address());
   }
 
   private static void writeShard(JsonGenerator json, NetworkStatus status, ShardStatus shard)

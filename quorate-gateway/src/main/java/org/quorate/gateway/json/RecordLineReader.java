@@ -291,7 +291,8 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       checkArgument(
           markerFieldName == null, "a record cannot have the field \"%s\"", markerFieldName);
       checkArgument(hasValue, "missing field \"value\" or \"value_base64\"");
-      VersionedValue record = new VersionedValue(version, value == null ? null : value.toByteArray());
+      VersionedValue record =
+          new VersionedValue(version, value == null ? null : value.toByteArray());
       Limits.checkImportedRecord(key, record);
       return Map.entry(key, record);
     }

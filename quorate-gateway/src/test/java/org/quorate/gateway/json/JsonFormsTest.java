@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;

@@ -154,7 +154,8 @@ public final class LocalCluster implements AutoCloseable {
           throw new IOException(exits.get(0));
         }
         List<Peer> running = List.copyOf(getRunningNodes().values());
-        NetworkStatus status = client.withTimeout(Duration.ofSeconds(6)).getOperatorCalls().getNetworkStatus(running);
+        NetworkStatus status =
+            client.withTimeout(Duration.ofSeconds(6)).getOperatorCalls().getNetworkStatus(running);
         Optional<String> problem = Readiness.findProblem(status, running);
         readyPollCount = problem.isEmpty() ? readyPollCount + 1 : 0;
         if (problem.isPresent() && System.nanoTime() > deadlineNanos) {

@@ -1,9 +1,9 @@
 package org.quorate.testkit.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -213,8 +213,12 @@ final class Bank {
     if (!records.containsKey(key)) {
       return write;
     }
-    String value = write instanceof Write.Add add ? Long.toString(BankInvariants.parseBalance(records, key) + add.delta()) : BankInvariants.getText(records, key) + new String(((Write.Append) write).suffix(), UTF_8);
-return new Write.Put(value.getBytes(UTF_8), 0);
+    String value =
+        write instanceof Write.Add add
+            ? Long.toString(BankInvariants.parseBalance(records, key) + add.delta())
+            : BankInvariants.getText(records, key)
+                + new String(((Write.Append) write).suffix(), UTF_8);
+    return new Write.Put(value.getBytes(UTF_8), 0);
   }
 
   private static void applyWrite(Transaction transaction, String key, Write write) {

@@ -1,10 +1,10 @@
 package org.quorate.testkit.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -136,8 +136,7 @@ final class CommandLineClient {
       records.put(
           record.path("key").asText(),
           new VersionedValue(
-              record.path("version").asLong(),
-              value == null ? null : value.getBytes(UTF_8)));
+              record.path("version").asLong(), value == null ? null : value.getBytes(UTF_8)));
     }
     return records;
   }

@@ -38,7 +38,9 @@ final class DirectSession implements Network, AutoCloseable {
   DirectSession(Invite invite) throws IOException {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    endpoint = UdpEndpoint.open(loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
+    endpoint =
+        UdpEndpoint.open(
+            loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
     Environment environment = new Environment(loop, this, new SecureRandom(), counters);
     session =
         new ClientSession(

@@ -1,6 +1,5 @@
 package org.quorate.testkit.history;
 
-import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

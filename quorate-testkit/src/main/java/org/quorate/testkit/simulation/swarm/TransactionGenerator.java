@@ -1,8 +1,8 @@
 package org.quorate.testkit.simulation.swarm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;

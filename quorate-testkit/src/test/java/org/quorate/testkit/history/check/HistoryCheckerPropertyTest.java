@@ -1,6 +1,5 @@
 package org.quorate.testkit.history.check;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,6 +16,7 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Tag;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Execution;
 import org.quorate.testkit.history.Mutation;

@@ -1,7 +1,7 @@
 package org.quorate.testkit.history.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.protobuf.ByteString;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,19 +1,19 @@
 package org.quorate.testkit.simulation.swarm;
 
-import org.quorate.protocol.runtime.Counters;
-import org.quorate.testkit.simulation.SimulatedNode;
-import org.quorate.testkit.simulation.SimulatedCluster;
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
 
 @Tag("slow")
 class RandomRunTest {
@@ -38,24 +38,30 @@ class RandomRunTest {
     assertThat(summary.describeExceededBounds()).isEmpty();
   }
 
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3})
-void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
-Choices choices = new Choices(new Random(seed));
-RunPlan plan = Stream.generate(() -> RunPlan.drawPlan(choices)).filter(drawn -> drawn.nodeCount() == 1 && drawn.workload().clientCount() > 2).findFirst().orElseThrow();
-SimulatedCluster cluster = new SimulatedCluster(plan.createSettings(seed));
-SimulatedNode node = cluster.addNode();
-cluster.waitUntilSettled();
-Counters counters = new Counters();
-RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
-workload.start();
-node.changeAddress();
-node.start();
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
+    Choices choices = new Choices(new Random(seed));
+    RunPlan plan =
+        Stream.generate(() -> RunPlan.drawPlan(choices))
+            .filter(drawn -> drawn.nodeCount() == 1 && drawn.workload().clientCount() > 2)
+            .findFirst()
+            .orElseThrow();
+    SimulatedCluster cluster = new SimulatedCluster(plan.createSettings(seed));
+    SimulatedNode node = cluster.addNode();
+    cluster.waitUntilSettled();
+    Counters counters = new Counters();
+    RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
+    workload.start();
+    node.changeAddress();
+    node.start();
 
-workload.stopFaults();
-cluster.waitUntil(workload::isFinished, Duration.ofMinutes(10));
+    workload.stopFaults();
+    cluster.waitUntil(workload::isFinished, Duration.ofMinutes(10));
 
-assertThat(counters.getCounts()).containsEntry("workload_stale_client_replaced", plan.workload().clientCount() - 1L);
-assertThat(workload.getTransactions()).hasSizeGreaterThanOrEqualTo(plan.workload().transactionCount());
-}
+    assertThat(counters.getCounts())
+        .containsEntry("workload_stale_client_replaced", plan.workload().clientCount() - 1L);
+    assertThat(workload.getTransactions())
+        .hasSizeGreaterThanOrEqualTo(plan.workload().transactionCount());
+  }
 }
