@@ -40,8 +40,9 @@ class RepairCostScenarioTest extends Scenario {
   void nodeKeepsItsCopyAcrossQuitWithHandoff() {
     long copiedCount = getCount(nodeA, "records_copied");
 
-    quitNodes(List.of(nodeA, nodeB));
-    waitUntil(() -> cluster.getOwners(KEY).size() == 7);
+    nodeA.startDrain(DrainMode.QUIT);
+    nodeB.startDrain(DrainMode.QUIT);
+    waitUntil(() -> !nodeA.isRunning() && !nodeB.isRunning());
     nodeA.start();
     nodeB.start();
     runSeconds(120);
