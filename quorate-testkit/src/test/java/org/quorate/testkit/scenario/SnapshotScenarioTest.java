@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import org.quorate.testkit.simulation.SimulatedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
@@ -231,8 +232,21 @@ class SnapshotScenarioTest extends ShardedScenario {
     verifyCommitAbove(timestamp);
   }
 
+  /** With co-owners, the merge before resuming restores the marks too. */
   @Test
-  void everyReadAddsUpWhileOneAccountsOwnersAreSlow() {
+  void readMarksSurviveRestartOfSoleOwner() {
+    cluster = SimulatedCluster.startNodes(1, createSettings());
+nodeA = cluster.getNodes().get(0);
+    writeRecords(Map.of(KEY, "10"));
+    long timestamp = readAheadOfClock();
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.waitUntilSettled();
+
+    verifyCommitAbove(timestamp);
+  }
+
+  @Test void everyReadAddsUpWhileOneAccountsOwnersAreSlow() {
     startCluster(20);
     TransferLoad load = new TransferLoad(this, 8);
     List<SimulatedNode> slowOwners = cluster.getOwners(load.getAccounts().get(0));
@@ -334,7 +348,7 @@ class SnapshotScenarioTest extends ShardedScenario {
                       5_000,
                       replies::add));
     }
-    cluster.waitUntil(() -> replies.size() == 3, SETTLE_BOUND);
+    cluster.waitUntil(() -> replies.size() == cluster.getOwners(KEY).size(), SETTLE_BOUND);
     assertThat(replies).allMatch(Message::hasReadReply);
     return timestamp;
   }
