@@ -379,7 +379,9 @@ final class HeartbeatService {
       context.directory().resolveRoute(position, roles.getKnownEpoch(position), () -> {});
     }
     for (int index = 0; index < role.views.size(); index++) {
-      if (role.views.get(index).isFailed()) {
+      // A moved owner can be healthy through another shard, and silent at this one's address.
+      Role.OwnerView view = role.views.get(index);
+      if (view.isFailed() || !view.isActivated()) {
         context.lookUpAddress(role.getOwners().get(index));
       }
     }

@@ -1,6 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import org.quorate.testkit.simulation.SimulatedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
@@ -44,6 +43,7 @@ import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -236,7 +236,7 @@ class SnapshotScenarioTest extends ShardedScenario {
   @Test
   void readMarksSurviveRestartOfSoleOwner() {
     cluster = SimulatedCluster.startNodes(1, createSettings());
-nodeA = cluster.getNodes().get(0);
+    nodeA = cluster.getNodes().get(0);
     writeRecords(Map.of(KEY, "10"));
     long timestamp = readAheadOfClock();
 
@@ -246,7 +246,8 @@ nodeA = cluster.getNodes().get(0);
     verifyCommitAbove(timestamp);
   }
 
-  @Test void everyReadAddsUpWhileOneAccountsOwnersAreSlow() {
+  @Test
+  void everyReadAddsUpWhileOneAccountsOwnersAreSlow() {
     startCluster(20);
     TransferLoad load = new TransferLoad(this, 8);
     List<SimulatedNode> slowOwners = cluster.getOwners(load.getAccounts().get(0));
