@@ -74,3 +74,20 @@ quorum. Neither run had a violation or an unsettled transaction; 223 and 608 dea
 - Each client draws its 8 bootstrap addresses from the running nodes, as if invites were fresh and
   varied. One invite for all would put every cold start on the same 8 nodes.
 - The observers' reads are load on the nodes and count in their CPU time.
+
+## Tuned peers
+
+The first comparison used etcd's default reads, which cost it a quorum round that a booking does not
+need: its commit checks the versions anyway. Each peer now reads at the nearest replica. Values are
+random bytes, because zeros had let PostgreSQL's log records shrink. Eight cores of a busy machine,
+90 bookings/s for 60 s; p50 / p99 in ms, each p99 resting on 35 to 55 bookings:
+
+| | Seed 1 | Seed 2 | Seed 3 | Server CPU per booking, ms |
+|---|---|---|---|---|
+| PostgreSQL 18.6 | 1,165 / 3,095 | 1,144 / 3,122 | 1,065 / 2,809 | 4.2 to 4.7 |
+| etcd 3.4.16 | 1,133 / 3,855 | 1,185 / 4,113 | 1,063 / 3,458 | 8.3 to 9.9 |
+| Quorate 0.1.0 | 962 / 2,290 | 967 / 2,216 | 972 / 2,047 | 24 to 28 |
+| Quorate with locking reads (6fc52a6) | 889 / 1,801 | 861 / 1,712 | 859 / 1,746 | 25 to 26 |
+
+PostgreSQL takes 1.24 to 1.33 times as long at the median, and 1.61 to 1.82 times at p99, where the
+goal was 2. The last row ran over an hour after the others, not in turn with them.

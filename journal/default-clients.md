@@ -40,3 +40,5 @@ p99 rests on about 15 bookings.
 | `unprepared` | 1.27 / 3.61 | 1.08 / 3.20 |
 | `app`, normal links | 1.55 / 3.66 | 1.33 / 3.83 |
 | `app`, a client's first booking, p50 | 1.67 | 1.58 |
+
+With locking reads, the same run of `unprepared` took 0.97 / 1.76 s.

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
 
 /**
  * The open watches of one client. It tells them what the client's other calls return, so that no
@@ -20,8 +21,16 @@ public final class WatchRegistry {
   /** A commit's result names no version, so only a read that begins later is known to have it. */
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
+  private record WatchedKey(KeyWatch watch, String key) {
+    void requireVersion(long version) {
+      watch.requireVersion(key, version);
+    }
+  }
+
   private final Set<KeyWatch> watches = new LinkedHashSet<>();
-  private final SetMultimap<String, KeyWatch> watchesByKey =
+
+  /** By position, which a key shares with the hashed key of its tombstone in an export. */
+  private final SetMultimap<Long, WatchedKey> keysByPosition =
       MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
 
   WatchRegistry() {}
@@ -35,8 +44,10 @@ public final class WatchRegistry {
 
   /** Notes a commit that this client is about to report; {@code keys} is empty if not known. */
   void observeCommit(Set<String> keys) {
-    for (String key : keys.isEmpty() ? watchesByKey.keySet() : keys) {
-      requireVersion(key, UNKNOWN_VERSION);
+    if (keys.isEmpty()) {
+      keysByPosition.values().forEach(watched -> watched.requireVersion(UNKNOWN_VERSION));
+    } else if (!watches.isEmpty()) {
+      keys.forEach(key -> requireVersion(key, UNKNOWN_VERSION));
     }
   }
 
@@ -46,12 +57,16 @@ public final class WatchRegistry {
         "%s watches are open, which is the limit",
         MAX_WATCH_COUNT);
     watches.add(watch);
-    watch.getKeys().forEach(key -> watchesByKey.put(key, watch));
+    watch
+        .getKeys()
+        .forEach(key -> keysByPosition.put(computePosition(key), new WatchedKey(watch, key)));
   }
 
   void removeWatch(KeyWatch watch) {
     watches.remove(watch);
-    watch.getKeys().forEach(key -> watchesByKey.remove(key, watch));
+    watch
+        .getKeys()
+        .forEach(key -> keysByPosition.remove(computePosition(key), new WatchedKey(watch, key)));
   }
 
   void renewSubscriptions() {
@@ -59,6 +74,10 @@ public final class WatchRegistry {
   }
 
   private void requireVersion(String key, long version) {
-    watchesByKey.get(key).forEach(watch -> watch.requireVersion(key, version));
+    keysByPosition.get(computePosition(key)).forEach(watched -> watched.requireVersion(version));
+  }
+
+  private static long computePosition(String key) {
+    return Keys.computePosition(Keys.encodeKey(key));
   }
 }
