@@ -27,7 +27,6 @@ import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,12 +260,13 @@ class LockingReadScenarioTest extends ShardedScenario {
   void ownerKeepsReadLockUntilItHasCommittedVersion() {
     startCluster(3);
     dropMessages(CHANGE.or(CATCH_UP).and(matchRecipients(nodeC)));
-    List<Envelope> outcomes = watchMessages(OUTCOME.or(ANNOUNCEMENT).and(matchRecipients(nodeC)));
+    List<Envelope> outcomes = watchMessages(OUTCOME.and(matchRecipients(nodeC)));
 
     assertCommitted(startIncrement(addClient()));
     runSeconds(10);
 
     assertThat(outcomes).isNotEmpty();
+    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isEqualTo(2);
     assertThat(getStoredRecord(nodeC, KEY).getVersion()).isOne();
     assertThat(countStoredLocks(nodeC, KEY)).isOne();
     verifyRecord(2, "11");
@@ -436,6 +436,7 @@ class LockingReadScenarioTest extends ShardedScenario {
   void exportIncludesNoCommitThatWasDecidedAfterOneItMisses() {
     startCluster(3);
     List<SimulatedClient> clients = addClients(3);
+    advanceNetworkTime(clients.get(1), 1_000);
     List<TransactionContext> executions = new ArrayList<>();
     MessageRule scans = holdMessages(matchMessage(Message::hasScanRequest));
     Call credit =
@@ -453,7 +454,7 @@ class LockingReadScenarioTest extends ShardedScenario {
     assertCommitted(credit);
     scans.release();
 
-    assertThat(export.awaitResult().problem()).isNull();
+    assertThat(export.awaitResult().records()).isEqualTo(Map.of(KEY, createValue(1, "10")));
     verifyRecord(2, "11");
   }
 
@@ -544,29 +545,6 @@ class LockingReadScenarioTest extends ShardedScenario {
                 .getKind())
         .as("a recovery whose promises are from the accept's epoch")
         .isEqualTo(RegisterReply.Kind.REJECTED);
-  }
-
-  private RegisterReply callRegister(
-      SimulatedClient client,
-      SimulatedNode owner,
-      TransactionId id,
-      RegisterRequest.Builder request) {
-    request
-        .setTransactionId(ByteString.copyFrom(id.toByteArray()))
-        .setAttemptId(1)
-        .setEpoch(getRoute().getEpoch());
-    List<Envelope> replies = watchMessages(REGISTER_REPLY.and(matchRecipients(client)));
-    client
-        .getSession()
-        .getRequester()
-        .call(
-            owner.getHost().getPeer(),
-            Message.newBuilder().setRegisterRequest(request),
-            1_000,
-            reply -> {});
-    waitUntil(() -> !replies.isEmpty());
-    cluster.runFor(SHORT_WAIT);
-    return replies.get(0).message().getRegisterReply();
   }
 
   private MessageRule holdCommitRound(SimulatedClient client) {

@@ -27,7 +27,10 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -86,6 +89,11 @@ class RetentionScenarioTest extends ShardedScenario {
     assertThat(startCommit(client, id, createCheckedPut("9")).awaitResult())
         .isInstanceOf(TransactionResult.Expired.class);
     assertThat(grants).isEmpty();
+    RegisterRequest.Builder proposal =
+        RegisterRequest.newBuilder()
+            .setProposal(Proposal.newBuilder().setDecision(Records.createCommit(1)));
+    assertThat(callRegister(client, nodeA, id, proposal).getKind())
+        .isEqualTo(RegisterReply.Kind.REJECTED);
 
     verifyRecord(1, "10");
   }

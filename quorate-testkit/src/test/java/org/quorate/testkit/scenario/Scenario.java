@@ -3,6 +3,7 @@ package org.quorate.testkit.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getPhase;
 
@@ -29,6 +30,8 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.coordinator.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -236,6 +239,30 @@ abstract class Scenario {
     NetworkClock clock = client.getSession().getContext().clock();
     long wrongMillis = clock.getMillis() + offsetMillis;
     cluster.getNodes().forEach(node -> clock.addSample(node.getHost().getPeer(), wrongMillis, 0));
+  }
+
+  /** Sends {@code request} for attempt 1 of {@code id} to {@code owner}, and returns its reply. */
+  final RegisterReply callRegister(
+      SimulatedClient client,
+      SimulatedNode owner,
+      TransactionId id,
+      RegisterRequest.Builder request) {
+    request
+        .setTransactionId(ByteString.copyFrom(id.toByteArray()))
+        .setAttemptId(1)
+        .setEpoch(getRoute().getEpoch());
+    List<Envelope> replies = watchMessages(Messages.REGISTER_REPLY.and(matchRecipients(client)));
+    client
+        .getSession()
+        .getRequester()
+        .call(
+            owner.getHost().getPeer(),
+            Message.newBuilder().setRegisterRequest(request),
+            1_000,
+            reply -> {});
+    waitUntil(() -> !replies.isEmpty());
+    cluster.runFor(Duration.ofMillis(100));
+    return replies.get(0).message().getRegisterReply();
   }
 
   final void runSeconds(long seconds) {
