@@ -93,7 +93,12 @@ final class LockVoter {
     Vote.Kind kind = classifyRequest(role, row, request, entry, hasOlderWaiter);
     Vote.Builder vote =
         Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
-    if (kind == Vote.Kind.ACKNOWLEDGED) {
+    if (kind == Vote.Kind.WAITING && entry.hasChange()) {
+      vote.setBehindOlder(
+          Iterables.any(
+              listBlockingLocks(role, row, request.getAttemptId(), entry),
+              lock -> lock.getCommitTimestamp() == 0 && !isOlder(request, lock)));
+    } else if (kind == Vote.Kind.ACKNOWLEDGED) {
       storeLock(row, createLock(row, request, entry).build());
     } else if (kind == Vote.Kind.GRANTED) {
       Lock lock = grantLock(role, row, request, entry);

@@ -425,6 +425,10 @@ final class Attempt implements RegisterCall.Listener {
     }
   }
 
+  boolean mayQueue() {
+    return mayQueue;
+  }
+
   boolean hasProposed() {
     return registerCall != null;
   }
@@ -477,6 +481,7 @@ final class Attempt implements RegisterCall.Listener {
   void close() {
     isFinished = true;
     context.requester().unregisterHandler(attemptId);
+    deadlocks.close();
     progressTimer.cancel();
     stepTimer.cancel();
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.coordinator.AttemptFailure.Kind;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.WaitNotice;
 
 /**
@@ -18,6 +19,7 @@ final class DeadlockDetector {
   private record Wait(long attemptId, ByteString key) {}
 
   private final Attempt attempt;
+  private Timer timer = Timer.NONE;
   private final Map<Wait, QuorumTally<Boolean>> noticesByWait = new BoundedMap<>(MAX_WAIT_COUNT);
 
   DeadlockDetector(Attempt attempt) {
@@ -33,6 +35,30 @@ final class DeadlockDetector {
         .addReply(notice.getVoter(), true);
     if (notice.getOverdue() && attempt.isBlocked()) {
       abandonAttempt();
+    } else if (timer == Timer.NONE) {
+      scheduleCheck();
+    }
+  }
+
+  void close() {
+    timer.cancel();
+  }
+
+  /** On a local network the slow round trip is many real ones, in which a deadlock would spread. */
+  private void scheduleCheck() {
+    PeerContext context = attempt.getContext();
+    long delayMillis = context.requester().getRoundTrip().getMeanMillis() / 2 + 1;
+    if (!context.isWideArea()) {
+      timer =
+          context.schedule(
+              delayMillis,
+              () -> {
+                if (attempt.isBlocked()) {
+                  abandonAttempt();
+                } else {
+                  scheduleCheck();
+                }
+              });
     }
   }
 
@@ -48,6 +74,7 @@ final class DeadlockDetector {
 
   private void abandonAttempt() {
     attempt.getContext().countEvent("deadlocks_suspected");
+    attempt.getContext().requester().recordDeadlock();
     attempt.abandon(new AttemptFailure(Kind.CONFLICT));
   }
 }

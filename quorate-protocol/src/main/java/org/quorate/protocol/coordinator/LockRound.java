@@ -155,6 +155,12 @@ abstract class LockRound extends QuorumCall<Vote> {
   }
 
   private @Nullable Kind findFailure(Vote vote) {
+    if (vote.getBehindOlder()
+        && context.avoidsWaiting()
+        && !attempt
+            .mayQueue()) { // The snapshot that follows waits for the holder without any lock.
+      return Kind.CHECK_FAILED;
+    }
     return switch (vote.getKind()) {
       case GRANTED, ACKNOWLEDGED, LAGGING -> null;
       case WAITING -> getSendCount() == 1 && isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : null;

@@ -65,9 +65,19 @@ public record PeerContext(
    * jitter for a second one to gain anything, and an overloaded one has no room for it.
    */
   int getCopyCount() {
-    boolean isWideArea =
-        requester.getRoundTrip().getMeanMillis() >= MIN_WIDE_AREA_ROUND_TRIP_MILLIS;
-    return isWideArea && !requester.hasRecentOverload() ? 2 : 1;
+    return isWideArea() && !requester.hasRecentOverload() ? 2 : 1;
+  }
+
+  /**
+   * Returns whether transactions overlap so densely, and retries are so cheap, that waiting with
+   * locks costs more than it saves. See journal/locking-reads.md.
+   */
+  boolean avoidsWaiting() {
+    return !isWideArea() && requester.hasRepeatedDeadlocks();
+  }
+
+  boolean isWideArea() {
+    return requester.getRoundTrip().getMeanMillis() >= MIN_WIDE_AREA_ROUND_TRIP_MILLIS;
   }
 
   /** Sends {@code reply} under the ID of {@code request}. */

@@ -43,6 +43,8 @@ public final class Requester {
       new BoundedMap<>(MAX_OVERLOADED_SHARD_COUNT);
   private long backoffExpiryMillis = Long.MIN_VALUE;
   private long overloadExpiryMillis = Long.MIN_VALUE;
+  private long deadlockExpiryMillis = Long.MIN_VALUE;
+  private long deadlockCount;
 
   /** Creates a requester with no request outstanding. */
   public Requester(Environment environment) {
@@ -103,6 +105,17 @@ public final class Requester {
       }
     }
     return latestMillis;
+  }
+
+  /** Notes that an attempt has given way to an older one. */
+  void recordDeadlock() {
+    long nowMillis = environment.getMonotonicMillis();
+    deadlockCount = nowMillis < deadlockExpiryMillis ? deadlockCount + 1 : 1;
+    deadlockExpiryMillis = nowMillis + OVERLOAD_MEMORY_MILLIS;
+  }
+
+  boolean hasRepeatedDeadlocks() {
+    return deadlockCount > 1 && environment.getMonotonicMillis() < deadlockExpiryMillis;
   }
 
   boolean hasRecentOverload() {

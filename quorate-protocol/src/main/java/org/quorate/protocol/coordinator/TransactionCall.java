@@ -46,6 +46,7 @@ final class TransactionCall implements Attempt.Listener {
   private static final int MIN_RECOVERY_DELAY_MILLIS = 400;
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
+  private static final long MAX_OPTIMISTIC_MILLIS = 1_500;
 
   /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
   private static final long MAX_LOCKING_ROUND_TRIP_MILLIS = 800;
@@ -66,6 +67,7 @@ final class TransactionCall implements Attempt.Listener {
   /** A call is exempt once owners have worked for it, so that none of that work is wasted. */
   private int sheddingRank = SheddingRanks.EXEMPT;
 
+  private long startMillis;
   private long priority;
   private int conflictCount;
   private int recoveryCount;
@@ -140,6 +142,8 @@ final class TransactionCall implements Attempt.Listener {
     isOptimistic =
         context.requester().getRoundTrip().getMeanMillis() > MAX_LOCKING_ROUND_TRIP_MILLIS
             && !context.requester().hasRecentOverload();
+    isOptimistic |= context.avoidsWaiting();
+    startMillis = context.getMonotonicMillis();
     readsWithoutLocks = isOptimistic;
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.
@@ -461,7 +465,12 @@ final class TransactionCall implements Attempt.Listener {
       return;
     }
     // Only locks guarantee progress against rivals.
-    isOptimistic &= failure.kind() == Kind.IDLE;
+    if (failure.kind() != Kind.IDLE && (isOptimistic || context.avoidsWaiting())) {
+      isOptimistic =
+          context.avoidsWaiting()
+              && context.getMonotonicMillis() - startMillis < MAX_OPTIMISTIC_MILLIS;
+      readsWithoutLocks = isOptimistic;
+    }
     switch (failure.kind()) {
       case DENIED, BLOCKED -> {
         contention = failure;
