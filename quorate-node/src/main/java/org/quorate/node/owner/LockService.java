@@ -308,6 +308,7 @@ final class LockService {
           waiter ->
               waiter instanceof KeyRequest other
                   && other.vote.getKind() == Vote.Kind.WAITING
+                  && (other.request.getMayQueue() || other.entry.getOverdue())
                   && Claims.competeForRecord(other.entry.getChange(), entry.getChange()));
     }
 

@@ -142,7 +142,15 @@ final class Attempt implements RegisterCall.Listener {
     checkState(requestedKeys.isEmpty(), "attempt %s already holds locks", attemptId);
     context.countEvent("queue_waits");
     mayQueue = true;
-    queueRound = new QueueRound(this, entry, waitsForPredecessors, onGranted);
+    queueRound =
+        new QueueRound(
+            this,
+            entry,
+            waitsForPredecessors,
+            () -> {
+              mayQueue = !context.avoidsWaiting();
+              onGranted.run();
+            });
     startRound(queueRound);
   }
 
@@ -166,6 +174,9 @@ final class Attempt implements RegisterCall.Listener {
         new LinkedHashSet<>(Sets.filter(keys, key -> !hasRecord(key, valueKeys)));
     if (!hasReceiptLock || newKeys.isEmpty()) {
       newKeys.add(receiptKey);
+    }
+    if (readRound != null) {
+      readRound.cancel();
     }
     readRound =
         new ReadRound(

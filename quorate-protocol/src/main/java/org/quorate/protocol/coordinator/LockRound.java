@@ -147,6 +147,9 @@ abstract class LockRound extends QuorumCall<Vote> {
   }
 
   final void abandonRefused(Vote refusal) {
+    if (refusal.getBehindOlder()) {
+      context.requester().recordDeadlock();
+    }
     attempt.abandon(new AttemptFailure(requireNonNull(findFailure(refusal)), refusal.getKey()));
   }
 

@@ -48,6 +48,9 @@ final class TransactionCall implements Attempt.Listener {
   private static final int MAX_BACKOFF_FACTOR = 4;
   private static final long MAX_OPTIMISTIC_MILLIS = 1_500;
 
+  /** Well within the 15 s after which the decision owners abort an ID with no lock request. */
+  private static final long ID_RENEWAL_MILLIS = 6_000;
+
   /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
   private static final long MAX_LOCKING_ROUND_TRIP_MILLIS = 800;
 
@@ -102,6 +105,7 @@ final class TransactionCall implements Attempt.Listener {
   private Timer operation = Timer.NONE;
 
   private Timer deadlineTimer = Timer.NONE;
+  private Timer renewalTimer = Timer.NONE;
 
   TransactionCall(
       PeerContext context,
@@ -192,7 +196,9 @@ final class TransactionCall implements Attempt.Listener {
       runStep(
           () -> {
             if (readsWithoutLocks) {
-              lockReceiptIfOptimistic();
+              if (isOptimistic) {
+                lockReceipt();
+              }
               readSnapshot(allKeys, deliverRecords);
             } else if (!readRecords.isEmpty() && holdsRecords(allKeys, allKeys)) {
               deliverRecords.accept(requireNonNull(attempt).getRecords());
@@ -216,14 +222,6 @@ final class TransactionCall implements Attempt.Listener {
       if (execution == this && request == null) {
         releaseAttempt(/* isDeclined= */ pendingStep == null);
         refuse(RefusalReason.ABORTED, "the application cancelled the transaction");
-      }
-    }
-
-    /** With the receipt's lock, the proposal can go out with the changes. */
-    private void lockReceiptIfOptimistic() {
-      if (isOptimistic && attempt == null) {
-        attempt = createAttempt();
-        attempt.readRecords(ImmutableSet.of(), ImmutableSet.of(), knownRecords, records -> {});
       }
     }
 
@@ -409,6 +407,14 @@ final class TransactionCall implements Attempt.Listener {
     }
   }
 
+  /** Lets the proposal go out with the changes, and shows the decision owners a live ID. */
+  private void lockReceipt() {
+    if (attempt == null && refusal == null) {
+      attempt = createAttempt();
+      attempt.readRecords(ImmutableSet.of(), ImmutableSet.of(), knownRecords, records -> {});
+    }
+  }
+
   private Attempt createAttempt() {
     long delayMillis =
         Math.max(context.getSlowRoundTripMillis(), MIN_RECOVERY_DELAY_MILLIS)
@@ -464,6 +470,8 @@ final class TransactionCall implements Attempt.Listener {
       refuseOutOfTime();
       return;
     }
+    renewalTimer.cancel();
+    renewalTimer = context.schedule(ID_RENEWAL_MILLIS, this::lockReceipt);
     // Only locks guarantee progress against rivals.
     if (failure.kind() != Kind.IDLE && (isOptimistic || context.avoidsWaiting())) {
       isOptimistic =
@@ -479,6 +487,7 @@ final class TransactionCall implements Attempt.Listener {
       case CHECK_FAILED, NEEDS_SNAPSHOT ->
           requireNonNull(execution).retryAfterSnapshot(failure.key());
       case CONFLICT -> retryAfterBackoff();
+      case IDLE -> {}
       case QUEUE_TOO_LONG -> refuseContended(failure.key());
       case UNAVAILABLE ->
           refuse(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
@@ -616,6 +625,7 @@ final class TransactionCall implements Attempt.Listener {
     }
     isFinished = true;
     deadlineTimer.cancel();
+    renewalTimer.cancel();
     if (attempt != null) {
       attempt.close();
     }

@@ -410,6 +410,7 @@ class LockingReadScenarioTest extends ShardedScenario {
     startCluster(3);
     List<TransactionContext> executions = new ArrayList<>();
     SimulatedClient client = addClient();
+    client.setTimeout(Duration.ofSeconds(90));
     Call call =
         startTransaction(
             client,
@@ -418,6 +419,7 @@ class LockingReadScenarioTest extends ShardedScenario {
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
     runSeconds(2);
     assertThat(cluster.countLocks()).isZero();
+    runSeconds(40);
 
     if (isChanged) {
       assertCommitted(startIncrement(addClient()));
