@@ -14,7 +14,10 @@ final class Uptime {
 
   private static final int MAX_DELAY_FACTOR = 16;
 
-  private final Scheduler scheduler;
+  /** From the second loss of contact, at least this delay is multiplied: an eviction takes as long. */
+private static final long MIN_BACKOFF_MILLIS = 15_000;
+
+private final Scheduler scheduler;
   private final long eligibilityMillis;
   private long startMillis;
   private long tickMillis;
@@ -39,7 +42,7 @@ final class Uptime {
     }
     tickMillis = nowMillis;
     tickWallMillis = wallMillis;
-    if (getMillis() / (2 * MAX_DELAY_FACTOR) > eligibilityMillis + 1_000) {
+    if (getMillis() / (2 * MAX_DELAY_FACTOR) > getBackoffMillis()) {
       delayFactor = 1;
     }
   }
@@ -67,6 +70,9 @@ final class Uptime {
 
   /** Returns whether the eligibility delay has passed. */
   boolean isSufficient() {
-    return getMillis() / delayFactor >= eligibilityMillis;
-  }
+    return getMillis() / delayFactor >= (delayFactor > 2 ? getBackoffMillis() : eligibilityMillis); }
+
+private long getBackoffMillis() {
+return Math.max(eligibilityMillis, MIN_BACKOFF_MILLIS);
+}
 }
