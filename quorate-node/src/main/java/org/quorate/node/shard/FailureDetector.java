@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +21,9 @@ final class FailureDetector {
   static final long TICK_MILLIS = 500;
 
   private final ShardContext context;
-  private final Map<ByteString, PeerHealth> healthByKey = new LinkedHashMap<>();
+  
+/** Keyed with the address too, because a running copy of a dead owner has the same key. */
+private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
   private long tick;
   private boolean hasLostContact;
 
@@ -36,11 +39,18 @@ final class FailureDetector {
 
   /** Returns the state of every co-owner. */
   Collection<PeerHealth> getPeers() {
-    return healthByKey.values();
+    return healthByOwner.values();
   }
 
-  @Nullable PeerHealth findPeer(Peer peer) {
-    return healthByKey.get(peer.publicKey());
+  /** Returns the ticks until {@code peer} is owed a heartbeat, or -1 if it is no co-owner. */
+  int countTicksUntilHeartbeat(Peer peer) {
+    long tickCount = -1;
+    for (Map.Entry<Peer, PeerHealth> entry : healthByOwner.entrySet()) {
+      if (entry.getKey().publicKey().equals(peer.publicKey())) {
+        tickCount = Longs.max(tickCount, 0, entry.getValue().heartbeatDueTick - tick);
+      }
+    }
+    return (int) tickCount;
   }
 
   /** Starts the next tick, and returns the co-owners that get a probe in it. */
@@ -54,18 +64,18 @@ final class FailureDetector {
         }
       }
     }
-    healthByKey.values().removeIf(health -> health.sharedTick != tick);
+    healthByOwner.values().removeIf(health -> health.sharedTick != tick);
     boolean isOverloaded = isSelfOverloaded();
     List<PeerHealth> probed = new ArrayList<>();
     int suspectedCount = 0;
-    for (PeerHealth health : healthByKey.values()) {
+    for (PeerHealth health : healthByOwner.values()) {
       if (health.pollProbe(tick, isOverloaded)) {
         probed.add(health);
       }
       suspectedCount += health.isSuspected() ? 1 : 0;
     }
     boolean hadLostContact = hasLostContact;
-    hasLostContact = 2 * suspectedCount > healthByKey.size();
+    hasLostContact = 2 * suspectedCount > healthByOwner.size();
     if (hasLostContact && !hadLostContact) {
       context.directory().reportLostContact();
     }
@@ -123,8 +133,8 @@ final class FailureDetector {
     for (int index = 0; index < role.views.size(); index++) {
       if (index != role.getOwnerIndex()) {
         role.views.get(index).health =
-            healthByKey.computeIfAbsent(
-                role.getOwners().get(index).publicKey(), key -> new PeerHealth(tick));
+            healthByOwner.computeIfAbsent(
+                role.getOwners().get(index), key -> new PeerHealth(tick));
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.quorate.node.shard;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -100,7 +102,7 @@ final class HeartbeatService {
   void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Heartbeat.Builder reply =
         Heartbeat.newBuilder().setIsReply(true).setProbeTick(heartbeat.getProbeTick());
-    PeerHealth health = null;
+    Set<PeerHealth> heard = new LinkedHashSet<>();
     for (Heartbeat.Entry entry : heartbeat.getEntriesList()) {
       Role role = roles.findRole(entry.getRole());
       int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), sender);
@@ -112,8 +114,7 @@ final class HeartbeatService {
         reply.addEntries(answer);
       }
       if (role != null && index >= 0 && acceptSender(role, index, sender, heartbeat)) {
-        health = role.views.get(index).health;
-        updateView(role, index, heartbeat, entry);
+        heard.add(role.views.get(index).health); updateView(role, index, heartbeat, entry);
       }
       sendMissedHandoff(sender, heartbeat, entry, role);
       if (role != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
@@ -124,9 +125,7 @@ final class HeartbeatService {
       }
       recordSuccessorPhase(sender, heartbeat, entry);
     }
-    if (health != null) {
-      health.recordHeartbeat(heartbeat, detector.getTick());
-    }
+    heard.forEach(health -> health.recordHeartbeat(heartbeat, detector.getTick()));
     if (heartbeat.getReplyRequested()) {
       sendHeartbeat(sender, reply);
     }
@@ -231,7 +230,7 @@ final class HeartbeatService {
   }
 
   private void sendHeartbeat(Peer recipient, Heartbeat.Builder heartbeat) {
-    PeerHealth health = detector.findPeer(recipient);
+    int tickCount = detector.countTicksUntilHeartbeat(recipient);
     heartbeat
         .setMark(context.lineage().getCurrentMark())
         .setDraining(context.availability().isDraining())
@@ -241,9 +240,7 @@ final class HeartbeatService {
         .setOverloaded(detector.isSelfOverloaded())
         .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
         .setNextTickCount(
-            health == null
-                ? IDLE_TURN_TICKS
-                : (int) Math.max(0, health.heartbeatDueTick - detector.getTick()));
+            tickCount < 0 ? IDLE_TURN_TICKS : tickCount);
     context.peer().send(recipient, Message.newBuilder().setHeartbeat(heartbeat));
   }
 

@@ -139,6 +139,25 @@ class FailureDetectorScenarioTest extends Scenario {
   }
 
   @Test
+  void replacesDeadCopyWhoseOriginalRunsInAnotherShard() {
+    startCluster(8);
+    long shard = getRoute().getShard();
+    SimulatedNode original = cluster.getOwners(KEY).stream().filter(node -> node.getStatus().getRolesCount() == 2).findFirst().orElseThrow();
+    dropMessages(matchMessage(message -> message.hasSuccessorRequest() && message.getSuccessorRequest().getRole().getShard() != shard));
+    original.pause();
+    SimulatedNode copy = cluster.cloneNode(original);
+    waitUntil(() -> cluster.getOwners(KEY).contains(copy));
+    original.resume();
+    runSeconds(5);
+
+    copy.crash();
+    removeNetworkFaults();
+    cluster.waitUntilSettled();
+
+    assertThat(isOwner(copy)).isFalse();
+  }
+
+  @Test
   void keepsOverloadedOwnerThatDropsMostRequests() {
     startCluster(9);
     long epoch = getRoute().getEpoch();
