@@ -14,10 +14,12 @@ final class Uptime {
 
   private static final int MAX_DELAY_FACTOR = 16;
 
-  /** From the second loss of contact, at least this delay is multiplied: an eviction takes as long. */
-private static final long MIN_BACKOFF_MILLIS = 15_000;
+  /**
+   * From the second loss of contact, at least this delay is multiplied: an eviction takes as long.
+   */
+  private static final long MIN_BACKOFF_MILLIS = 15_000;
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final long eligibilityMillis;
   private long startMillis;
   private long tickMillis;
@@ -70,9 +72,10 @@ private final Scheduler scheduler;
 
   /** Returns whether the eligibility delay has passed. */
   boolean isSufficient() {
-    return getMillis() / delayFactor >= (delayFactor > 2 ? getBackoffMillis() : eligibilityMillis); }
+    return getMillis() / delayFactor >= (delayFactor > 2 ? getBackoffMillis() : eligibilityMillis);
+  }
 
-private long getBackoffMillis() {
-return Math.max(eligibilityMillis, MIN_BACKOFF_MILLIS);
-}
+  private long getBackoffMillis() {
+    return Math.max(eligibilityMillis, MIN_BACKOFF_MILLIS);
+  }
 }

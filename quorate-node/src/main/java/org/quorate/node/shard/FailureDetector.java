@@ -1,14 +1,12 @@
 package org.quorate.node.shard;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Heartbeat;
 
@@ -21,9 +19,10 @@ final class FailureDetector {
   static final long TICK_MILLIS = 500;
 
   private final ShardContext context;
-  
-/** Keyed with the address too, because a running copy of a dead owner has the same key. */
-private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
+
+  /** Keyed with the address too, because a running copy of a dead owner has the same key. */
+  private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
+
   private long tick;
   private boolean hasLostContact;
 
@@ -133,8 +132,7 @@ private final Map<Peer, PeerHealth> healthByOwner = new LinkedHashMap<>();
     for (int index = 0; index < role.views.size(); index++) {
       if (index != role.getOwnerIndex()) {
         role.views.get(index).health =
-            healthByOwner.computeIfAbsent(
-                role.getOwners().get(index), key -> new PeerHealth(tick));
+            healthByOwner.computeIfAbsent(role.getOwners().get(index), key -> new PeerHealth(tick));
       }
     }
   }

@@ -1,7 +1,5 @@
 package org.quorate.node.shard;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -11,9 +9,11 @@ import com.google.common.primitives.Booleans;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -114,7 +114,8 @@ final class HeartbeatService {
         reply.addEntries(answer);
       }
       if (role != null && index >= 0 && acceptSender(role, index, sender, heartbeat)) {
-        heard.add(role.views.get(index).health); updateView(role, index, heartbeat, entry);
+        heard.add(role.views.get(index).health);
+        updateView(role, index, heartbeat, entry);
       }
       sendMissedHandoff(sender, heartbeat, entry, role);
       if (role != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
@@ -239,8 +240,7 @@ final class HeartbeatService {
         .setDiskFailing(context.availability().isDiskFailing())
         .setOverloaded(detector.isSelfOverloaded())
         .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
-        .setNextTickCount(
-            tickCount < 0 ? IDLE_TURN_TICKS : tickCount);
+        .setNextTickCount(tickCount < 0 ? IDLE_TURN_TICKS : tickCount);
     context.peer().send(recipient, Message.newBuilder().setHeartbeat(heartbeat));
   }
 

@@ -142,8 +142,16 @@ class FailureDetectorScenarioTest extends Scenario {
   void replacesDeadCopyWhoseOriginalRunsInAnotherShard() {
     startCluster(8);
     long shard = getRoute().getShard();
-    SimulatedNode original = cluster.getOwners(KEY).stream().filter(node -> node.getStatus().getRolesCount() == 2).findFirst().orElseThrow();
-    dropMessages(matchMessage(message -> message.hasSuccessorRequest() && message.getSuccessorRequest().getRole().getShard() != shard));
+    SimulatedNode original =
+        cluster.getOwners(KEY).stream()
+            .filter(node -> node.getStatus().getRolesCount() == 2)
+            .findFirst()
+            .orElseThrow();
+    dropMessages(
+        matchMessage(
+            message ->
+                message.hasSuccessorRequest()
+                    && message.getSuccessorRequest().getRole().getShard() != shard));
     original.pause();
     SimulatedNode copy = cluster.cloneNode(original);
     waitUntil(() -> cluster.getOwners(KEY).contains(copy));

@@ -1,0 +1,78 @@
+# Failure detection, choice of owners, and the number of shards
+
+## Problem
+
+At 9fd4c0e one owner judged the others, anew in each epoch, and only by whether they sent anything.
+One cut link caused 22 handoffs in two minutes, and an owner that only sent was never replaced.
+Laptops that woke took a majority within 4 s. A configuration never shrank, so 4 of 7 nodes that
+stopped 25 s apart ended the store. The busiest of 1,000 nodes owned 2.2 to 3.3 times the mean, and a
+model of churn gave 4.7 times the shards after a year.
+
+## Failure detection
+
+| Option | Result |
+|---|---|
+| Any heartbeat resets a counter | The old rule. It misses one-way, slow and lossy peers |
+| A score that only timely replies lower, for each peer | Chosen |
+| One owner's suspicion evicts | As a mutation: 32 handoffs in two minutes for one cut link |
+| A majority's suspicion evicts | Chosen: none |
+| Co-owners remember an evicted peer | Rejected: the owner that replaces it does not, and brings it back |
+| The peer restarts its own eligibility delay when it loses most co-owners | Chosen |
+
+An idle node used to send to all co-owners every 4 s. It now takes them in turn, and the first to
+miss it tells the others. UDP payload sent by an idle node, of 100 simulated: 478 B/s before (from
+[scale](scale.md), with larger stores), 232 with that and a slower neighbor exchange (over 1 hour),
+and 170 with an idle back-off of reconciliation and rarer lookups (over 2 hours).
+
+## Balance
+
+Rejected on paper: choosing a node's key to fill a gap (departures undo it, and a node would need the
+network before it has an identity), ring distance (no better), and virtual nodes (co-owners
+multiply). A cap on each node's share needs the network's size, and shards small enough to fit. In a
+model of 1,000 nodes, the busiest node against the mean:
+
+| Split above this many nodes a shard | Candidates | Shards | Networks at 1.40 | Worst |
+|---|---|---|---|---|
+| 5 to 10 | 32 | 214 | 0 of 6 | 2.23 |
+| 3.5 to 7 | 64 | 300 | 4 of 8 | 2.23 |
+| 2.5 to 5 (**chosen**) | 48 | 425 | 8 of 8 | 1.40 |
+| 1.5 to 3 | 32 | 709 | 7 of 8 | 1.67 |
+| 3 to 6, and on demand | 48 | 361 | 8 of 8 | 1.40 |
+
+Splitting on demand was rejected because every region is sparse at some time, and shards never merge.
+At 700 to 1,300 nodes, 5 of 40 model networks stayed above 1.5 with the chosen rule, two at 2.5.
+
+The simulator gives 1.40 at 1,000 nodes (421 shards, 97% of owners among the 7 closest; 3.34 and 210
+before) and 1.39 at 10,000. The price is twice the shards of an old network on its first day.
+
+## A day of laptops
+
+`simulate --profile day --scale 0.1 --duration 24h`: 50 to 150 nodes online, 764 sessions.
+
+| Wait for one failed owner | Mean repair | Shard-seconds with 1 / 2 / 3 owners offline | Lost quorums | Estimate a year, 40,000 online |
+|---|---|---|---|---|
+| 8 s | 18.6 s | 37,592 / 128 / 0 | 0 | 8 |
+| 5 s (**kept**) | 15.7 s | 32,338 / 132 / 0 | 0 | 10 |
+
+All 1,728 bookings committed in both. The shorter wait did not lower the estimate, which rests on a
+few dozen double failures. The goal of less than 1 is missed: about 6 s go to detection and 4 s to the
+handoff, and the estimate goes with the cube of the repair time and with the number of shards. The
+shards grew from 42 to 62 at the evening's peak, which a new network of that size also has, and then
+stayed. A full-scale day needs about 4 hours of one core.
+
+## Wrong guesses
+
+- The census first asked only peers known to be eligible. Far peers enter a table before they are, so
+  the count took minutes to converge.
+- The proposer first computed a peer's room from its own node count. Counts differ, and shards moved
+  back and forth for good. The peer now states its room, by the highest count of 5 minutes.
+- Several shards moved into the same room. With a reservation at staging, and only the first three
+  owners planning moves, 1,000 nodes settle in 40 s instead of over 100 s. By itself the reservation
+  cut the moves that follow the loss of 8 of about 37 nodes from 138 to 104, over 8 networks.
+- Health was first keyed by public key. A running copy of a dead owner then kept it alive.
+- An owner that joined late waited 3 s for a predecessor that had already retired.
+
+## What is left
+
+A very lossy peer looks healthy while it owns nothing, so it is tried again, at growing intervals.
+Shards never merge, so their number follows the network's peak.
