@@ -1,10 +1,14 @@
 package org.quorate.protocol.coordinator;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -171,12 +175,15 @@ final class OrderedRead {
    * validation, because it needs no validation itself.
    */
   private boolean needsBarrier() {
-    int busyKeyCount = 0;
-    for (Record base : baseRecords.values()) {
-      long commitCount =
-          previousRecords.getOrDefault(base.getKey(), base).getVersion() - base.getVersion();
-      busyKeyCount += commitCount >= BUSY_KEY_COMMIT_COUNT ? 1 : 0;
-    }
+    List<Long> commitCounts = new ArrayList<>(ImmutableList.of(0L));
+    baseRecords.forEach(
+        (key, base) ->
+            commitCounts.add(
+                previousRecords.getOrDefault(key, base).getVersion() - base.getVersion()));
+    // Over many retries every key has some commits, so they also count relative to the busiest.
+    long minCommitCount =
+        Math.max(BUSY_KEY_COMMIT_COUNT, Collections.max(commitCounts) / BUSY_KEY_COMMIT_COUNT);
+    int busyKeyCount = Collections2.filter(commitCounts, count -> count >= minCommitCount).size();
     return busyKeyCount > 1
         || (retryCount >= MAX_RETRIES_WITHOUT_BARRIER
             && (busyKeyCount == 0 || isOvertaken(previousRecords)));
