@@ -17,7 +17,7 @@ import org.quorate.api.TransactionRequest;
 final class FunctionScope {
   private static final ThreadLocal<@Nullable FunctionScope> CURRENT = new ThreadLocal<>();
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final Consumer<Collection<String>> enclosingCheck;
   private @Nullable FunctionScope enclosingScope;
   private Set<String> readKeys = ImmutableSet.of();
@@ -27,7 +27,7 @@ final class FunctionScope {
   private final AtomicInteger conflictExecutionNumber = new AtomicInteger();
 
   /** Creates the scope of a call that the current thread is starting. */
-  FunctionScope(Connection connection) {
+  FunctionScope(ClientConnection connection) {
     this.connection = connection;
     enclosingCheck = captureCheck(connection);
   }
@@ -36,7 +36,7 @@ final class FunctionScope {
    * Returns a check, for any thread, of the keys of a transaction that the current thread is
    * starting on {@code connection}. It throws {@link IllegalStateException}.
    */
-  static Consumer<Collection<String>> captureCheck(Connection connection) {
+  static Consumer<Collection<String>> captureCheck(ClientConnection connection) {
     Consumer<Collection<String>> check = keys -> {};
     for (FunctionScope scope = CURRENT.get(); scope != null; scope = scope.enclosingScope) {
       check = check.andThen(scope.createCheck(connection));
@@ -49,8 +49,8 @@ final class FunctionScope {
     enclosingCheck.accept(keys);
   }
 
-  /** Runs {@link Execution#runFunction} within this scope. */
-  @Nullable TransactionRequest runFunction(Execution execution, TransactionFunction function) {
+  /** Runs {@link FunctionExecution#runFunction} within this scope. */
+  @Nullable TransactionRequest runFunction(FunctionExecution execution, TransactionFunction function) {
     enclosingScope = CURRENT.get();
     readKeys = execution.getReadKeys();
     executionNumber++;
@@ -62,7 +62,7 @@ final class FunctionScope {
     }
   }
 
-  private Consumer<Collection<String>> createCheck(Connection nested) {
+  private Consumer<Collection<String>> createCheck(ClientConnection nested) {
     if (!nested.getInvite().getNetworkId().equals(connection.getInvite().getNetworkId())) {
       return keys -> {};
     }
@@ -81,7 +81,7 @@ final class FunctionScope {
   }
 
   /** An application's test causes one conflict through a second client, which is no loop yet. */
-  private boolean isFirstRival(Connection nested, int number) {
+  private boolean isFirstRival(ClientConnection nested, int number) {
     return !nested.equals(connection)
         && conflictExecutionNumber.updateAndGet(first -> first == 0 ? number : first) == number;
   }

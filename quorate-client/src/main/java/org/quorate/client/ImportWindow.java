@@ -33,7 +33,7 @@ final class ImportWindow {
   private long roundMinMillis = Long.MAX_VALUE;
 
   /** Starts probing through {@code connection}. */
-  ImportWindow(Connection connection) {
+  ImportWindow(ClientConnection connection) {
     var unused =
         connection.startOperation(
             false,

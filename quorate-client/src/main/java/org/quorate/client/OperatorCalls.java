@@ -17,7 +17,7 @@ import org.quorate.protocol.wire.StatusReply;
  */
 public final class OperatorCalls {
   private final QuorateClient client;
-  private final Connection connection;
+  private final ClientConnection connection;
   private final long timeoutMillis;
 
   OperatorCalls(QuorateClient client) {
@@ -61,15 +61,15 @@ public final class OperatorCalls {
    */
   public ReviveReply.Result reviveShard(RevivalPlan plan) {
     connection.checkCallable();
-    return Connection.waitForResult(
+    return ClientConnection.waitForResult(
         connection.<ReviveReply.Result>startOperation(
             ReviveReply.Result.FAILED,
             (session, callback) -> Revival.reviveShard(session.getContext(), plan, callback)));
   }
 
-  private <T> @Nullable T runOperation(Connection.Operation<@Nullable T> operation) {
+  private <T> @Nullable T runOperation(ClientConnection.Operation<@Nullable T> operation) {
     connection.checkCallable();
-    return Connection.waitForResult(connection.startOptionalOperation(timeoutMillis, operation))
+    return ClientConnection.waitForResult(connection.startOptionalOperation(timeoutMillis, operation))
         .orElse(null);
   }
 }

@@ -95,13 +95,13 @@ public final class QuorateClient implements AutoCloseable {
   private static final long MAX_CLOCK_WAIT_MILLIS = 3_000;
   private static final int MAX_CONCURRENT_RESOLUTION_COUNT = 256;
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final AsyncCalls asyncCalls;
   private final ClientOptions options;
   private final @Nullable TransactionOutbox outbox;
 
   private QuorateClient(
-      Connection connection,
+      ClientConnection connection,
       AsyncCalls asyncCalls,
       @Nullable TransactionOutbox outbox,
       ClientOptions options) {
@@ -131,7 +131,7 @@ public final class QuorateClient implements AutoCloseable {
             : new TransactionOutbox(stateDirectory, invite.getNetworkId());
     try {
       return new QuorateClient(
-          new Connection(invite, options),
+          new ClientConnection(invite, options),
           new AsyncCalls(options.maxAsyncCallCount()),
           outbox,
           options);
@@ -173,7 +173,7 @@ public final class QuorateClient implements AutoCloseable {
    */
   public TransactionId createTransactionId(Collection<String> keys) {
     connection.checkCallable();
-    return Connection.waitForResult(startIdCreation(checkKeys(keys)));
+    return ClientConnection.waitForResult(startIdCreation(checkKeys(keys)));
   }
 
   /** Starts {@link #createTransactionId(Collection)} and returns at once. The keys may be empty. */
@@ -256,7 +256,7 @@ public final class QuorateClient implements AutoCloseable {
       isAvailable = false;
       for (var entry :
           Maps.toMap(batch, transaction -> startResolution(transaction.id())).entrySet()) {
-        Outcome outcome = Connection.waitForResult(entry.getValue());
+        Outcome outcome = ClientConnection.waitForResult(entry.getValue());
         isAvailable |= outcome != Outcome.UNKNOWN;
         resolved.add(
             new UnfinishedTransaction(entry.getKey().id(), entry.getKey().label(), outcome));
@@ -271,7 +271,7 @@ public final class QuorateClient implements AutoCloseable {
       return transactions;
     }
     Optional<Boolean> isRestored =
-        Connection.waitForResult(
+        ClientConnection.waitForResult(
             connection.<Boolean>startOptionalOperation(
                 getTimeoutMillis(),
                 (session, callback) ->
@@ -364,7 +364,7 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Map<String, VersionedValue> getSnapshot(Collection<String> keys) {
     connection.checkCallable();
-    return Connection.waitForResult(startSnapshot(keys, Integer.MAX_VALUE));
+    return ClientConnection.waitForResult(startSnapshot(keys, Integer.MAX_VALUE));
   }
 
   /** See {@link #getSnapshot(Collection)}. */
@@ -380,7 +380,7 @@ public final class QuorateClient implements AutoCloseable {
       Collection<String> keys, int maxValueBytes) {
     connection.checkCallable();
     Map<String, VersionedValue> records =
-        Connection.waitForResult(startSnapshot(keys, maxValueBytes));
+        ClientConnection.waitForResult(startSnapshot(keys, maxValueBytes));
     return records.isEmpty() && !keys.isEmpty() ? null : records;
   }
 
@@ -419,7 +419,7 @@ public final class QuorateClient implements AutoCloseable {
             (session, callback) ->
                 callback.accept(
                     Optional.of(new Watch(connection, session, distinctKeys, listener))));
-    return Connection.waitForResult(watch).orElseThrow(Connection::createClosedError);
+    return ClientConnection.waitForResult(watch).orElseThrow(ClientConnection::createClosedError);
   }
 
   /**
@@ -513,7 +513,7 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Outcome peekOutcome(TransactionId id) {
     connection.checkCallable();
-    return Connection.waitForResult(
+    return ClientConnection.waitForResult(
         connection.startOperation(
             Outcome.UNKNOWN,
             getTimeoutMillis(),
@@ -556,7 +556,7 @@ public final class QuorateClient implements AutoCloseable {
             false,
             getTimeoutMillis(),
             (session, callback) -> session.fetchAllRoutes(getTimeoutMillis(), callback::accept));
-    if (!Connection.waitForResult(pendingRoutes)) {
+    if (!ClientConnection.waitForResult(pendingRoutes)) {
       throw createUnavailableError("no complete shard map");
     }
   }
@@ -580,7 +580,7 @@ public final class QuorateClient implements AutoCloseable {
     return new OperatorCalls(this);
   }
 
-  Connection getConnection() {
+  ClientConnection getConnection() {
     return connection;
   }
 
@@ -648,7 +648,7 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   private TransactionResult runCommit(TransactionId id, TransactionRequest request) {
-    return recordResult(Connection.waitForResult(startCommit(storeId(id), request)));
+    return recordResult(ClientConnection.waitForResult(startCommit(storeId(id), request)));
   }
 
   private TransactionId storeId(TransactionId id) {
@@ -666,7 +666,7 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   private Outcome runResolution(TransactionId id) {
-    Outcome outcome = Connection.waitForResult(startResolution(id));
+    Outcome outcome = ClientConnection.waitForResult(startResolution(id));
     if (outbox != null && outcome != Outcome.UNKNOWN) {
       outbox.finishId(id);
     }
@@ -717,8 +717,8 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   /** Returns the result of {@code operation}, or throws an error that names {@code problem}. */
-  private <T> T runOperation(String problem, Connection.Operation<@Nullable T> operation) {
-    return Connection.waitForResult(
+  private <T> T runOperation(String problem, ClientConnection.Operation<@Nullable T> operation) {
+    return ClientConnection.waitForResult(
             connection.startOptionalOperation(getTimeoutMillis(), operation))
         .orElseThrow(() -> createUnavailableError(problem));
   }

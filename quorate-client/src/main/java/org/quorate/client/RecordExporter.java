@@ -25,7 +25,7 @@ final class RecordExporter {
 
   private static final int MAX_RESTART_COUNT = 4;
 
-  private final Connection connection;
+  private final ClientConnection connection;
 
   /** At most the export's window of pages, then an empty element at the end. */
   private final BlockingQueue<Optional<Page>> pages = new LinkedBlockingQueue<>();
@@ -38,14 +38,14 @@ final class RecordExporter {
   private long timestamp;
   private List<String> missingShards = ImmutableList.of();
 
-  RecordExporter(Connection connection, ExportOptions options) {
+  RecordExporter(ClientConnection connection, ExportOptions options) {
     this.options = options;
     this.connection = connection;
   }
 
   /** An export that has read a page had a quorum of every shard, so a new one may succeed. */
   static ExportSummary exportWithRestarts(
-      Connection connection,
+      ClientConnection connection,
       ExportOptions options,
       long timeoutMillis,
       BiConsumer<String, VersionedValue> consumer,
@@ -97,7 +97,7 @@ final class RecordExporter {
     } finally {
       connection.executeTask(() -> canceller.run());
     }
-    Optional<String> failure = Connection.waitForResult(problem);
+    Optional<String> failure = ClientConnection.waitForResult(problem);
     if (failure.isPresent()) {
       throw new UnavailableException(failure.get());
     }

@@ -65,7 +65,7 @@ final class RecordImporter {
 
   private record PendingBatch(CompletableFuture<BatchResult> result, int byteCount) {}
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final ClientOptions workerOptions;
   private final List<QuorateClient> workers = new ArrayList<>();
   private final long timeoutMillis;
@@ -84,7 +84,7 @@ final class RecordImporter {
   private volatile boolean expectsNewKeys;
 
   RecordImporter(
-      Connection connection,
+      ClientConnection connection,
       ClientOptions workerOptions,
       ImportMode mode,
       Consumer<ImportCounts> progressListener,
@@ -154,7 +154,7 @@ final class RecordImporter {
   /** Keeps the transactions whose effects an export holds from being applied here again. */
   private void addRestoreMark() {
     hasRestoreMark =
-        Connection.waitForResult(
+        ClientConnection.waitForResult(
             connection.<Boolean>startOperation(
                 false,
                 timeoutMillis,
@@ -198,7 +198,7 @@ final class RecordImporter {
     while (pendingBatches.size() > maxBatchCount || pendingBytes > MAX_PENDING_BYTES) {
       PendingBatch batch = pendingBatches.remove();
       pendingBytes -= batch.byteCount();
-      reportResult(Connection.waitForResult(batch.result()));
+      reportResult(ClientConnection.waitForResult(batch.result()));
     }
   }
 

@@ -28,12 +28,12 @@ import org.slf4j.LoggerFactory;
  * Runs a blocking transaction function on the calling thread, for a coordinator on the loop. Serves
  * one call.
  */
-final class TransactionRunner implements Execution.Reader {
+final class TransactionRunner implements FunctionExecution.Reader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionRunner.class);
 
   private record Call(TransactionId id, CompletableFuture<TransactionResult> result) {}
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final TransactionFunction function;
   private final FunctionScope scope;
   private final long deadlineMillis;
@@ -54,7 +54,7 @@ final class TransactionRunner implements Execution.Reader {
 
   /** Starts the timeout. Called on the application's thread. */
   TransactionRunner(
-      Connection connection,
+      ClientConnection connection,
       TransactionFunction function,
       long timeoutMillis,
       Function<Collection<String>, TransactionId> idSource) {
@@ -90,7 +90,7 @@ final class TransactionRunner implements Execution.Reader {
         takeContext();
       }
     }
-    return Connection.waitForResult(call.result());
+    return ClientConnection.waitForResult(call.result());
   }
 
   private void takeContext() {
@@ -110,7 +110,7 @@ final class TransactionRunner implements Execution.Reader {
   }
 
   private @Nullable TransactionRequest runFunction() {
-    Execution execution = new Execution(this);
+    FunctionExecution execution = new FunctionExecution(this);
     TransactionRequest request = null;
     try {
       request = scope.runFunction(execution, function);
@@ -143,7 +143,7 @@ final class TransactionRunner implements Execution.Reader {
         connection.startOptionalOperation(
             getRemainingMillis(),
             (session, callback) -> current.read(keys, callback, () -> callback.accept(null)));
-    return Connection.waitForResult(read).orElse(null);
+    return ClientConnection.waitForResult(read).orElse(null);
   }
 
   @Override

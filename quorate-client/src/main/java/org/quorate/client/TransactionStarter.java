@@ -20,13 +20,13 @@ import org.quorate.protocol.coordinator.TransactionBody;
  * wrong clock can use the IDs that it created offline.
  */
 final class TransactionStarter {
-  private final Connection connection;
+  private final ClientConnection connection;
   private final TransactionId id;
   private final long timeoutMillis;
   private final TransactionBody body;
 
   TransactionStarter(
-      Connection connection, TransactionId id, long timeoutMillis, TransactionBody body) {
+      ClientConnection connection, TransactionId id, long timeoutMillis, TransactionBody body) {
     this.connection = connection;
     this.id = id;
     this.timeoutMillis = timeoutMillis;

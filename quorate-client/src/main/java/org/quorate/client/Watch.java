@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class Watch implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final KeyWatch keyWatch;
 
   /** Runs the calls of both listeners in order, off the event loop. */
@@ -34,7 +34,7 @@ public final class Watch implements AutoCloseable {
 
   /** Starts the watch. Called on the event loop. */
   Watch(
-      Connection connection,
+      ClientConnection connection,
       ClientSession session,
       List<String> keys,
       Consumer<Map<String, VersionedValue>> listener) {

@@ -18,7 +18,7 @@ class ConnectionTest {
       Invite invite =
           Invite.create(
               List.of("127.0.0.1:" + silentSocket.getLocalPort()), Invite.DEFAULT_GENESIS);
-      Connection connection = new Connection(invite, ClientOptions.DEFAULT);
+      ClientConnection connection = new ClientConnection(invite, ClientOptions.DEFAULT);
       Runnable failingTask =
           () -> {
             throw new IllegalStateException("injected defect");

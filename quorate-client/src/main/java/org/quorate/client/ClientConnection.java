@@ -37,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A {@link ClientSession} on a socket and an event loop, with thread-safe entry points. */
-final class Connection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+final class ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long ROUTE_SAVE_INTERVAL_MILLIS = 60_000;
 
   /** Lets an operation's own timers, which give a more precise result, fire first. */
@@ -67,7 +67,7 @@ final class Connection {
   private volatile boolean hasReachedNetwork;
   private volatile boolean isClosed;
 
-  Connection(Invite invite, ClientOptions options) throws IOException {
+  ClientConnection(Invite invite, ClientOptions options) throws IOException {
     this.invite = invite;
     Path stateDirectory = options.stateDirectory();
     routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);

@@ -27,7 +27,7 @@ import org.quorate.protocol.coordinator.FailedCondition;
 import org.quorate.protocol.coordinator.WritePreview;
 
 /** One execution of a transaction function: its cached reads and its buffered writes. */
-final class Execution implements Transaction {
+final class FunctionExecution implements Transaction {
   /** The blocking source of an execution's reads. */
   interface Reader {
     /** Reads {@code keys} in one snapshot with the earlier reads, or returns null if discarded. */
@@ -49,7 +49,7 @@ final class Execution implements Transaction {
   private @Nullable Instant networkTime;
   private boolean isFinished;
 
-  Execution(Reader reader) {
+  FunctionExecution(Reader reader) {
     this.reader = reader;
   }
 

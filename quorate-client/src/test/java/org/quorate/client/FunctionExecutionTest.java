@@ -19,14 +19,14 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 
-class ExecutionTest {
+class FunctionExecutionTest {
   private static final VersionedValue STORED = new VersionedValue(3, "50".getBytes(UTF_8));
 
   private final List<List<String>> reads = new ArrayList<>();
   private boolean isDiscarded;
-  private final Execution execution =
-      new Execution(
-          new Execution.Reader() {
+  private final FunctionExecution execution =
+      new FunctionExecution(
+          new FunctionExecution.Reader() {
             private long nowMillis;
 
             @Override
