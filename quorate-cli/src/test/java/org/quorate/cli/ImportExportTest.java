@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.ObjectArrays;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +69,19 @@ class ImportExportTest {
                 .filter(line -> line.startsWith("{\"key"))
                 .sorted())
         .isEqualTo(lines.stream().sorted().toList());
+  }
+
+  @Test
+  void readsStandardInputWithoutFile() throws IOException {
+    String invite = startNetwork();
+    InputStream originalInput = System.in;
+    System.setIn(new ByteArrayInputStream("{\"key\":\"a\",\"value\":\"piped\"}".getBytes(UTF_8)));
+    try {
+      assertThat(runCommand("import", invite).output()).contains("1 written");
+    } finally {
+      System.setIn(originalInput);
+    }
+    assertThat(runCommand("get", invite, "a").output()).contains("piped");
   }
 
   @Test
@@ -231,7 +246,6 @@ class ImportExportTest {
         .isEqualTo("a\t1\tsecond\nb\t2\tfirst\n");
   }
 
-  /** Returns the path of the invite. */
   @Test
   void exportStartsOverWhenItsOwnersQuitAndReturn() throws IOException {
     String invite = startNetwork();
@@ -260,6 +274,7 @@ class ImportExportTest {
     assertThat(exportedKeys).containsExactlyInAnyOrderElementsOf(keys);
   }
 
+  /** Returns the path of the invite. */
   private String startNetwork() throws IOException {
     Path dataDirectory = directory.resolve("node-" + nodes.size());
     NodeConfig config =

@@ -50,7 +50,8 @@ final class FunctionScope {
   }
 
   /** Runs {@link FunctionExecution#runFunction} within this scope. */
-  @Nullable TransactionRequest runFunction(FunctionExecution execution, TransactionFunction function) {
+  @Nullable TransactionRequest runFunction(
+      FunctionExecution execution, TransactionFunction function) {
     enclosingScope = CURRENT.get();
     readKeys = execution.getReadKeys();
     executionNumber++;

@@ -69,7 +69,8 @@ public final class OperatorCalls {
 
   private <T> @Nullable T runOperation(ClientConnection.Operation<@Nullable T> operation) {
     connection.checkCallable();
-    return ClientConnection.waitForResult(connection.startOptionalOperation(timeoutMillis, operation))
+    return ClientConnection.waitForResult(
+            connection.startOptionalOperation(timeoutMillis, operation))
         .orElse(null);
   }
 }

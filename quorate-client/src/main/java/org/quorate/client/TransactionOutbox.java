@@ -97,7 +97,8 @@ final class TransactionOutbox {
         MAX_ENTRY_COUNT);
     // An interrupt of the calling thread would close the file's channel.
     entries.put(
-        id, ClientConnection.waitForResult(AsyncCalls.supplyInBackground(() -> writeEntry(id, label))));
+        id,
+        ClientConnection.waitForResult(AsyncCalls.supplyInBackground(() -> writeEntry(id, label))));
   }
 
   /** Records that a call has returned the final outcome of {@code id}. */

@@ -1,7 +1,9 @@
 package org.quorate.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,5 +18,22 @@ class WriteTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Write.Put(new byte[0], minVersion))
         .withMessage(message);
+  }
+
+  @Test
+  void copiesArraysAndComparesTheirContent() {
+    byte[] bytes = {1};
+    Write.Put put = new Write.Put(bytes, 0);
+    Write.Append append = new Write.Append(bytes);
+    VersionedValue record = new VersionedValue(1, bytes);
+
+    bytes[0] = 2;
+    put.value()[0] = 3;
+    append.suffix()[0] = 3;
+    record.getBytes()[0] = 3;
+
+    assertThat(put).isEqualTo(new Write.Put(new byte[] {1}, 0));
+    assertThat(append).isEqualTo(new Write.Append(new byte[] {1}));
+    assertThat(record).isEqualTo(new VersionedValue(1, new byte[] {1}));
   }
 }
