@@ -128,7 +128,7 @@ Digests of ranges, kept up to date with each write, would remove the scans from 
 
 ## The optimizing compiler, again
 
-C2 failed above because of its warm-up, most of which is inlining. The launcher now sets
+C2 failed above because of its warm-up, most of which is inlining. For a while the launcher set
 `FreqInlineSize=50`, `MaxInlineLevel=5` and `InlineSmallCode=500`. All runs had 7 nodes and the commit
 path without locking reads. The rows of one column ran side by side on a shared machine.
 
@@ -137,13 +137,16 @@ path without locking reads. The rows of one column ran side by side on a shared 
 | C1 | 36; 95 | 51; 95 | 519, 597, 573 |
 | C2 | 62; 138 | | 643, 734, 858 |
 | C2, limited inlining | 37; 120 | | 584, 720, 738 |
-| The same, `MALLOC_MMAP_THRESHOLD_=32000` (chosen) | | 47; 105 | |
+| The same, `MALLOC_MMAP_THRESHOLD_=32000` | | 47; 105 | |
 | The same, `TrimNativeHeapInterval` | | 51; 108 | |
-| The chosen flags and huge pages | | 45; 110 | |
+| That threshold and huge pages | | 45; 110 | |
 
 Lower compile thresholds and still less inlining gained nothing. A larger young generation, or 70% free
 heap, saved about 4% of the CPU relative to the clients' for 30 or 90 MiB, so the heap is unchanged. A
 cold bulk load on 2 cores is slower: 31 to 40 s against 20 to 28 s.
+
+**It is off again.** `fault-test --faults OVERLOAD` puts all nodes on one core. With these flags, service
+had not returned 30 s after the flood in seeds 1 and 2; with C1, both seeds passed.
 
 The batching interval is now 1/32 of the round trip, at most 8 ms. An earlier prototype saved 17% of the
 CPU with 8 ms at no cost in the median, and 33% with 16 ms, which cost 15 ms. Injected delays wait for

@@ -302,9 +302,7 @@ final class BenchCommand implements Callable<Integer> {
     layout.checkMemory();
     List<String> allJavaOptions = new ArrayList<>(javaOptions);
     if (nodes.tieredJit()) {
-      allJavaOptions.addAll(
-          0,
-          List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500"));
+      allJavaOptions.add(0, "-XX:TieredStopAtLevel=4");
     }
     return ProcessTestbed.startNodes(
         layout,
