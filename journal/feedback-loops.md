@@ -50,6 +50,9 @@ one forgets. Rejections then probably use up the modelled nodes; that was not is
   datagram. Three nodes at 500 calls/s dropped 26,000 datagrams, and 679 with the longest delay.
 - **A closed loop does not slow itself down.** Once its queue exceeds 1 s, nearly every attempt is
   recovered. The benchmark's now uses default clients, and some of its bookings are refused.
+- **A closed loop of 256** on 7 real nodes had 19 to 47% of its bookings refused. Shedding from 300 ms
+  in place of 80 made the admitted rate oscillate between 0 and 3 times the capacity, and 5x fell from
+  44 to 37. Rejections now end a call only while a fifth of the requests are rejected.
 - **Shed attempts.** A release went to owners that had never seen the attempt, and each started a timer
   for an aborted receipt: 0.51 of them for 0.57 shed calls. The release now says that the ID has ended.
 - **Route lookups** after a timeout were the largest source of messages in a burst: 3,000 a second for

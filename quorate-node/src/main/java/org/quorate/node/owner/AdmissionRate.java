@@ -18,6 +18,9 @@ final class AdmissionRate {
   /** An overload is sustained once the node has been late for this long in all. */
   private static final long SUSTAINED_MILLIS = 3_000;
 
+  /** Callers that wait for their calls offer less than this multiple, and are only delayed. */
+  private static final double MIN_SUSTAINED_RATIO = 1.25;
+
   /** Limiting ends after this long with everything admitted. */
   private static final long RELEASE_MILLIS = 3_000;
 
@@ -34,6 +37,7 @@ final class AdmissionRate {
   /** Clients repeat some ranks more often than others, so the ranks are not uniform. */
   private final double[] offeredPerMilliByRank = new double[SheddingRanks.MAX_RANK + 1];
 
+  private double offeredPerMilli;
   private double admittedPerMilli;
   private int maxAdmittedRank = SheddingRanks.MAX_RANK;
   private boolean isLimiting;
@@ -49,6 +53,7 @@ final class AdmissionRate {
       endInterval(nowMillis, delayMillis);
     }
     offeredPerMilliByRank[rank] += 1 / OFFERED_MILLIS;
+    offeredPerMilli += 1 / ADMITTED_MILLIS;
     if (rank > maxAdmittedRank) {
       return false;
     }
@@ -58,14 +63,17 @@ final class AdmissionRate {
 
   /** Returns whether the overload has outlasted what a pause or a cold start leaves behind. */
   boolean isSustained() {
-    return totalLateMillis >= SUSTAINED_MILLIS
+    return offeredPerMilli > MIN_SUSTAINED_RATIO * admittedPerMilli
+        && totalLateMillis >= SUSTAINED_MILLIS
         && intervalStartMillis - lastLateMillis < RELEASE_MILLIS;
   }
 
   private void endInterval(long nowMillis, long delayMillis) {
     long elapsedMillis = nowMillis - intervalStartMillis;
     intervalStartMillis = nowMillis;
-    admittedPerMilli *= StrictMath.exp(-elapsedMillis / ADMITTED_MILLIS);
+    double totalDecay = StrictMath.exp(-elapsedMillis / ADMITTED_MILLIS);
+    offeredPerMilli *= totalDecay;
+    admittedPerMilli *= totalDecay;
     if (nowMillis - lastLimitedMillis >= RELEASE_MILLIS) {
       isLimiting = false;
       totalLateMillis = 0;

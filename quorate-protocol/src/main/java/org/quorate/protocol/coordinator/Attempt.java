@@ -456,7 +456,7 @@ final class Attempt implements RegisterCall.Listener {
     AttemptOutcome outcome =
         Records.createOutcome(plan.transactionId(), attemptId, Records.ABANDON).toBuilder()
             .setDeclined(isDeclined)
-            .setShed(failure.kind() == Kind.OVERLOADED && listener.canRefuseAlone())
+            .setShed(isShed())
             .build();
     announceOutcome(outcome, requestedKeys);
     listener.handleStep(CommitStep.SENT_NEXT_STEP);
@@ -651,6 +651,13 @@ final class Attempt implements RegisterCall.Listener {
   private Iterable<Peer> findLockOwners(ByteString key) {
     return Iterables.filter(
         findOwners(key), owner -> voters.contains(owner) || !getRound().isRejectedBy(owner));
+  }
+
+  /** An ID whose receipt a quorum may have locked is owed an outcome (promise 4). */
+  private boolean isShed() {
+    return failure.kind() == Kind.OVERLOADED
+        && listener.canRefuseAlone()
+        && 2 * Iterables.size(findLockOwners(receiptKey)) < findOwners(receiptKey).size();
   }
 
   private List<Peer> findOwners(ByteString key) {

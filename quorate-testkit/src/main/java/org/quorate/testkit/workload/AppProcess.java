@@ -117,6 +117,8 @@ final class AppProcess implements Scheduler, Network {
       lockRequestIds.add(message.getRequestId());
     }
     if (!suspended) {
+      // A shed attempt has ended its locks, and no quorum has locked its receipt.
+      hasGrant &= !message.getOutcomeAnnouncement().getShed();
       network.send(peer, message, expectedReplyBytes);
     } else if (message.hasLockRequest()) {
       heldLockRequests.add(() -> network.send(peer, message, expectedReplyBytes));
