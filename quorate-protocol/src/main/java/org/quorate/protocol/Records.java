@@ -127,6 +127,16 @@ public final class Records {
     return change.hasAdd() || change.hasAppend();
   }
 
+  /**
+   * Returns whether {@code lock} only keeps room for a queued update. It cannot commit, so readers
+   * and other updates pass it.
+   */
+  public static boolean isReservation(Lock lock) {
+    return isShared(lock.getChange())
+        && lock.getMaxTimestamp() == 0
+        && lock.getCommitTimestamp() == 0;
+  }
+
   /** Returns whether {@code change} determines the next version without the previous one. */
   public static boolean isSelfContained(Change change) {
     return change.getReplace().hasValue() || change.getReplace().getDelete();

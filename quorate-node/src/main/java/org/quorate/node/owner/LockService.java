@@ -99,6 +99,8 @@ final class LockService {
           "invalid change for mode %s",
           entry.getMode());
       checkArgument(
+          !entry.getReserves() || Records.isShared(change), "only a guarded update reserves room");
+      checkArgument(
           !Keys.isReceiptKey(entry.getKey())
               || (entry.getKey().equals(receiptKey) && !entry.hasChange()),
           "invalid change of a receipt");

@@ -1,6 +1,7 @@
 package org.quorate.node.owner;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -90,6 +91,14 @@ final class LockVoter {
       LockRequest request,
       LockRequest.Entry entry,
       boolean hasOlderWaiter) {
+    Lock stored = row.getLock(request.getAttemptId());
+    if (stored != null
+        && Records.isReservation(stored)
+        && !entry.getReserves()
+        && stored.getGrantEpoch()
+            != 0) { // Others have passed the reservation, so this vote is a first one.
+      context.rows().putLock(row, stored.toBuilder().clearGrantEpoch().build());
+    }
     Vote.Kind kind = classifyRequest(role, row, request, entry, hasOlderWaiter);
     Vote.Builder vote =
         Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
@@ -250,7 +259,9 @@ final class LockVoter {
                 .setAttemptId(request.getAttemptId())
                 .setPriority(request.getPriority());
     lock.setTimestamp(Math.max(lock.getTimestamp(), request.getTimestamp()));
-    if (entry.hasChange()) {
+    if (entry.getReserves()) {
+      lock.setChange(entry.getChange());
+    } else if (entry.hasChange()) {
       lock.setChange(entry.getChange())
           .setMaxTimestamp(
               Longs.max(
@@ -290,6 +301,8 @@ final class LockVoter {
   private static void describeSharedLocks(
       LiveRow row, LockRequest request, Change change, Vote.Builder vote) {
     List<Claim> claims = Claims.listClaims(row, request, request.getCommitTimestamp());
+    claims.removeIf(
+        claim -> Records.isReservation(requireNonNull(row.getLock(claim.getAttemptId()))));
     vote.setBase(Escrow.describeBase(row.getRecord())).setContended(!claims.isEmpty());
     if (request.hasCommitTimestamp()) {
       vote.addAllClaims(

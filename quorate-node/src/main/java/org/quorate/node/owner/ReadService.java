@@ -138,6 +138,7 @@ final class ReadService {
     locks.removeIf(
         lock ->
             lock.getCommitTimestamp() != 0
+                || Records.isReservation(lock)
                 || Math.max(lock.getTimestamp(), row.getRecord().getTimestamp()) > timestamp);
     return locks;
   }

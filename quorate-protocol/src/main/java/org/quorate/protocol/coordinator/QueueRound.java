@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Vote;
 
@@ -44,7 +45,9 @@ final class QueueRound extends LockRound {
 
   @Override
   protected LockRequest.Entry.Builder createEntry(ByteString key) {
-    return key.equals(entry.getKey()) ? entry.toBuilder() : LockRequest.Entry.newBuilder();
+    return key.equals(entry.getKey())
+        ? entry.toBuilder().setReserves(Records.isShared(entry.getChange()))
+        : LockRequest.Entry.newBuilder();
   }
 
   @Override

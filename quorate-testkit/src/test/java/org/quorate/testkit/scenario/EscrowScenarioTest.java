@@ -5,6 +5,7 @@ import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
@@ -112,6 +113,30 @@ class EscrowScenarioTest extends Scenario {
 
     assertCommitted(calls.get(1));
     assertThat(getCount(calls.get(1).client(), "attempts")).isEqualTo(2);
+    verifyRecord(2, "0");
+  }
+
+  /** One owner has missed the pending update, and so has room for the waiter. */
+  @Test
+  void reservationAtMinorityDelaysNoSnapshot() {
+    startCluster(3);
+    List<SimulatedClient> clients = addClients(3);
+    dropMessages(RECOVERY.or(matchSenders(clients.get(0)).and(matchRecipients(nodeC))));
+    MessageRule votes = holdMessages(VOTES.and(matchRecipients(clients.get(0))));
+    Call pending = startCommit(clients.get(0), createFullPurchase());
+    awaitLocks(KEY, 1, nodeA, nodeB);
+    cluster.runFor(MAX_ROUND_TRIP);
+    Call waiter = startCommit(clients.get(1), createDecrement());
+    waitUntil(() -> getCount(waiter.client(), "queue_waits") == 1);
+    cluster.runFor(MAX_ROUND_TRIP.multipliedBy(3));
+    holdMessages(VOTES.and(matchRecipients(waiter.client())));
+    votes.release();
+    assertCommitted(pending);
+    dropMessages(matchSenders(clients.get(2)).and(matchRecipients(nodeA)));
+
+    assertThat(clients.get(2).readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "0"));
+
+    assertThat(countStoredLocks(nodeC, KEY)).isOne();
     verifyRecord(2, "0");
   }
 
