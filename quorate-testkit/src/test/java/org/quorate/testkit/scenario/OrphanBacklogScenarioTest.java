@@ -96,7 +96,8 @@ class OrphanBacklogScenarioTest extends ShardedScenario {
     List<TransactionId> ids = Stream.generate(createId).limit(keys.size()).toList();
     MessageRule requests =
         dropMessages(matchSenders(client).and(matchRecipients(nodeA).and(LOCK_REQUEST).negate()));
-    MessageRule replies = dropMessages(matchRecipients(client));
+    MessageRule replies =
+        dropMessages(matchRecipients(client).or(envelope -> envelope.message().hasVoteCopy()));
     client.setTimeout(Duration.ofMillis(500));
     for (int index = 0; index < keys.size(); index++) {
       startCommit(client, ids.get(index), createInsert(keys.subList(index, index + 1)));
