@@ -48,3 +48,8 @@ committed, with no violation.
 - Reconciliation compared whole shards, and would have fetched deferred outcomes early.
 - A move of a healthy shard still copies all outcomes before its handoff. On an overloaded machine that
   ran at about 0.4 MB/s, so the benchmark no longer waits for moves after it has aged the stores.
+- In `regional` on 400 processes at 01e5510, one shard stayed without a quorum for minutes, and 15 kept
+  only 4 active owners. Scenarios reproduce three causes. Substitutes without old outcomes counted as a
+  running majority, so restarted owners did not resume, although substitutes neither vote on successors
+  nor serve copies. A resuming substitute fetched all its deferred outcomes first. A restarted owner's
+  return waited for a move in the same handoff.

@@ -182,7 +182,16 @@ final class HandoffDriver implements StagingRound.Listener {
   @Override
   public void handleStagingFailure(Peer peer) {
     context.peer().countEvent("stagings_failed");
-    planner.excludePeer(peer);
+    int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), peer);
+    // The failure of an owner's named incarnation says nothing about its next one.
+    if (ownerIndex < 0
+        || !requireNonNull(plan)
+            .successors()
+            .getConfigurations(0)
+            .getIncarnationsList()
+            .contains(role.getConfiguration().getIncarnations(ownerIndex))) {
+      planner.excludePeer(peer);
+    }
     retryLater();
   }
 

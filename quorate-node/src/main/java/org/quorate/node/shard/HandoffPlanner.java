@@ -95,7 +95,10 @@ final class HandoffPlanner {
     boolean awaitsReturn =
         canSpareQuittingOwner()
             && context.getMonotonicMillis() - noQuitMillis < OwnerSelection.GRACE_MILLIS;
-    if (!awaitsReturn && !isInGrace(owners, failedMillis)) {
+    // A restarted owner rejoins in seconds, and a move's copy can take minutes.
+    boolean rejoinsFirst =
+        Iterables.all(owners, Candidate::isLive) && Iterables.any(owners, this::isRenamed);
+    if (!rejoinsFirst && !awaitsReturn && !isInGrace(owners, failedMillis)) {
       candidates.addAll(outsiders);
     }
     long provenMillis =

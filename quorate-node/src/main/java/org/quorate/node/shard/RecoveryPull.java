@@ -2,8 +2,10 @@ package org.quorate.node.shard;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
@@ -36,8 +38,14 @@ final class RecoveryPull {
 
   void start() {
     long start = Shards.getStart(role.getShard());
-    long end = Shards.getEnd(role.getShard());
-    RangePull pull = new RangePull(context, source, role, start, end, /* tracksChanges= */ true);
+    // An owner does not vote on the outcomes that it has deferred, so it resumes without them.
+    Role own = context.roles().findRole(role);
+    PendingRanges ranges =
+        new PendingRanges(
+            Region.coverShard(role.getShard())
+                .omitPeriods(own == null ? null : own.missingOutcomes));
+    RangePull pull =
+        new RangePull(context, source, role, ranges, new Semaphore(0), /* tracksChanges= */ true);
     pull.setRecovery();
     timer = pull::close;
     pull.start(

@@ -140,7 +140,9 @@ final class RoleResumer {
     context.roles().setActing(role, true);
   }
 
-  /** Returns whether {@code role} may resume, and a majority has answered but cannot vote. */
+  /**
+   * Returns whether {@code role} may resume, and a majority has answered but cannot run a handoff.
+   */
   private boolean isNeeded(Role role) {
     return !role.isActing
         && !role.isFenced()
@@ -150,7 +152,9 @@ final class RoleResumer {
         && !context.roles().getForks().isDiscarded(role.getShard())
         && !isOutlived(role)
         && 1 + countReplies(role, view -> true) >= role.getQuorumSize()
-        && countReplies(role, view -> view.isActivated() && !view.health.isDiskFailing())
+        && countReplies(
+                role,
+                view -> view.isActivated() && !view.lacksOutcomes && !view.health.isDiskFailing())
             < role.getQuorumSize();
   }
 

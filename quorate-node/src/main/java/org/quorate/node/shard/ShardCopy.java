@@ -90,13 +90,7 @@ final class ShardCopy {
       long shard,
       @Nullable Region deferredOutcomes,
       Semaphore pagePermits) {
-    Region whole = Region.coverShard(shard);
-    List<Region> regions =
-        deferredOutcomes == null
-            ? ImmutableList.of(whole)
-            : ImmutableList.of(
-                whole.withPeriods(Region.RECORD_PERIOD, deferredOutcomes.startPeriod()),
-                whole.withPeriods(deferredOutcomes.endPeriod(), Region.PERIOD_LIMIT));
+    List<Region> regions = Region.coverShard(shard).omitPeriods(deferredOutcomes);
     ShardCopy copy = new ShardCopy(context, source, shard, regions, pagePermits);
     copy.deferredOutcomes = deferredOutcomes;
     return copy;

@@ -2,8 +2,11 @@ package org.quorate.node.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.RowRegion;
 
@@ -68,6 +71,15 @@ public record Region(int startPeriod, int endPeriod, long start, long end) {
   /** Returns the same positions in other periods. */
   public Region withPeriods(int newStartPeriod, int newEndPeriod) {
     return new Region(newStartPeriod, newEndPeriod, start, end);
+  }
+
+  /** Returns the parts of this region outside the periods of {@code omitted}, if there is one. */
+  public List<Region> omitPeriods(@Nullable Region omitted) {
+    return omitted == null
+        ? ImmutableList.of(this)
+        : ImmutableList.of(
+            withPeriods(startPeriod, omitted.startPeriod),
+            withPeriods(omitted.endPeriod, endPeriod));
   }
 
   /** Returns the same positions in one period. */

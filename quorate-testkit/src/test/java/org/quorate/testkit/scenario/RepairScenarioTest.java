@@ -213,6 +213,44 @@ class RepairScenarioTest extends Scenario {
     assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
   }
 
+  @Test
+  void restartedOwnerResumesIfRunningMajorityLacksOldOutcomes() {
+    replaceNodeCWithoutBackfill();
+    long epoch = getRoute().getEpoch();
+
+    nodeB.restart();
+
+    waitUntil(
+        () ->
+            getCount(nodeB, "roles_resumed") > 0
+                && getPhase(nodeB, epoch) == RolePhase.ROLE_ACTIVE);
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void ownerResumesWithoutCopyingItsDeferredOutcomes() {
+    SimulatedNode newOwner = replaceNodeCWithoutBackfill();
+    long epoch = getRoute().getEpoch();
+    dropMessages(Messages.ELECTION);
+
+    cluster.getRunningNodes().forEach(SimulatedNode::restart);
+
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, newOwner);
+  }
+
+  @Test
+  void restartedOwnerRejoinsBeforeSlowMove() {
+    startCluster(3);
+    List<SimulatedNode> slowNodes = cluster.addNodes(2);
+    dropMessages(RANGE_REPLY.and(matchRecipients(slowNodes)));
+    runSeconds(20);
+    long epoch = getRoute().getEpoch();
+
+    nodeB.restart();
+
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeB);
+  }
+
   private void commitWithoutNodeC() {
     startCluster(3);
     dropMessages(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC)));
