@@ -88,6 +88,12 @@ stalled, and gives later calls on it 1.5 s. They still send their requests, so t
 new route ends the outage. A client's first refusal, which is every refusal of the command line,
 still takes the full timeout.
 
+That short timeout ended a call before its route was in doubt, so a client whose cached owners had all
+moved or left made no lookup for the whole minute. Three of 10,000 random seeds (2001245, 2001870,
+2002093) showed it as `unsettled_id`. The receipt timers were the wrong guess: the receipts existed, and
+the checking client could not reach them. During an outage, a call's first retransmission now starts a
+lookup. A lookup when the call stalls would cost the same, and help only the next call.
+
 `MassDepartureProcessTest`: 20 processes on loopback, 6 killed, one run on a loaded machine. Of 3
 shards, 1 lost its quorum and 2 were damaged; 3 handoffs restored those within 22 s. Each of 240
 transactions was committed or refused as its shards predict. The cluster was ready 11 s after the

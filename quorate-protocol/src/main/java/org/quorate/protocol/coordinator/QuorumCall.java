@@ -442,12 +442,18 @@ public abstract class QuorumCall<T> {
   /**
    * A route lookup costs the nodes about 40 datagrams, and an owner that is only behind would have
    * sent a newer route itself. The lookup therefore waits for longer than any inbound queue (R11).
+   * After an outage a call stalls sooner than that, so its first retransmission starts a lookup.
    */
-  private boolean isRouteInDoubt(Target<T> target) {
+  private boolean isRouteInDoubt(Target<T> target, ShardRoute route) {
+    long nowMillis = context.getMonotonicMillis();
     long minSilentMillis =
         context.requester().isBackingOff() ? STALL_MILLIS / 2 : getExpectedSilenceMillis();
-    return sendCount > (target.hasReply() ? 2 : 1)
-        && context.getMonotonicMillis() - progressMillis >= minSilentMillis
+    boolean isSilent =
+        sendCount > (target.hasReply() ? 2 : 1) && nowMillis - progressMillis >= minSilentMillis;
+    boolean mayStallNext =
+        sendCount == MIN_REPEATED_STALL_SEND_COUNT
+            && context.routes().hasRecentOutage(route.getShard(), nowMillis);
+    return (isSilent || mayStallNext)
         && (probedTarget == null || probedTarget.equals(target))
         && !target.tally.hasQuorum(reply -> true)
         && !Iterables.any(target.getOwners(), rejections::hasRejection);
@@ -460,7 +466,7 @@ public abstract class QuorumCall<T> {
         continue;
       }
       ShardRoute route = context.routes().findRoute(target.position);
-      if (!onlyRerouted && (route == null || isRouteInDoubt(target))) {
+      if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
         long knownEpoch = route == null ? 0 : route.getEpoch();
         context.resolver().resolveRoute(target.position, knownEpoch, this::sendRerouted);
         if (route != null) {

@@ -66,6 +66,30 @@ class AvailabilityScenarioTest extends ShardedScenario {
     verifyRecord(2, "9");
   }
 
+  /** After a stall, calls on the shard end before the silence that normally starts a lookup. */
+  @Test
+  void looksUpStaleRouteAfterOutage() {
+    startCluster(4);
+    Call call = startCommit(createBlindPut("9"));
+    assertCommitted(call);
+    SimulatedClient client = call.client();
+    runSeconds(1);
+    cluster.isolatePeers(List.of(client));
+    for (SimulatedNode owner : List.of(nodeA, nodeB, nodeC)) {
+      owner.crash();
+      owner.changeAddress();
+      owner.start();
+      runSeconds(30);
+    }
+    assertThat(client.startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.UNKNOWN);
+    runSeconds(10);
+
+    removeNetworkFaults();
+
+    assertThat(client.startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.COMMITTED);
+    verifyRecord(2, "9");
+  }
+
   /** An attempt that has proposed cannot be abandoned until the decision owners can write. */
   @Test
   void refusesNewTransactionOnceMajorityHasFailedToWrite() {
