@@ -33,10 +33,15 @@ exact watermark inside an interval, so no handoff is needed only to close one.
 - A client samples only the first owner that answers, so samples of other owners from before a
   correction could keep the median wrong for good. It now replaces all samples when a node confirms
   the contradiction.
+- An *expired* reply has no network time. A client that had sampled a clock more than one retention
+  period behind, and then only wrote, got *expired* for every new ID (seed 2006417). That result now
+  makes its next call ask for the time. Expiring the samples instead would cost every idle client a
+  round trip.
 
 ## What is left
 
 - A new network has no first watermark for one retention period, so it commits an old ID once
   instead of calling it expired.
 - While the ID floor is above network time, an ID that was dated by a local clock may be expired.
-- A client whose network time is more than 2 hours beyond the horizon loses one call.
+- A client whose network time is more than 2 hours beyond the horizon loses one call. So does an
+  idle one whose network time and ID floor have fallen below the first watermark.

@@ -44,6 +44,7 @@ final class BootstrapResolver implements RouteResolver {
   private final List<Long> queuedPositions = new ArrayList<>();
   private int waiterCount;
   private boolean isVerifyingClock;
+  private boolean isClockInvalid;
   private boolean hasOwnerReply;
 
   private record Lookup(long knownEpoch, List<Runnable> callbacks) {}
@@ -99,6 +100,11 @@ final class BootstrapResolver implements RouteResolver {
   }
 
   @Override
+  public void invalidateClock() {
+    isClockInvalid = true;
+  }
+
+  @Override
   public void synchronizeClock(long timeoutMillis, Consumer<Boolean> callback) {
     synchronizeClock(ImmutableList.of(), timeoutMillis, callback);
   }
@@ -106,7 +112,7 @@ final class BootstrapResolver implements RouteResolver {
   @Override
   public void synchronizeClock(
       Collection<String> keys, long timeoutMillis, Consumer<Boolean> callback) {
-    if (clock.isSynchronized()) {
+    if (clock.isSynchronized() && !isClockInvalid) {
       callback.accept(true);
       return;
     }
@@ -117,7 +123,14 @@ final class BootstrapResolver implements RouteResolver {
         request.addTargets(createTarget(position, 0));
       }
     }
-    requester.sendRequest(request, timeoutMillis, update -> true, callback);
+    requester.sendRequest(
+        request,
+        timeoutMillis,
+        update -> true,
+        answered -> {
+          isClockInvalid &= !answered;
+          callback.accept(answered);
+        });
   }
 
   /** Asks a node to look up the route of {@code position} anew. */

@@ -452,6 +452,8 @@ final class TransactionCall implements Attempt.Listener {
     } else if (outcome.hasReceiptAborted()) {
       finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
     } else if (outcome.getExpired() || failure.kind() == Kind.EXPIRED) {
+      // The ID may be new, and dated by a network time that the nodes have since corrected.
+      context.resolver().invalidateClock();
       finish(new TransactionResult.Expired(id));
     } else {
       retryAfterFailure(failure);

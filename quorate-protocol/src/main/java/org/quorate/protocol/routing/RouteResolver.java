@@ -24,6 +24,9 @@ public interface RouteResolver {
     synchronizeClock(timeoutMillis, callback);
   }
 
+  /** Makes the next {@code synchronizeClock} ask a node even if the network time is known. */
+  default void invalidateClock() {}
+
   /** Offers the network time in an owner's reply. A node ignores it, to avoid a feedback loop. */
   default void observeNetworkTime(Peer peer, long networkMillis, long roundTripMillis) {}
 }

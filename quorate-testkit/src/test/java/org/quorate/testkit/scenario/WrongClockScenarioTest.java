@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
@@ -131,6 +132,22 @@ class WrongClockScenarioTest extends ShardedScenario {
     runSeconds(1);
     assertThat(getClock(client).getMillis() - client.getHost().getWallClockMillis())
         .isBetween(-1_000L, 1_000L);
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void clientResynchronizesAfterItsNewIdHasExpired() {
+    startCluster(3, createExpiringSettings());
+    cluster.runFor(RETENTION.multipliedBy(3));
+    SimulatedClient client = addClient();
+    NetworkClock clock = getClock(client);
+    clock.replaceSamples(nodeA.getHost().getPeer(), clock.getMillis() - WEEK.toMillis(), 0);
+    // The first watermark overtakes the client's ID floor, which advances at half speed.
+    cluster.runFor(RETENTION.multipliedBy(4));
+    assertThat(startCommit(client, createBlindPut("8")).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+
+    assertCommitted(startCommit(client, createBlindPut("9")));
     verifyRecord(2, "9");
   }
 
