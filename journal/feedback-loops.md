@@ -53,6 +53,7 @@ one forgets. Rejections then probably use up the modelled nodes; that was not is
 - **A closed loop of 256** on 7 real nodes had 19 to 47% of its bookings refused. Shedding from 300 ms
   in place of 80 made the admitted rate oscillate between 0 and 3 times the capacity, and 5x fell from
   44 to 37. Rejections now end a call only while a fifth of the requests are rejected.
+  That left 1.9% not committed, at 733 bookings/s; case B fell to 168 (0).
 - **Shed attempts.** A release went to owners that had never seen the attempt, and each started a timer
   for an aborted receipt: 0.51 of them for 0.57 shed calls. The release now says that the ID has ended.
 - **Route lookups** after a timeout were the largest source of messages in a burst: 3,000 a second for
@@ -66,6 +67,9 @@ one forgets. Rejections then probably use up the modelled nodes; that was not is
 
 ## Limits
 
+- `fault-test --faults OVERLOAD` puts all nodes on one core. In seeds 1 to 3, service returned 5 to 8 s
+  after the flood, but only 101 to 240 of its calls committed. With C2's warm-up on that core, IDs were
+  still unsettled 110 s after it. The backlog of recoveries is the suspect; that was not isolated.
 - A shed call whose ID is portable still commits an aborted receipt, which is exempt.
 - Uploads are not shed, so many clients together can still evict each other's values.
 - A store backlog and a full lock table still refuse locks by themselves, apart from the signal.
