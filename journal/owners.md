@@ -69,6 +69,8 @@ stayed. A full-scale day needs about 4 hours of one core.
 - Several shards moved into the same room. With a reservation at staging, and only the first three
   owners planning moves, 1,000 nodes settle in 40 s instead of over 100 s. By itself the reservation
   cut the moves that follow the loss of 8 of about 37 nodes from 138 to 104, over 8 networks.
+- A shard at its split threshold counted as 0 or in full with each change of the node count, and its
+  owner took and gave up another shard every 3 s. Only a clearly oversized shard now counts as 0.
 - Health was first keyed by public key. A running copy of a dead owner then kept it alive.
 - An owner that joined late waited 3 s for a predecessor that had already retired.
 

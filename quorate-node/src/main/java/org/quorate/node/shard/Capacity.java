@@ -135,7 +135,8 @@ final class Capacity {
 
   /** A shard that is about to split counts for nothing, because its children will move. */
   private double getCountedFraction(long shard) {
-    return isOversized(shard, context.directory().getNodeCount())
+    // Without the margin, a shard at the threshold would come and go with one flapping peer.
+    return isOversized(shard, context.directory().getNodeCount() * 3 / 4)
         ? 0
         : Math.scalb(1.0, -Shards.getDepth(shard));
   }
