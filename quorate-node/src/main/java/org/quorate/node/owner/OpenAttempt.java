@@ -29,6 +29,7 @@ import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.coordinator.OutcomeProof;
+import org.quorate.protocol.coordinator.OutcomeQuery;
 import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Timer;
@@ -91,6 +92,9 @@ final class OpenAttempt {
 
   /** The request with a proposal that has conditions, or null. */
   private @Nullable Message conditionalRequest;
+
+  /** A lock's owner has asked first. The other decision owners may then have no timer running. */
+  private boolean isKnownOnlyByLock;
 
   private boolean hasAccepted;
 
@@ -179,6 +183,12 @@ final class OpenAttempt {
 
   void handleOutcomeRequest(Peer sender, Message message) {
     subscribers.addSubscriber(sender, message.getRequestId(), message.getOutcomeRequest());
+    if (coordinator == null && !message.getOutcomeRequest().hasEvidenceCopyCount()) {
+      isKnownOnlyByLock = true;
+      if (learner == null && message.getOutcomeRequest().getEpoch() == OutcomeQuery.LEARNER_EPOCH) {
+        learner = context.roles().getSelf();
+      }
+    }
     if (message.getOutcomeRequest().getStartsRecovery() && state == State.LIVE) {
       handleTimeout();
     }
@@ -320,7 +330,7 @@ final class OpenAttempt {
   private void suspectCoordinator(boolean hasAcceptedValue) {
     state = State.SUSPECTED;
     owesAnnouncement |= isLearner();
-    if (hasAcceptedValue) {
+    if (hasAcceptedValue || (isKnownOnlyByLock && coordinator == null)) {
       scheduleTimeout(computeRankDelayMillis());
       return;
     }

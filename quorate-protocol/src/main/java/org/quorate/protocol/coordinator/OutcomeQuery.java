@@ -19,6 +19,9 @@ import org.quorate.protocol.wire.RegisterReply;
 
 /** Subscribes to an attempt's outcome until an owner reports it or the replies prove it. */
 public final class OutcomeQuery extends QuorumCall<RegisterReply> {
+  /** The epoch in a request that goes to the learner alone, by no route. */
+  public static final long LEARNER_EPOCH = Long.MAX_VALUE;
+
   /** The owners answer only after their recovery, and a node has few round-trip samples. */
   private static final long MIN_FALLBACK_DELAY_MILLIS = 2_000;
 
@@ -56,7 +59,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
         learner,
         Message.newBuilder()
             .setRequestId(getRequestId())
-            .setOutcomeRequest(request.toBuilder().setEpoch(Long.MAX_VALUE)));
+            .setOutcomeRequest(request.toBuilder().setEpoch(LEARNER_EPOCH)));
     context.schedule(
         Math.max(2 * context.getSlowRoundTripMillis(), MIN_FALLBACK_DELAY_MILLIS),
         () -> {
