@@ -79,6 +79,8 @@ before the number of shards doubled. We have not found what costs the median sin
   | Those two only after repeated deadlocks, for 1.5 s of each call (chosen) | 35 |
 
   The switch applies to local networks only. The same load on a wide-area network is not measured.
+- **Two calls with one ID deadlocked** for up to 3 s: one held the receipt, the other the records. The
+  second now frees its records at once.
 - **A queued update held a real lock at the minority that had room.** Older updates and snapshots
   waited for it: a sale of 50 units took 13.2 s. As a reservation that both pass, it takes 4.9 s.
 

@@ -102,6 +102,10 @@ abstract class LockRound extends QuorumCall<Vote> {
         return;
       }
     }
+    if (waitsForOtherCall()) {
+      attempt.abandon(new AttemptFailure(Kind.BLOCKED, attempt.getReceiptKey()));
+      return;
+    }
     evaluateVotes();
     attempt.evaluateReplies();
   }
@@ -155,6 +159,16 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   static boolean isGrant(Vote vote) {
     return vote.getKind() == Vote.Kind.GRANTED;
+  }
+
+  /** Another call with the same ID holds the receipt, and needs the records that this one holds. */
+  private boolean waitsForOtherCall() {
+    return attempt.holdsOtherRecord(attempt.getReceiptKey())
+        && Iterables.any(
+            getTargets(),
+            target ->
+                target.getKey().equals(attempt.getReceiptKey())
+                    && target.getTally().hasQuorum(LockRound::isWaiting));
   }
 
   private @Nullable Kind findFailure(Vote vote) {

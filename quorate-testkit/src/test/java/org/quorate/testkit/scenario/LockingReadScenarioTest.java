@@ -387,6 +387,29 @@ class LockingReadScenarioTest extends ShardedScenario {
     verifyTransfers(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondCallOfIdHoldsNoRecordWhileItWaitsForReceipt(boolean isVoted) {
+    startCluster(3);
+    SimulatedClient first = addClient();
+    SimulatedClient second = addClient();
+    TransactionId id = first.createPortableTransactionId();
+    TransactionRequest request = isVoted ? createDecrement() : createBlindPut("9");
+    MessageRule commit = holdCommitRound(first);
+    Call firstCall = startTransaction(first, id, createReadAndCommit("other", request));
+    awaitMatches(commit, 1);
+
+    long firstCallLockCount = isVoted ? 0 : 1;
+    Call secondCall = startCommit(second, id, request);
+    cluster.runFor(SHORT_WAIT);
+
+    assertThat(countStoredLocks(nodeA, KEY)).isEqualTo(firstCallLockCount);
+    commit.release();
+    assertCommitted(firstCall);
+    assertCommitted(secondCall);
+    verifyRecord(2, "9");
+  }
+
   @Test
   void attemptThatWaitsForSilentShardFreesItsOtherKeys() {
     startShardedCluster(createSettings());
