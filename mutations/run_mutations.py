@@ -189,7 +189,9 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="areas or rules, such as restart or R7 (default: all)")
+    parser.add_argument(
+        "names", nargs="*", help="areas or rules, such as restart or R7 (default: all)"
+    )
     parser.add_argument("--jobs", type=int, default=2, help="parallel mutations (default: 2)")
     parser.add_argument("--apply-only", action="store_true", help="match the edits; do not compile")
     parser.add_argument("--list", action="store_true", help="print each mutation and its test")

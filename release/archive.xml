@@ -50,6 +50,7 @@
         <include>model/**</include>
         <include>mutations/**</include>
         <include>release/quorate-node.service</include>
+        <include>release/nginx-location.conf</include>
         <include>quorate-gateway/src/main/resources/**/openapi.json</include>
         <include>quorate-testkit/src/main/resources/**</include>
       </includes>

@@ -1,9 +1,5 @@
 package org.quorate.android;
 
-import org.quorate.node.storage.DamagedFileException;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.wire.Row;
-import org.quorate.node.storage.SqliteEngine.Connection;
 import android.database.Cursor;
 import android.database.DatabaseUtils;
 import android.database.sqlite.SQLiteCursor;
@@ -13,6 +9,7 @@ import android.database.sqlite.SQLiteException;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.SqliteEngine;
 
 /**

@@ -141,7 +141,7 @@ public final class PeerDriver implements Callable<Integer> {
     InetAddress memberHost = getMemberHosts().getAddress(memberIndex);
     return switch (peer) {
       case POSTGRESQL -> new PostgresConnection(clientHost, memberHost);
-      
+
       case ETCD ->
           new EtcdConnection(
               new EtcdCluster(getMemberHosts(), getClientHosts(), leaderIndex),

@@ -1,6 +1,5 @@
 /**
- * Runs the booking workload on PostgreSQL or etcd. The {@code compare} script starts the
- * members.
+ * Runs the booking workload on PostgreSQL or etcd. The {@code compare} script starts the members.
  */
 @NullMarked
 package org.quorate.benchmarks.peers;
