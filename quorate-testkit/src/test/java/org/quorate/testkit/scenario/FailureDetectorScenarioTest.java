@@ -141,6 +141,9 @@ class FailureDetectorScenarioTest extends Scenario {
   @Test
   void replacesDeadCopyWhoseOriginalRunsInAnotherShard() {
     startCluster(8);
+    // Both shards get the same owners, so every co-owner hears from the original.
+    nodeC.crash();
+    cluster.waitUntilSettled();
     long shard = getRoute().getShard();
     SimulatedNode original =
         cluster.getOwners(KEY).stream()
