@@ -134,7 +134,11 @@ class EscrowScenarioTest extends Scenario {
     assertCommitted(pending);
     dropMessages(matchSenders(clients.get(2)).and(matchRecipients(nodeA)));
 
-    assertThat(clients.get(2).readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "0"));
+    var snapshot = clients.get(2).startSnapshot(List.of(KEY));
+    cluster.runFor(MAX_ROUND_TRIP.multipliedBy(8));
+
+    assertThat(snapshot.isDone()).isTrue();
+    assertThat(snapshot.awaitResult()).contains(Map.of(KEY, createValue(2, "0")));
 
     assertThat(countStoredLocks(nodeC, KEY)).isOne();
     verifyRecord(2, "0");
