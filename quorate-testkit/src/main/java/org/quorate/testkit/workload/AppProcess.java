@@ -24,7 +24,7 @@ final class AppProcess implements Scheduler, Network {
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final List<Runnable> heldLockRequests = new ArrayList<>();
   private final Set<Long> lockRequestIds = new HashSet<>();
-  private boolean hasGrant;
+  private final Set<Long> grantedAttemptIds = new HashSet<>();
   private boolean suspended;
   private Runnable onFirstLockRequest = () -> {};
 
@@ -61,7 +61,7 @@ final class AppProcess implements Scheduler, Network {
   /** Forgets the lock requests of earlier calls. */
   void startCall() {
     lockRequestIds.clear();
-    hasGrant = false;
+    grantedAttemptIds.clear();
     onFirstLockRequest = () -> {};
   }
 
@@ -80,13 +80,13 @@ final class AppProcess implements Scheduler, Network {
     if (lockRequestIds.contains(message.getRequestId())
         && message.getVotes().getVotesList().stream()
             .anyMatch(vote -> vote.getKind() == Vote.Kind.GRANTED)) {
-      hasGrant = true;
+      grantedAttemptIds.add(message.getVotes().getAttemptId());
     }
   }
 
   /** Returns whether an owner is known to have stored a lock of the current call. */
   boolean hasGrant() {
-    return hasGrant;
+    return !grantedAttemptIds.isEmpty();
   }
 
   boolean isSuspended() {
@@ -118,7 +118,9 @@ final class AppProcess implements Scheduler, Network {
     }
     if (!suspended) {
       // A shed attempt has ended its locks, and no quorum has locked its receipt.
-      hasGrant &= !message.getOutcomeAnnouncement().getShed();
+      if (message.getOutcomeAnnouncement().getShed()) {
+        grantedAttemptIds.remove(message.getOutcomeAnnouncement().getAttemptId());
+      }
       network.send(peer, message, expectedReplyBytes);
     } else if (message.hasLockRequest()) {
       heldLockRequests.add(() -> network.send(peer, message, expectedReplyBytes));
