@@ -88,8 +88,17 @@ final class SettlementObserver {
       List<String> keys) {
     List<ByteString> encodedKeys = keys.stream().map(ByteString::copyFromUtf8).toList();
     return Futures.captureResult(
-        callback ->
-            new SnapshotRead(client.getSession().getContext(), encodedKeys, callback).start());
+        callback -> {
+          SnapshotRead read =
+              new SnapshotRead(client.getSession().getContext(), encodedKeys, callback);
+          scheduler.schedule(
+              Workload.TIMEOUT_MILLIS,
+              () -> {
+                read.cancel();
+                callback.accept(null);
+              });
+          read.start();
+        });
   }
 
   private final class Observation {
