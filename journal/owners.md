@@ -78,3 +78,8 @@ stayed. A full-scale day needs about 4 hours of one core.
 
 A very lossy peer looks healthy while it owns nothing, so it is tried again, at growing intervals.
 Shards never merge, so their number follows the network's peak.
+
+## Two of 50,000 random seeds that did not settle
+
+- Seed 3004346: a node lost its store and rejoined two of its four shards. Its heartbeats for those kept it healthy for all co-owners, so none probed it, and only the reply to a probe reports an absent role. The other two shards kept 6 of 7 copies. An owner is now probed while its latest heartbeat has another incarnation than a role's view of it.
+- Seed 3043416 still fails, with no change of owners in its last 280 s. With 60 s of retention and 300 ms links, each of 20 shards spends 21-26% of the time in watermark handoffs, and `isSettled` requires a poll at which none does.

@@ -58,7 +58,10 @@ final class FailureDetector {
     for (Role role : context.roles().getRoles()) {
       for (Role.OwnerView view : role.views) {
         view.health.sharedTick = tick;
-        if (!role.holdsState() || !view.isActivated()) {
+        // An owner that lost its store reports a role as absent only in reply to a probe.
+        if (!role.holdsState()
+            || !view.isActivated()
+            || view.health.hasOtherIncarnation(view.incarnation)) {
           view.health.replyNeededTick = tick;
         }
       }

@@ -82,6 +82,11 @@ final class PeerHealth {
     score = Math.max(score, PROBE_SCORE);
   }
 
+  /** Returns whether the latest heartbeat, in any shard, was not from {@code incarnation}. */
+  boolean hasOtherIncarnation(long incarnation) {
+    return latest.hasMark() && latest.getMark().getIncarnation() != incarnation;
+  }
+
   boolean isDoubted() {
     return isSuspected || score >= DOUBTED_SCORE;
   }

@@ -26,10 +26,17 @@ import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.swarm.RandomRun;
 
 /** Which owners are replaced, and which are not (R11). */
 @Tag("slow")
 class FailureDetectorScenarioTest extends Scenario {
+  /** In this seed, a node loses its store and at first rejoins only two of its four shards. */
+  @Test
+  void probesOwnerWithNewIncarnationInAnotherShard() {
+    assertThat(new RandomRun(3_004_346).execute().failure()).isNull();
+  }
+
   @ParameterizedTest
   @EnumSource(value = GrayFailure.class, names = "CUT_LINK", mode = EnumSource.Mode.EXCLUDE)
   void replacesUselessOwnerWithoutFlapping(GrayFailure failure) {
