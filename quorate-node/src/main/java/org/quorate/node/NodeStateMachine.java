@@ -92,8 +92,8 @@ public final class NodeStateMachine implements MessageHandler {
         new TimestampFilter(
             peer,
             store,
-            Math.max(
-                readMarks.getBoundAtStart(), rows.getPinnedRows().getHighestRecordTimestamp()));
+            Math.max(readMarks.getBoundAtStart(), rows.getPinnedRows().getHighestRecordTimestamp()),
+            dht::refreshHorizon);
     Availability availability = new Availability(store, environment.scheduler());
     dht.setAddressListener(
         (self, hasLapsed) -> {

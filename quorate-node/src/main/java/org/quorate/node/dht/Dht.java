@@ -44,6 +44,7 @@ public final class Dht implements PeerDirectory {
   private static final int PEER_SEARCH_SIZE = 8;
   private static final long TICK_MILLIS = 1_000;
   private static final long ANNOUNCEMENT_DELAY_MILLIS = 2_000;
+  private static final long HORIZON_REFRESH_DELAY_MILLIS = 2_000;
 
   private final Environment environment;
   private final Contact self;
@@ -64,6 +65,7 @@ public final class Dht implements PeerDirectory {
   private final Uptime uptime;
   private final NetworkCensus census;
   private final CoalescedTask capacityAnnouncement;
+  private final CoalescedTask horizonRefresh;
   private float spareFraction;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private long recentRoundTripMillis;
@@ -106,6 +108,9 @@ public final class Dht implements PeerDirectory {
     capacityAnnouncement =
         new CoalescedTask(
             environment.scheduler(), ANNOUNCEMENT_DELAY_MILLIS, maintenance::announceState);
+    horizonRefresh =
+        new CoalescedTask(
+            environment.scheduler(), HORIZON_REFRESH_DELAY_MILLIS, maintenance::announceState);
     bootstrap =
         new Bootstrap(
             environment,
@@ -186,6 +191,11 @@ public final class Dht implements PeerDirectory {
   /** Sets who learns this node's address, and whether peers have repeatedly failed to reach it. */
   public void setAddressListener(BiConsumer<Peer, Boolean> listener) {
     addressListener = listener;
+  }
+
+  /** Schedules a ping of the neighbors, whose replies carry their horizons. Calls coalesce. */
+  public void refreshHorizon() {
+    horizonRefresh.scheduleIf(true);
   }
 
   /** Tells a co-owner if the source address of its datagrams has changed. */

@@ -29,13 +29,20 @@ public final class TimestampFilter {
   private final PeerContext context;
   private final NetworkClock clock;
   private final NodeStore store;
+  private final Runnable onRejection;
   private long storedHorizonMillis;
 
-  /** Creates a filter that admits {@code storedTimestamp}, the highest one in {@code store}. */
-  public TimestampFilter(PeerContext context, NodeStore store, long storedTimestamp) {
+  /**
+   * Creates a filter that admits {@code storedTimestamp}, the highest one in {@code store}.
+   *
+   * @param onRejection runs for each rejected message, because the local horizon may be stale
+   */
+  public TimestampFilter(
+      PeerContext context, NodeStore store, long storedTimestamp, Runnable onRejection) {
     this.context = context;
     this.clock = context.clock();
     this.store = store;
+    this.onRejection = onRejection;
     storedHorizonMillis = store.getNumber(HORIZON_KEY);
     clock.raiseHorizon(storedHorizonMillis);
     clock.raiseHorizon(storedTimestamp / 1_000);
@@ -52,6 +59,7 @@ public final class TimestampFilter {
     }
     if (millis > Math.max(clock.getMillis(), clock.getHorizonMillis()) + MAX_LEAD_MILLIS) {
       context.countEvent("timestamps_rejected");
+      onRejection.run();
       return true;
     }
     // Whatever one owner admits, all must admit once the horizon has reached them.

@@ -1,12 +1,15 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +190,34 @@ class WrongClockScenarioTest extends ShardedScenario {
     assertCommitted(startCommit(createBlindPut("9")));
     verifyCurrentTimestamp();
     assertThat(NodeState.getCount(nodeA, "timestamps_rejected")).isEqualTo(requests.size());
+  }
+
+  @Test
+  void queriesNeighborsOnceForTheirHorizonsAfterRejectedTimestamps() {
+    startCluster(7, createSettings());
+    runSeconds(90);
+    SimulatedClient client = addClient();
+    AtomicInteger queryCount = new AtomicInteger();
+    dropMessages(
+        matchKind(Message.BodyCase.FIND_PEERS_REQUEST)
+            .and(matchSenders(nodeA))
+            .and(
+                envelope -> {
+                  queryCount.incrementAndGet();
+                  return false;
+                }));
+
+    for (Message.Builder request : createRequests(client.createTransactionId(), 1L << 52)) {
+      client.execute(
+          () ->
+              client
+                  .getSession()
+                  .getContext()
+                  .send(nodeA.getHost().getPeer(), request.setRequestId(1)));
+    }
+    runSeconds(3);
+
+    assertThat(queryCount.get()).isBetween(6, 11);
   }
 
   private List<Message.Builder> createRequests(TransactionId id, long timestamp) {
