@@ -150,6 +150,65 @@ CPU, but the commit changed too. One was an ID with no outcome and no lock on an
 guarantees exempt. The last was a failed export, which led to [a real defect](export.md#slow-links).
 The seeds had not been recorded, and were inferred from the logs.
 
+## Independent check of 0.2.0
+
+A new driver and checker, written from the user docs and kept outside this repository, used only the
+Java API and the command line against networks that started with 3 to 11 node processes on loopback.
+Transactions mix reads in several steps, `put`, `delete`, `add`, `append` and declines on contended
+keys. A quarter of the IDs are sent again, some concurrently or by another client. Each execution
+appends its token to a marker record, so the final export names the executions that were applied.
+Every result, read, watch event and export is checked against that, and one graph of version, append
+and real-time order is searched for cycles.
+
+The 18 kinds of fault were kills, stops and pauses; a restart of all nodes; wiped, copied, duplicated
+and rolled-back directories; flipped bits; stores deleted under a running node; joins and `leave`.
+Wipes, rollbacks and flips were also combined with a restart of all nodes. Clients were killed or
+frozen throughout. Options were the defaults, except that 8 of the 14 runs had an eligibility delay of
+2 s, and in 7 the nodes delayed their datagrams by up to 200 ms and dropped 2 to 10%.
+
+| Commit | Runs | Fault phases | Killed clients | IDs (applied) | Snapshots | Watch events | Exports | Wrong answers |
+|---|---|---|---|---|---|---|---|---|
+| Six from 526f334 to 9e62d89 | 10 | 124 | 233 | 76,076 (60,716) | 26,513 | 4,621 | 141 | 0 |
+| dcbfdc4 | 4 | 40 | 79 | 37,672 (30,351) | 13,764 | 2,353 | 47 | 0 |
+
+At dcbfdc4, `fault-test --seed 1` also passed all 20 kinds, split over two runs with 6,698
+transactions. The slowest settlement took 19 s.
+
+The checker detects 14 of 14 violations planted in a record, and a product in which a read passes an
+undecided lock. It first **missed** a recovery that ignores accepted values. With 10% loss and kills
+right after an acknowledgement, it found 8 lost commits there. One run in each row has those settings.
+
+All findings concern progress:
+
+- **No service after `OVERLOAD`.** The fault test failed at 526f334 and 478bdba; in the second run, IDs
+  were unsettled 110 s after the flood. The same command passes at d3dafd5 and dcbfdc4, with service
+  after 1.4 s and 1.2 s. The nodes' compiler and the shedding both changed in between, so this does not
+  show that the feedback loop is gone.
+- **Contended keys stalled without any fault**, with 24 threads on 3 nodes. One cause was dense overlap
+  of transactions that read. The other was two concurrent calls with one ID: the loser waited for the
+  receipt while it held shared locks, the winner waited for the loser's append, and only a timer ended
+  that. Removing one ingredient of the workload at a time did not isolate either, because each hid the
+  other. The first guess, snapshot barriers, was wrong. The table has single runs; the first and third
+  shared their cores with other work. Occasional stalls of 3 s remain, and their cause is unknown.
+
+  | Build | Committed calls/s | p90 | Maximum |
+  |---|---|---|---|
+  | 0.1.0 | 76 | 158 ms | 0.7 s |
+  | 478bdba | 23 | 2,209 ms | 10.9 s |
+  | b4c4543, first cause fixed | 38 | 1,467 ms | 9.6 s |
+  | dcbfdc4, both fixed | 75 | 63 ms | 3.5 s |
+
+- **`leave` was refused once at dcbfdc4**, which failed that run. It came 22 s after all 11 nodes had
+  restarted, within the eligibility delay, and called the node the last of its network. Nothing was
+  changed.
+- **One export failed at 9e62d89** while three nodes were paused and three others restarted. It used the
+  Java call that does not start over, and was not diagnosed. The other 30 failed exports overlapped the
+  network's creation or a restart of all nodes.
+
+This driver had no partitions, full disks or floods, which only the fault test covers. It did not use
+the gateway, imports, `recover`, export options or stores of 0.1.0. Its check of the 30 s bound finds
+only a late *commit*, since a client cannot see whether an ID without an outcome holds a lock.
+
 ## Not covered
 
 Wrong clocks, block-level rollbacks, retention, and more than a few shards are left to the
