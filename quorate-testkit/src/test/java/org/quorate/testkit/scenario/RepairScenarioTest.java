@@ -139,6 +139,8 @@ class RepairScenarioTest extends Scenario {
     runSeconds(2);
     List<Envelope> answers = watchMessages(READ_REPLY.or(VOTES).and(matchSenders(newOwner)));
     assertThat(resolveOutcome(oldId)).isIn(Outcome.COMMITTED, Outcome.UNKNOWN);
+    // A vote follows a sync, so it would be sent after another owner has answered the call.
+    runSeconds(2);
     String receiptKey = getReceiptKey(oldId).toString(ISO_8859_1);
     assertThat(answers)
         .noneMatch(
