@@ -41,24 +41,13 @@ def compute_tail(report: dict) -> list[tuple[float, float]]:
     return points
 
 
-def collect_percentiles(rows: list[dict], x_field: str, field_prefix: str) -> Series:
-    return {
-        percentile: [
-            (row[x_field], row[f"{field_prefix}{percentile}_ms"] / 1000)
-            for row in rows
-            if row[f"{field_prefix}{percentile}_ms"] is not None
-        ]
-        for percentile in ("p99", "p50")
-    }
-
-
 def collect_scale_out() -> Series:
     """Reads scale-out-VERSION-COUNT.json for each version and number of machines."""
     series: Series = {}
     for path in sorted(RESULTS.glob("scale-out-*-*.json"), reverse=True):
         report = load_report(path.stem)
         points = series.setdefault(f"Quorate {path.stem.split('-')[2]}", [])
-        points.append((report["node_count"], report["committed_per_second"]))
+        points.append((int(path.stem.split("-")[3]), report["committed_per_second"]))
     return {title: sorted(points) for title, points in series.items()}
 
 
@@ -77,24 +66,22 @@ def main() -> None:
         "set xlabel 'Booking latency, s'; set ylabel 'Bookings that are slower, %'",
         "lines",
         {
-            "Quorate, 1,000 nodes, an hour with two faults": compute_tail(
-                load_report("standard-1000")
+            "Quorate 0.2.0, 400 nodes": compute_tail(load_report("standard-0.2.0-400")),
+            "Quorate 0.1.0, 1,000 nodes, an hour with two faults": compute_tail(
+                load_report("standard-0.1.0-1000")
             ),
-            "First design, 100 nodes": compute_tail(load_report("baseline-100")),
         },
     )
     draw_plot(
-        "latency-against-load",
-        "set yrange [0:]; set key left;"
-        "set xlabel 'Bookings/s per 5,000,000 records'; set ylabel 'Booking latency, s'",
-        "linespoints",
-        collect_percentiles(load_report("load"), "full_scale_rate", "booking_"),
-    )
-    draw_plot(
-        "mass-kill",
-        "set yrange [0:]; set xlabel 'Time, s'; set ylabel 'Booking latency, s'",
+        "regional",
+        "set yrange [0:]; set xlabel 'Time, s'; set ylabel 'Bookings/s'; set key bottom",
         "lines",
-        collect_percentiles(load_report("mass-kill")["timeline"], "second", ""),
+        {
+            "committed": [
+                (row["second"], row["committed_count"])
+                for row in load_report("regional-0.2.0-400")["timeline"]
+            ]
+        },
     )
 
 
