@@ -205,6 +205,10 @@ All findings concern progress:
   Java call that does not start over, and was not diagnosed. The other 30 failed exports overlapped the
   network's creation or a restart of all nodes.
 
+After later changes to the failure detector and the timestamp filter, two of the four runs and 9 kinds
+of the fault test were repeated at 717b0f5. The figures above omit them. They had no wrong answer in
+25,895 IDs and 22 fault phases, the fault test passed, and `leave` was refused in the same way.
+
 This driver had no partitions, full disks or floods, which only the fault test covers. It did not use
 the gateway, imports, `recover`, export options or stores of 0.1.0. Its check of the 30 s bound finds
 only a late *commit*, since a client cannot see whether an ID without an outcome holds a lock.
