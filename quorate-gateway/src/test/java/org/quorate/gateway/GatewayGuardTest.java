@@ -181,12 +181,13 @@ class GatewayGuardTest {
 
   @Test
   void keepsIdleWatchButDisconnectsOneThatDoesNotRead() throws Exception {
-    try (TestGateway gateway = startGateway(Duration.ofSeconds(1));
+    // An idle timeout fails a write in progress, so it must not coincide with the 2 s keep-alive.
+    try (TestGateway gateway = startGateway(Duration.ofMillis(1_300));
         Socket socket =
             gateway.sendRaw("GET /v1/watch?key=large HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
-      byte[] start = socket.getInputStream().readNBytes(1);
+      byte[] start = socket.getInputStream().readNBytes(12);
       Thread.sleep(3_000);
-      assertThat(start).isNotEmpty();
+      assertThat(start).asString(UTF_8).isEqualTo("HTTP/1.1 200");
       assertThat(gateway.exchangeRaw("GET /v1/watch?key=b HTTP/1.0\r\n\r\n")).contains(" 429 ");
 
       waitUntil(
