@@ -46,7 +46,7 @@ committed, with no violation.
   gained a level of priority for each second of waiting, so a long queue was first in, first out.
   Replies of up to 4 KiB now skip the queue, a level takes 5 s, and the window counts the wait.
 - Reconciliation compared whole shards, and would have fetched deferred outcomes early.
-- A move of a healthy shard still copies all outcomes before its handoff. On an overloaded machine that
+- A move of a healthy shard copied all outcomes before its handoff, until [a later change](regional-faults.md). On an overloaded machine that
   ran at about 0.4 MB/s, so the benchmark no longer waits for moves after it has aged the stores.
 - In `regional` on 400 processes at 01e5510, one shard stayed without a quorum for minutes, and 15 kept
   only 4 active owners. Scenarios reproduce three causes. Substitutes without old outcomes counted as a

@@ -145,9 +145,10 @@ Lower compile thresholds and still less inlining gained nothing. A larger young 
 heap, saved about 4% of the CPU relative to the clients' for 30 or 90 MiB, so the heap is unchanged. A
 cold bulk load on 2 cores is slower: 31 to 40 s against 20 to 28 s.
 
-**It is off again.** `fault-test --faults OVERLOAD` puts all nodes on one core. With these flags, service
+**It was then turned off.** `fault-test --faults OVERLOAD` puts all nodes on one core. With these flags, service
 had not returned 30 s after the flood in seeds 1 and 2; with C1, both seeds passed.
 
-The batching interval is now 1/32 of the round trip, at most 8 ms. An earlier prototype saved 17% of the
-CPU with 8 ms at no cost in the median, and 33% with 16 ms, which cost 15 ms. Injected delays wait for
-the interval too, so the benchmark shows about 15 ms more than a real network would.
+The batching interval became 1/32 of the round trip, at most 8 ms. An earlier prototype saved 17% of the
+CPU with 8 ms at no cost in the median, and 33% with 16 ms, which cost 15 ms. Injected delays waited for
+the interval too, so the benchmark showed about 15 ms more than a real network would.
+[node-cpu.md](node-cpu.md) continues from here.

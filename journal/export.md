@@ -127,3 +127,14 @@ and 120 us at the client, so the goal needs 11 free cores.
 | The same, and wait 2 s before fetching the records of a large commit | Slow owners had fetched up to 115,000 records one by one per 100,000 imported; now under 400. CPU per node fell from 8.6 s to 6.4 s; 10,600 a second. |
 | Four sockets and event loops, with one-round reads | None for small new records (9,100). Large values went from about 45 to 85 a second. |
 | The optimizing compiler at the client, or everywhere | No gain, and slower: over 100,000 records it doubles the CPU time. |
+
+## Owners that quit
+
+The calls without `onRestart` failed once four of a shard's owners had quit. Continuing on a later pin
+is wrong for every record that has changed in between, and moving pins delays the quit. These calls now
+spool the snapshot and start over like the others, at the price of temporary disk and a later first
+record. On 11 node processes, an export of 26 MB that lost four owners to SIGTERM in mid-scan ended
+24 s later with every record once.
+
+Exports and copies now share one page timeout, `ProbedCall`, in place of those under
+[slow links](#slow-links). An error once named the shards `[]`: that was the root's empty prefix.

@@ -1,5 +1,7 @@
 # Overload that feeds itself (R11)
 
+[Waiting for admission](admission.md) replaced the probes, the admission rate and the release of shed attempts.
+
 ## Problem
 
 With one node on each of 7 machines, two nodes fell behind for good: each dropped 14,000 datagrams a

@@ -29,6 +29,8 @@ A guarded update takes a *shared* lock. Shared locks coexist; an exclusive lock 
 - **Refusal.** A failed check proves nothing, since the others may abandon. The attempt is
   abandoned, and `guard` is reported only if a snapshot then shows that the update breaks its guard.
 
+[The voted path](voted-path.md) has since removed most confirmations.
+
 ## Options rejected on paper
 
 | Option | Why not |

@@ -84,7 +84,10 @@ before the number of shards doubled. We have not found what costs the median sin
 - **A queued update held a real lock at the minority that had room.** Older updates and snapshots
   waited for it: a sale of 50 units took 13.2 s. As a reservation that both pass, it takes 4.9 s.
 
-## Not solved
+[booking-tail.md](booking-tail.md) continues this entry. It removes the switch for local networks, and
+solves `lending`.
+
+## Not solved at that time
 
 `lending` misses 1.5 s. Half of its bookings have several appends and so no backups, and an append that
 overlaps another polls with confirmation rounds, for seconds if that one is an orphan. A function can

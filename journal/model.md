@@ -48,8 +48,8 @@ Two later extensions were each read against the code first, and TLC confirmed on
    at 4, does not wait for D, and is acknowledged. Then T starts, and commits on z at 1, followed by
    E on y and z at 2. With E applied, a delayed first-round request gives D an uncontended quorum on
    y, and a backup commits D at 3. The order is T, E, D, A. The model holds if an attempt with several
-   appends does not delegate. The weakening `DelegateSeveralAppends` keeps the trace, which needs all
-   4 transactions.
+   appends does not delegate. The trace needs all 4 transactions. Such attempts now delegate again:
+   an append counts as earlier by the lowest timestamp at which it may commit, so A waits for D.
 
 ## Rules that turned out not to be needed
 
@@ -57,11 +57,12 @@ Two later extensions were each read against the code first, and TLC confirmed on
   the `max_timestamp` of every other lock. So a quorum that permits U's timestamp has seen every update
   that can be ordered before U, and U needs to check only its own guard. By the same argument a
   contended first round that permits `t0` needs no confirmation; the cycle of three that
-  `guarded-updates.md` fears cannot have rising timestamps. `OwnGuardInOneRound` drops both rules and
-  holds: for three updates with equal `t0` (353,914 states), which exercises the first, and for two
+  `guarded-updates.md` fears cannot have rising timestamps. `OwnGuardInOneRound` dropped both rules and
+  held: for three updates with equal `t0` (353,914 states), which exercises the first, and for two
   with different `t0` (50,065), which exercises both. Three updates with three values of `t0` passed
   1.5 million states with no violation and did not finish. What is needed is that claims come from
-  votes that permit the commit timestamp: `SkipConfirmationRound` breaks a guard.
+  votes that permit the commit timestamp: `SkipConfirmationRound` breaks a guard. The protocol has
+  since [dropped the confirmation](voted-path.md), and `OwnGuardOnly` is what is left.
 - **`max_timestamp` for version-checked writes.** Dropping it in a merge was expected to give a stale
   read in Snapshot, and did not: a read at or above `t0` is held until the outcome, and then meets the
   newer record. Guarded updates do need it, because a committed shared lock above the read timestamp

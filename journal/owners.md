@@ -60,6 +60,46 @@ handoff, and the estimate goes with the cube of the repair time and with the num
 shards grew from 42 to 62 at the evening's peak, which a new network of that size also has, and then
 stayed. A full-scale day needs about 4 hours of one core.
 
+### A second failure
+
+Those figures were too good: a simulated quit drained every shard, whereas SIGTERM leaves a shard
+that can spare the node. With the real quit, the estimate goes with `T r²`, where `T` is the repair time
+of one failure and `r` the time that a shard stays at two. An outage of 9 s must copy nothing, which
+keeps `T` above 12 s, so the work went into `r`. A day has too few double failures to compare changes.
+These runs use `median_seconds = 720` and `peak_ratio = 1.0` at `--scale 0.05` for 3 hours, about 12
+times the failure rate. Each is one run, with an error of about 10% in the second column.
+
+| Build | Shard-seconds with 2 / 3 offline | Mean repair |
+|---|---|---|
+| With the real quit; it lost a quorum, which inflates its figures | 1,171 / 54 | 16.5 s |
+| Lookup at the first doubt; probes of the other owners; a majority's doubt confirms one suspicion; no wait for a doubted owner (measured only together) | 585 / 16 | 13.8 s |
+| A small shard with two failures elects before the copy: its staging fell from 2.1 to 0.6 s. The build also had slower lookups | 630 / 14 | 14.0 s |
+| A repair waits for the running lookup, and starts no second one | 528 / 0 | 14.3 s |
+
+A whole day at `--scale 0.1` lost no quorum and committed all 1,728 bookings with the second and the
+third build. They spent 71 and 51 shard-seconds with two owners offline, for estimates of 3.1 and
+**1.5** a year. The accelerated runs scale to 3 to 6, so the goal is still missed. The bookings' p99 is
+9 s, probably from routes that are hours old.
+
+What remains of `r` is the detection of the first failure, 6 s or more, and the election. Treating two
+doubted owners as failed would save about 1 s, and replace owners after a common pause of 3 s.
+
+## Nodes that return
+
+After an outage of 30% of 80 simulated nodes, the returning nodes had room and took other shards before
+their own. After a restart of all, the node count was low for a while, and so all had room. Delaying
+every move was rejected, because a new network needs about two moves for each level of splits. A
+configuration now names its owners from before a repair, and for 5 eligibility delays moves only to them.
+
+| Handoffs to a peer that was no owner before, after the first repairs | Before | After |
+|---|---|---|
+| 30% lose power for 30 s | 13 | 0 |
+| Then 30% are cut off for 45 s | 32 | 10, all after 160 s |
+| Then all restart | 12 | 0 |
+
+The 10 probably follow from the limit on newcomers, which keeps a fourth returning owner out. An outage
+above about 10 s still copies records and recent outcomes to a substitute, since it looks like a death.
+
 ## Wrong guesses
 
 - The census first asked only peers known to be eligible. Far peers enter a table before they are, so
@@ -82,4 +122,11 @@ Shards never merge, so their number follows the network's peak.
 ## Two of 50,000 random seeds that did not settle
 
 - Seed 3004346: a node lost its store and rejoined two of its four shards. Its heartbeats for those kept it healthy for all co-owners, so none probed it, and only the reply to a probe reports an absent role. The other two shards kept 6 of 7 copies. An owner is now probed while its latest heartbeat has another incarnation than a role's view of it.
-- Seed 3043416 still fails, with no change of owners in its last 280 s. With 60 s of retention and 300 ms links, each of 20 shards spends 21-26% of the time in watermark handoffs, and `isSettled` requires a poll at which none does.
+- Seed 3043416: with 60 s of retention and 300 ms links, each of 20 shards spent 21-26% of the time in watermark handoffs, and no poll found all at their target. The status was wrong: `at_target` was false from the handoff's lookup on, although no owner was to change. Skipping those handoffs in a shard without outcomes was rejected, because an ID older than the retention period could then commit. By default they are 42 hours apart.
+
+## An evicted node that stayed eligible
+
+Random seed 4006646 replaced an owner with a lossy link three times in a minute. Its eligibility delay
+grows only when it finds that it has lost contact, which took a suspected majority, while an eviction
+takes one suspicion and a majority of doubts. It therefore missed its first eviction. Both now use the
+second rule. A node whose own probes happen to get through can still miss one.

@@ -68,3 +68,4 @@ the hot record, which delayed every writer and released each one into a later re
 may change meanwhile. Validating as soon as the read marks stand would shorten that window to about
 1 s. It was not built, because it is weaker: a pending guarded update could still come to follow a
 commit that began after a missed one. A snapshot of the busy record alone needs no validation.
+[Snapshot cost](snapshot-cost.md) continues from here, and corrects the rule for proposed versions.

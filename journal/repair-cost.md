@@ -22,8 +22,12 @@ regions. The reply has the rows of small regions, except those whose digests the
 digests of up to 16 parts of large ones. The source keeps no state. Parts follow the source's leaves:
 16 equal parts would cut leaves, and cost a scan of about 700 rows for one difference.
 
-Reading a differing leaf still happens on the event loop, about 256 KiB at most for one request. A worker
-would need its own view of the overlay, and would make the simulator's storage asynchronous.
+A worker reads the pages of differing leaves, and of an export's page. A scan that runs wholly on the
+worker was rejected, because it needs its own view of the overlay. Instead the worker passes the raw
+pages, and the event loop runs the unchanged scan over them, about 256 KiB at a time. It checks each
+against its own index, so a page that a checkpoint has rewritten is simply read again. The loop still
+reads a leaf that it splits or that a region's edge cuts, and the rows that it merges. The gain shows
+only with a cold page cache, and was not timed; a test counts each thread's reads.
 
 ## Retention without key lists
 
@@ -38,8 +42,8 @@ A sweep asks all shards, which is quadratic over the network. It ends at the fir
 watermark is high enough, since that is the same proof. Shards raise their first watermarks at
 different times, so outcomes can stay for another quarter of the retention period.
 
-Expired outcomes are contiguous, so their deletion reads nothing that is kept, except in one period. It
-still passes each key through the redo log; a range tombstone in the overlay was not built.
+Expired outcomes are contiguous, so each whole period is one range delete in the redo log and the
+overlay, and one pruned subtree of digests. Only the watermark's own period is read row by row.
 
 ## Old outcomes after the activation
 

@@ -79,6 +79,30 @@ route. All clients were ready after 31 s at 1,000 nodes and 65 s at 5,000. At 40
 client failed, after five tries of 20 s that each started over. The benchmark now allows 120 s a
 try, which was not run at that size. Nodes could copy ranges of routes from each other instead.
 
+## A year of churn, and default clients
+
+The two defects above date from 0.1.0. A shard now splits by the [node count](owners.md#balance), so a
+year can add shards only by the highest count that any proposer ever has. A year of 40,000 nodes would
+take years to simulate, and the count's error grows with the rate of churn, so we raised that instead.
+1,000 nodes with sessions of 12 minutes, about 35 times the churn of `standard`, had 421 shards before
+and after 30 minutes and 1,889 departures. They also lost one quorum. A new network of 40,000 nodes
+has 16,104 shards. Half as many again would take a count that is too high by half.
+
+Default clients (`growth` with `prepared = false`) ask the owners that they have used for routes, and
+each such request started a sweep of 512 lookups. At 10,000 nodes, DHT messages took 70% of the
+simulator's time. A request now pays for one lookup above about 1,800 nodes, which left 26%.
+With only the neighbors' density as the estimate, a run of 5,000 nodes stayed slow, so the census has
+to agree; that was not measured.
+
+One run of 10,000 nodes (4,026 shards) got that limit during its warm-up of 40 s. In the next 20 s all
+4,101 bookings committed, with a p50 of **1.17 s** and a p99 of **2.13 s**, against 0.96 and 1.67 s for
+`standard` on 400 real nodes. Nearly every booking first asks for routes, and even the nearest node is
+a round trip of about 150 ms away, which exceeds the goal of 10%. The nodes made 15 route lookups and
+205 DHT queries for each booking.
+
+A first download of the map from cold nodes took 65 s at 5,000 nodes, 94 s at 10,000 and 113 s at
+40,000. An export there needs a timeout above that.
+
 ## A client's map
 
 A route is 285 bytes. Nothing refreshes a client's map in the background, so it costs no idle

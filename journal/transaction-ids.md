@@ -35,12 +35,12 @@ between its commit and the import let it pay again.
 
 | Option | Verdict |
 |---|---|
-| Expire every such ID after an import | Rejected. `new-id` without an invite would never work again in that network. |
 | Commit no such ID before network time reaches it | Rejected. A clock that is a minute ahead would stop a script in every network. |
-| Measure its age on the caller's clock too, and expire it if it is ahead of both clocks | Chosen. A constant error cancels out, and a fresh ID still commits. |
+| Measure its age on the caller's clock too, and expire it if it is ahead of both clocks | Built (last in da1d1ec), and wrong. The ID paid again if the retry came from a correct clock once its date had passed. It let a clock decide an answer. |
+| Put the highest such ID into the export | Rejected. It needs a scan of the outcomes, and `importRecords` takes records with no summary. |
+| Expire every such ID after an import | Chosen. `new-id` then needs the invite in that network. This was first rejected as a break of 0.1.0's scripts, but its manual sets `QUORATE_INVITE` for them. |
 
-What is left: the ID pays again if its clock was ahead, and the retry comes from a correct clock once
-the ID's date has passed. So does a retry that reaches the new network before the import starts.
+A retry that reaches the new network before the import starts finds none of the old records there.
 
 ## The decision shard
 

@@ -6,6 +6,7 @@ EXTENDS Epochs
 CONSTANTS
   Attempts,            \* a subset of DOMAIN Changes
   ProposedTimestamps,  \* the values of t0 that a coordinator may choose
+  Provisional,         \* the attempts whose first lock any owner may make provisional
   MaxSlack,            \* how far other keys may raise t1 above what this record requires
   MaxReads,            \* the number of reads that fold
   DeliversOutcomes,    \* FALSE keeps every lock pending, which permits more attempts
@@ -36,7 +37,7 @@ VARIABLES
 vars == <<rows, serving, attempts, reader, records>>
 
 (* grantTimestamp is this owner's vote in this epoch, or 0. *)
-NoLock == [maxTimestamp |-> 0, grantTimestamp |-> 0, committed |-> FALSE]
+NoLock == [maxTimestamp |-> 0, grantTimestamp |-> 0, committed |-> FALSE, provisional |-> FALSE]
 EmptyRow == [record |-> InitialRecord, locks |-> [a \in Attempts |-> NoLock], readMark |-> 0]
 NoVotes == [voters |-> {}, permitted |-> 0, base |-> InitialRecord, claims |-> {}, committedClaims |-> {}]
 IdleReader == [readCount |-> 0, timestamp |-> 0, answered |-> {}, base |-> InitialRecord, updates |-> {}]
@@ -83,19 +84,35 @@ CanGrant(row, a) ==
      ELSE /\ row.record.version = Changes[a].expectedVersion
           /\ \A b \in GetHolders(row) \ {a} : Weakening = "ExclusivePassesUnfolded" /\ row.locks[b].committed
 
-GrantLock(row, a, timestamp) ==
+(* Readers pass a provisional lock, which permits no commit at t0. A confirmation ends that state. *)
+GrantLock(row, a, timestamp, isBusy) ==
   LET lockTimestamps == IF Weakening = "GrantIgnoresOtherLocks" THEN {}
                         ELSE {row.locks[b].maxTimestamp : b \in Attempts \ {a}}
+      lock == row.locks[a]
+      provisional == timestamp = attempts[a].t0 /\ (lock.provisional \/ (lock = NoLock /\ isBusy))
+      floors == {row.readMark, row.record.timestamp}
+                  \cup IF provisional /\ Weakening # "ProvisionalLockPermitsCommit" THEN {timestamp} ELSE {}
   IN [row EXCEPT
         !.locks[a].maxTimestamp = Max({@, timestamp}),
+        !.locks[a].provisional = provisional,
         !.locks[a].grantTimestamp =
-          IF @ # 0 THEN @ ELSE 1 + Max({row.readMark, row.record.timestamp} \cup lockTimestamps)]
+          IF @ = 0 THEN 1 + Max(floors \cup lockTimestamps)
+          ELSE IF lock.provisional /\ ~provisional /\ Weakening # "ConfirmationIgnoresReadMark"
+          THEN Max({@, 1 + Max(floors)})
+          ELSE @]
+
+GetBusyChoices(a) == IF a \in Provisional THEN BOOLEAN ELSE {FALSE}
+
+(* A vote leaves out the updates that it could only commit later. *)
+GetClaims(row, a) ==
+  {b \in GetHolders(row) \ {a} :
+     (IF row.locks[b].committed THEN attempts[b].timestamp ELSE row.locks[b].grantTimestamp) <= attempts[a].timestamp}
 
 AddVote(votes, a, r, row) ==
   [voters |-> AddReply(votes.voters, r),
    permitted |-> Max({votes.permitted, row.locks[a].grantTimestamp}),
    base |-> GetNewest({votes.base, row.record}),
-   claims |-> votes.claims \cup (GetHolders(row) \ {a}),
+   claims |-> votes.claims \cup GetClaims(row, a),
    committedClaims |-> votes.committedClaims \cup {b \in Attempts : row.locks[b].committed}]
 
 RECURSIVE SumDeltas(_)
@@ -107,7 +124,7 @@ AreGuardsSafe(a, votes) ==
   LET claims == votes.claims \ {b \in votes.committedClaims : attempts[b].timestamp <= votes.base.timestamp}
       checked == IF Weakening = "GuardIgnoresClaims" THEN {a} ELSE {a} \cup {b \in claims : Changes[b].shared}
   IN \A subset \in SUBSET checked :
-       \A b \in IF Weakening = "OwnGuardInOneRound" THEN subset \cap {a} ELSE subset :
+       \A b \in IF Weakening = "OwnGuardOnly" THEN subset \cap {a} ELSE subset :
          SatisfiesGuard(b, votes.base.value + SumDeltas(subset))
 
 EnterPhase(a, phase, timestamp, votes) ==
@@ -115,22 +132,21 @@ EnterPhase(a, phase, timestamp, votes) ==
 
 Abandon(a) == EnterPhase(a, "abandoned", 0, NoVotes) /\ UNCHANGED records
 
-(* Owners apply a change directly if it is version-checked or needed no confirmation. *)
+(* Owners apply a change directly if it is version-checked or met no other update. *)
 Decide(a, timestamp, votes) ==
   IF Changes[a].shared /\ ~AreGuardsSafe(a, votes)
   THEN \/ Abandon(a)
        \/ LossyNetwork /\ EnterPhase(a, "confirming", timestamp, NoVotes) /\ UNCHANGED records
   ELSE /\ EnterPhase(a, "committed", timestamp, NoVotes)
-       /\ records' = IF ~Changes[a].shared \/ (attempts[a].phase = "locking" /\ votes.claims = {})
+       /\ records' = IF ~Changes[a].shared \/ votes.claims = {}
                      THEN records \cup {[ApplyChange(votes.base, a) EXCEPT !.timestamp = timestamp]}
                      ELSE records
 
-(* A round decides only if its votes permit its timestamp; the first must also be uncontended. *)
+(* A round decides only if its votes permit its timestamp. *)
 FinishRound(a, votes) ==
   \E slack \in IF attempts[a].phase = "locking" THEN 0..MaxSlack ELSE {0} :
     LET timestamp == Max({attempts[a].timestamp, votes.permitted}) + slack
-    IN IF \/ timestamp = attempts[a].timestamp /\ (attempts[a].phase = "confirming" \/ votes.claims = {})
-          \/ Weakening = "OwnGuardInOneRound" /\ timestamp = attempts[a].timestamp
+    IN IF \/ timestamp = attempts[a].timestamp
           \/ Weakening = "SkipConfirmationRound" /\ votes.claims # {}
           \/ Weakening = "KeepUncontendedVotes" /\ votes.claims = {}
        THEN Decide(a, timestamp, votes)
@@ -140,7 +156,7 @@ IsUndecided(a) == attempts[a].phase \in {"locking", "confirming"}
 
 Vote(a, r) ==
   /\ IsUndecided(a) /\ r \notin attempts[a].votes.voters /\ CanGrant(rows[r], a)
-  /\ rows' = [rows EXCEPT ![r] = GrantLock(@, a, attempts[a].timestamp)]
+  /\ \E isBusy \in GetBusyChoices(a) : rows' = [rows EXCEPT ![r] = GrantLock(@, a, attempts[a].timestamp, isBusy)]
   /\ LET votes == AddVote(attempts[a].votes, a, r, rows'[r])
      IN IF votes.voters = Replicas THEN FinishRound(a, votes)
         ELSE attempts' = [attempts EXCEPT ![a].votes = votes] /\ UNCHANGED records
@@ -148,8 +164,8 @@ Vote(a, r) ==
 
 GrantWithoutVote(a, r) ==
   /\ LossyNetwork /\ CanGrant(rows[r], a) /\ attempts[a].phase # "abandoned"
-  /\ \E timestamp \in {attempts[a].t0, attempts[a].timestamp} :
-       rows' = [rows EXCEPT ![r] = GrantLock(@, a, timestamp)]
+  /\ \E timestamp \in {attempts[a].t0, attempts[a].timestamp}, isBusy \in GetBusyChoices(a) :
+       rows' = [rows EXCEPT ![r] = GrantLock(@, a, timestamp, isBusy)]
   /\ UNCHANGED <<serving, attempts, reader, records>>
 
 Recover(a) == LossyNetwork /\ IsUndecided(a) /\ Abandon(a) /\ UNCHANGED <<rows, serving, reader>>
@@ -160,7 +176,8 @@ LearnOutcome(a, r) ==
         /\ rows' = [rows EXCEPT ![r].locks[a] = NoLock]
      \/ /\ a \in Committed /\ Changes[a].shared
         /\ rows' = [rows EXCEPT ![r] = PruneLocks([@ EXCEPT !.locks[a] =
-                      [maxTimestamp |-> attempts[a].timestamp, grantTimestamp |-> 0, committed |-> TRUE]])]
+                      [maxTimestamp |-> attempts[a].timestamp, grantTimestamp |-> 0, committed |-> TRUE,
+                       provisional |-> FALSE]])]
   /\ UNCHANGED <<serving, attempts, reader, records>>
 
 Install(record, r) ==
@@ -178,7 +195,8 @@ AnswerRead(r) ==
                       base.timestamp < attempts[a].timestamp /\ attempts[a].timestamp <= timestamp}
     IN /\ reader.readCount < MaxReads /\ r \notin reader.answered /\ row.record.timestamp <= timestamp
        /\ \A a \in GetHolders(row) :
-            row.locks[a].committed \/ attempts[a].t0 > timestamp \/ Weakening = "FoldPassesOpenAttempt"
+            \/ row.locks[a].committed \/ row.locks[a].provisional \/ attempts[a].t0 > timestamp
+            \/ Weakening = "FoldPassesOpenAttempt"
        /\ rows' = [rows EXCEPT ![r].readMark = Max({@, timestamp})]
        /\ IF answered = Replicas \/ Weakening = "FoldWithoutQuorum"
           THEN /\ records' = records \cup {ApplyInOrder(base, updates)}
@@ -197,7 +215,10 @@ MergeRows(sources) ==
                          IN IF Weakening = "MergeDropsMaxTimestamp" /\ timestamps # {0} THEN attempts[a].t0
                             ELSE Max(timestamps),
         grantTimestamp |-> 0,
-        committed |-> \E s \in sources : s.locks[a].committed]]])
+        committed |-> \E s \in sources : s.locks[a].committed,
+        provisional |-> /\ \E s \in sources : s.locks[a].provisional
+                        /\ \/ \A s \in sources : s.locks[a].provisional \/ s.locks[a] = NoLock
+                           \/ Weakening = "MergeKeepsProvisional"]]])
 
 HandOff ==
   \E result \in GetHandoffResults(rows, serving, MergeRows, EmptyRow) :

@@ -20,7 +20,7 @@ Rank == [z |-> 1, y |-> 1, yz |-> 2, xy |-> 3, x |-> 4]
 
 VARIABLES
   phase,      \* by attempt: "new", "locking", "confirming" or "committed"
-  t0,         \* by attempt: the timestamp of its first round
+  t0,         \* by attempt: the timestamp of its first round, or 0 once it cannot commit at that
   timestamp,  \* by attempt: the timestamp of its last round, or of its commit
   locks,      \* by attempt and key
   ordered,    \* by attempt: the keys that confirmed timestamp with no unready append before it
@@ -30,14 +30,22 @@ vars == <<phase, t0, timestamp, locks, ordered, realTime>>
 
 Max(numbers) == CHOOSE n \in numbers : \A m \in numbers : n >= m
 
-(* rivals are the undecided attempts that had a lock on the key at the grant. *)
-NoLock == [maxTimestamp |-> 0, grantTimestamp |-> 0, rivals |-> {}, ready |-> FALSE]
+(* ordered: a vote of the first round has reported no unready append before this one. *)
+NoLock == [minTimestamp |-> 0, maxTimestamp |-> 0, grantTimestamp |-> 0, ordered |-> FALSE, ready |-> FALSE]
 
 Committed == {a \in Attempts : phase[a] = "committed"}
 GetHolders(k) == {a \in Attempts : k \in KeysOf[a] /\ locks[a][k] # NoLock}
 GetAppendKeys(a) == IF Appends THEN KeysOf[a] \cap SharedKeys ELSE {}
 HasAllLocks(a) == phase[a] \in {"locking", "confirming"} /\ \A k \in KeysOf[a] : a \in GetHolders(k)
-Precedes(a, aTimestamp, b) == aTimestamp < timestamp[b] \/ (aTimestamp = timestamp[b] /\ Rank[a] < Rank[b])
+
+Precedes(a, aTimestamp, b, bTimestamp) == aTimestamp < bTimestamp \/ (aTimestamp = bTimestamp /\ Rank[a] < Rank[b])
+
+FollowsUnreadyAppend(a, k, t) ==
+  /\ k \in GetAppendKeys(a) /\ Weakening # "AppendDoesNotWait"
+  /\ \E b \in GetHolders(k) \ (Committed \cup {a}) :
+       LET lowest == IF Weakening = "OrderByHighestOffer" THEN locks[b][k].maxTimestamp
+                     ELSE locks[b][k].minTimestamp
+       IN ~locks[b][k].ready /\ Precedes(b, lowest, a, t)
 
 Init ==
   /\ phase = [a \in Attempts |-> "new"]
@@ -61,8 +69,8 @@ Grant(a, k) ==
   /\ LET others == IF Weakening = "GrantIgnoresOtherTimestamps" THEN {} ELSE GetHolders(k)
          grantTimestamp == Max({t0[a]} \cup {1 + locks[b][k].maxTimestamp : b \in others})
      IN locks' = [locks EXCEPT ![a][k] =
-          [maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
-           rivals |-> GetHolders(k) \ Committed, ready |-> FALSE]]
+          [minTimestamp |-> t0[a], maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
+           ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]), ready |-> FALSE]]
   /\ UNCHANGED <<phase, t0, timestamp, ordered, realTime>>
 
 (* Starts a confirmation round, or repeats it with a higher timestamp. *)
@@ -75,23 +83,26 @@ Confirm(a, t) ==
      \/ Weakening = "RaiseTimestampAfterReady"
   /\ phase' = [phase EXCEPT ![a] = "confirming"]
   /\ timestamp' = [timestamp EXCEPT ![a] = t]
-  /\ ordered' = [ordered EXCEPT ![a] = {}]
+  /\ ordered' = [ordered EXCEPT ![a] = {k \in KeysOf[a] : t = t0[a] /\ locks[a][k].ordered}]
   /\ UNCHANGED <<t0, locks, realTime>>
+
+(* The coordinator has not proposed t0, and never will. *)
+RuleOutFirstRound(a) ==
+  /\ phase[a] = "confirming" /\ 0 < t0[a] /\ t0[a] < timestamp[a]
+  /\ t0' = [t0 EXCEPT ![a] = 0]
+  /\ UNCHANGED <<phase, timestamp, locks, ordered, realTime>>
 
 IsReady(a, k) ==
   /\ k \in GetAppendKeys(a)
   /\ GetAppendKeys(a) \ {k} \subseteq ordered[a] \/ Weakening = "ReadyIgnoresOtherKeys"
 
-FollowsUnreadyAppend(a, k) ==
-  /\ k \in GetAppendKeys(a)
-  /\ \E b \in GetHolders(k) \ Committed : Precedes(b, locks[b][k].maxTimestamp, a) /\ ~locks[b][k].ready
-
 (* A confirmation request arrives. Its vote may be lost, which matters only with several appends. *)
 Vote(a, k) ==
   /\ phase[a] = "confirming"
-  /\ locks' = [locks EXCEPT ![a][k].maxTimestamp = timestamp[a], ![a][k].ready = @ \/ IsReady(a, k)]
-  /\ \/ (Cardinality(GetAppendKeys(a)) > 1 \/ FollowsUnreadyAppend(a, k)) /\ UNCHANGED ordered
-     \/ /\ ~FollowsUnreadyAppend(a, k) \/ Weakening = "AppendDoesNotWait"
+  /\ locks' = [locks EXCEPT ![a][k].maxTimestamp = timestamp[a], ![a][k].ready = @ \/ IsReady(a, k),
+                            ![a][k].minTimestamp = IF t0[a] = 0 THEN timestamp[a] ELSE @]
+  /\ \/ (Cardinality(GetAppendKeys(a)) > 1 \/ FollowsUnreadyAppend(a, k, timestamp[a])) /\ UNCHANGED ordered
+     \/ /\ ~FollowsUnreadyAppend(a, k, timestamp[a])
         /\ ordered' = [ordered EXCEPT ![a] = @ \cup {k}]
   /\ UNCHANGED <<phase, t0, timestamp, realTime>>
 
@@ -106,26 +117,23 @@ CommitAt(a, t) ==
 
 CommitConfirmed(a) == phase[a] = "confirming" /\ ordered[a] = KeysOf[a] /\ CommitAt(a, timestamp[a])
 
-(* Another quorum can grant the first round without contention once the rivals are decided. A     *)
-(* backup then commits at t0, even during a confirmation, unless the attempt has several appends. *)
-CommitUncontended(a) ==
+(* Backups commit at t0, even during a confirmation. Owners vote again when an append's wait ends. *)
+CommitFirstRound(a) ==
   /\ HasAllLocks(a)
-  /\ \/ phase[a] = "locking" \/ Cardinality(GetAppendKeys(a)) <= 1
-     \/ Weakening = "DelegateSeveralAppends"
   /\ \A k \in KeysOf[a] :
        /\ locks[a][k].grantTimestamp = t0[a]
-       /\ \A b \in locks[a][k].rivals : b \in Committed /\ timestamp[b] < t0[a]
+       /\ locks[a][k].ordered \/ ~FollowsUnreadyAppend(a, k, t0[a])
   /\ CommitAt(a, t0[a])
 
 Next ==
   \E a \in Attempts :
-    \/ Start(a) \/ CommitConfirmed(a) \/ CommitUncontended(a)
+    \/ Start(a) \/ CommitConfirmed(a) \/ CommitFirstRound(a) \/ RuleOutFirstRound(a)
     \/ \E t \in 1..MaxTimestamp : Confirm(a, t)
     \/ \E k \in KeysOf[a] : Grant(a, k) \/ Vote(a, k)
 
 VersionOrder ==
   {pair \in Committed \X Committed :
-     KeysOf[pair[1]] \cap KeysOf[pair[2]] # {} /\ Precedes(pair[1], timestamp[pair[1]], pair[2])}
+     KeysOf[pair[1]] \cap KeysOf[pair[2]] # {} /\ Precedes(pair[1], timestamp[pair[1]], pair[2], timestamp[pair[2]])}
 
 IsAcyclic(edges) ==
   \A subset \in SUBSET Committed \ {{}} : \E a \in subset : \A b \in subset : <<b, a>> \notin edges

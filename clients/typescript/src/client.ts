@@ -28,7 +28,7 @@ export interface RunOptions {
 
 /**
  * A client of a Quorate gateway. Each call retries network errors and overload until its timeout.
- * Bad input and a wrong token reject at once with a `GatewayError`.
+ * Bad input, a wrong token and an ended credential reject at once with a `GatewayError`.
  */
 export class QuorateClient {
   readonly #http: Http;
@@ -148,7 +148,8 @@ export class QuorateClient {
           addTimeout(put, deadline),
           deadline,
         );
-        if (result.outcome === "unknown") {
+        // With an error, the credential has ended, and a repeated request would learn no more.
+        if (result.outcome === "unknown" && !("error" in result)) {
           throw new Error(`the outcome of ${id} is unknown`);
         }
         return result;

@@ -5,6 +5,9 @@ import { type HttpRequest, parseJson } from "./wire.js";
 export interface ClientOptions {
   /** The gateway's root URL, such as `http://127.0.0.1:8080`. */
   readonly url: string | URL;
+  /** A member's invite. The gateway then acts with that member's rights. */
+  readonly invite?: string;
+  /** The gateway's token, which gives the gateway's own access. */
   readonly token?: string;
   /** How long one call may take, with its retries. Default: 20,000. */
   readonly timeoutMs?: number;
@@ -78,8 +81,12 @@ export class Http {
       throw new TypeError(`url must start with http:// or https://, got ${options.url}`);
     }
     this.#headers = new Headers({ "Content-Type": "application/json" });
-    if (options.token) {
-      this.#headers.set("Authorization", `Bearer ${options.token}`);
+    if (options.invite !== undefined && (options.token || !options.invite.includes("quorate:"))) {
+      throw new TypeError('invite must start with "quorate:", and excludes token');
+    }
+    const bearer = options.invite?.replace(/\s/g, "") ?? options.token;
+    if (bearer) {
+      this.#headers.set("Authorization", `Bearer ${bearer}`);
     }
     this.#fetch = options.fetch ?? ((input, init) => fetch(input, init));
   }

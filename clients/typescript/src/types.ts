@@ -44,13 +44,14 @@ export type RefusalKind =
   | "value_too_large"
   | "version_exhausted"
   | "version_mismatch"
-  | "contended";
+  | "contended"
+  | `${"read" | "write" | "append" | "debit" | "credit"}_forbidden`;
 
 /** No request made with `id` has committed or can commit. */
 export interface Refusal {
   readonly id: string;
   readonly outcome: "refused";
-  readonly reason: "conflict" | "unavailable" | "guard" | "aborted" | "declined";
+  readonly reason: "conflict" | "unavailable" | "guard" | "aborted" | "declined" | "forbidden";
   readonly detail: string;
   /** Null, like `key`, if no single record is the cause. */
   readonly kind: RefusalKind | null;

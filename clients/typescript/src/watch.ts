@@ -1,4 +1,4 @@
-import { addParameter, type Http, isPermanent, waitForBackoff } from "./http.js";
+import { addParameter, GatewayError, type Http, isPermanent, waitForBackoff } from "./http.js";
 import type { Snapshot, Version } from "./types.js";
 import {
   decodeSnapshot,
@@ -99,8 +99,10 @@ export class Watches {
         const response = await this.#http.openStream(request, connection.signal);
         for await (const data of readEvents(response, restartTimer)) {
           retryCount = 0;
-          const event = parseJson<SnapshotJson | { state: WatchState }>(data);
-          if ("state" in event) {
+          const event = parseJson<SnapshotJson | { state: WatchState } | { message: string }>(data);
+          if ("message" in event) {
+            throw new GatewayError(401, "unauthorized", event.message);
+          } else if ("state" in event) {
             void reportState(event.state);
           } else {
             yield decodeSnapshot(event);

@@ -300,13 +300,10 @@ final class BenchCommand implements Callable<Integer> {
             ? ClusterLayout.createOnFreePorts(directory, host, localCount)
             : new ClusterLayout(directory, new AddressRange(host, hostCount), basePort, localCount);
     layout.checkMemory();
-    List<String> allJavaOptions = new ArrayList<>(javaOptions);
-    if (nodes.tieredJit()) {
-      allJavaOptions.add(0, "-XX:TieredStopAtLevel=4");
-    }
     return ProcessTestbed.startNodes(
         layout,
-        new NodeLauncher(allJavaOptions, initArguments, nodeArguments, 0, nodeWrapper),
+        new NodeLauncher(javaOptions, initArguments, nodeArguments, 0, nodeWrapper)
+            .withCompilerFor(localCount),
         invite,
         clientHosts,
         settings,

@@ -5,13 +5,16 @@ import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -67,6 +70,13 @@ abstract class ClientCommand implements Callable<Integer> {
       int exitCode;
       try {
         exitCode = action.run(client);
+      } catch (ForbiddenException exception) {
+        String detail = String.valueOf(exception.getMessage());
+        if (json) {
+          getOutput().println(JsonForms.formatError("forbidden", detail));
+        }
+        printError("forbidden: " + detail);
+        return ExitCodes.REFUSED;
       } catch (UnavailableException exception) {
         printError("unavailable: " + exception.getMessage());
         exitCode = ExitCodes.ERROR;
@@ -88,6 +98,10 @@ abstract class ClientCommand implements Callable<Integer> {
   /** Prints the result in the form that {@code --json} selects. */
   final void printResult(Supplier<String> jsonForm, Supplier<String> textForm) {
     spec.commandLine().getOut().println(json ? jsonForm.get() : textForm.get());
+  }
+
+  final void printInvite(Invite invite) {
+    printResult(() -> JsonForms.formatFields(Map.of("invite", invite.encode())), invite::encode);
   }
 
   final PrintWriter getOutput() {

@@ -87,7 +87,7 @@ final class ClusterCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(inviteFile == null || basePort != null, "--invite needs --base-port");
     Invite joinedNetwork = inviteFile == null ? null : InviteOption.readInvite(inviteFile);
-    NodeLauncher launcher = createLauncher();
+    NodeLauncher launcher = createLauncher().withCompilerFor(nodeCount);
     ClusterLayout layout = selectLayout();
     layout.checkMemory();
     // The addresses of an earlier run are dropped, because no node may listen there any more.

@@ -48,6 +48,10 @@ abstract class CommitCommand extends ClientCommand {
     }
     if (result instanceof TransactionResult.Unknown) {
       reportUnknownOutcome(id);
+    } else if (result instanceof TransactionResult.Expired) {
+      printError(
+          "the ID is older than the retention period, or this network has imported an export and"
+              + " the ID was not created with its invite; an earlier call may have committed");
     }
     return result instanceof TransactionResult.Refused ? ExitCodes.REFUSED : ExitCodes.UNKNOWN;
   }

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
@@ -131,8 +133,13 @@ final class LeaveCommand implements Callable<Integer> {
     }
   }
 
-  /** Refuses, before the node is asked to leave, if no other node could take its shards. */
+  /**
+   * Waits for an eligible peer, which after a restart of all nodes takes {@code eligibilityMillis}.
+   * Refuses, before the node is asked to leave, if it has neither such a peer nor a co-owner.
+   */
   private void waitForOtherNode(QuorateClient client, long eligibilityMillis) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean hasReportedWait = false;
     while (!isRetired()) {
       Peer peer = readControlFile().getLocalPeer();
       StatusReply status = client.getOperatorCalls().getNodeStatus(peer);
@@ -145,7 +152,24 @@ final class LeaveCommand implements Callable<Integer> {
                 .formatted(peer, timeout.toMillis()));
       }
       if (status != null
+          && status.getRoutingEntryCount() > 0
+          && !isPastDeadline()
+          && stopwatch.elapsed(TimeUnit.MILLISECONDS) - DISCOVERY_TIME.toMillis()
+              < eligibilityMillis) {
+        if (!hasReportedWait) {
+          hasReportedWait = true;
+          spec.commandLine()
+              .getErr()
+              .println(
+                  "Waiting for another node to become eligible, which takes up to "
+                      + eligibilityMillis
+                      + " ms");
+        }
+      } else if (status != null
           && (isPastDeadline() || status.getUptimeMillis() > DISCOVERY_TIME.toMillis())) {
+        if (status.getRolesList().stream().anyMatch(role -> role.getActiveOwnerCount() > 1)) {
+          return;
+        }
         throw new IOException(
             "the last node of a network cannot leave, and node %s knows no other running node that may own shards (a new node may after %s ms); nothing was changed"
                 .formatted(peer, eligibilityMillis));

@@ -11,7 +11,8 @@ import picocli.CommandLine.Command;
     description = "Print a fresh transaction ID.",
     footer = {
       "%nWith an invite, the ID names the network and holds its time. Without one, it holds this"
-          + " machine's time, and each use costs one more round trip.",
+          + " machine's time, each use costs one more round trip, and it is expired in a network"
+          + " that has imported an export.",
       "%nExample:",
       "  id=$(quorate new-id)",
       "  quorate put --id \"$id\" calendar/drill booked || quorate outcome \"$id\""

@@ -71,7 +71,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfig.Builder config =
         nodeOptions
             .createConfig()
-            .setInvite(inviteOption.findInvite())
+            .setInvite(testOptions.selectInvite(inviteOption.findInvite()))
             .setDiskLimitBytes(diskLimitBytes)
             .setBandwidthLimitBytesPerSecond(bandwidthLimitBytesPerSecond)
             .setNetworkConditions(testOptions.createConditions());

@@ -7,8 +7,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.testkit.bench.InjectedConditions;
-import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.profile.NetworkProfile;
 import picocli.CommandLine.Option;
 
@@ -39,13 +41,28 @@ final class NodeTestOptions {
       description = "Exit at once when standard input ends, as it does when a parent process dies.")
   private boolean exitOnEndOfInput;
 
+  @Option(
+      names = "--issue-own-credential",
+      description =
+          "For benchmarks: run with a node's invite that is issued from the given full invite.")
+  private boolean issuesOwnCredential;
+
+  /** Returns the invite to run with in place of {@code given}. */
+  @Nullable Invite selectInvite(@Nullable Invite given) {
+    checkArgument(given != null || !issuesOwnCredential, "--issue-own-credential needs --invite");
+    return given != null && issuesOwnCredential
+        ? new CredentialIssuer(given)
+            .createNodeInvite("node-" + ProcessHandle.current().pid(), null)
+        : given;
+  }
+
   /** Returns the injected delay and loss, or null unless the command line asks for them. */
   org.quorate.transport.@Nullable NetworkConditions createConditions() {
     if (networkProfile == null) {
       checkArgument(triggerFile == null, "--network-trigger needs --network-profile");
       return null;
     }
-    var model = new NetworkConditions(NetworkProfile.parse(networkProfile), networkSeed);
+    var model = new LinkSampler(NetworkProfile.parse(networkProfile), networkSeed);
     return triggerFile == null
         ? InjectedConditions.createPermanent(model)
         : InjectedConditions.createTriggered(model, triggerFile);

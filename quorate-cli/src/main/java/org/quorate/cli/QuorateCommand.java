@@ -9,6 +9,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
 import org.quorate.api.TransactionId;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +52,7 @@ public final class QuorateCommand {
           ClusterCommand.class,
           InitCommand.class,
           InviteCommand.class,
+          CredentialCommand.class,
           NodeCommand.class,
           LeaveCommand.class,
           RecoverCommand.class,
@@ -175,6 +179,18 @@ public final class QuorateCommand {
 
   private static int reportFailure(Exception exception, CommandLine command, ParseResult unused)
       throws Exception {
+    if (exception instanceof CredentialException rejection) {
+      command.getErr().println("quorate: " + rejection.getMessage());
+      return rejection.getTransactionId() == null ? ExitCodes.ERROR : ExitCodes.UNKNOWN;
+    }
+    if (exception instanceof ForbiddenException) {
+      command.getErr().println("quorate: forbidden: " + exception.getMessage());
+      return ExitCodes.REFUSED;
+    }
+    if (exception instanceof CompletionException
+        && exception.getCause() instanceof Exception cause) {
+      return reportFailure(cause, command, unused);
+    }
     boolean badInput = exception instanceof IllegalArgumentException;
     if (!badInput
         && !(exception instanceof IOException)

@@ -44,6 +44,7 @@ final class WatchCommand extends ClientCommand {
           var unused = StopSignal.installHandlers().thenAccept(stopReason::complete);
           Watch watch = client.watch(keys, this::printSnapshot);
           watch.setStateListener(this::reportState);
+          watch.addFailureListener(stopReason::completeExceptionally);
           stopReason.join();
           watch.close();
           return ExitCodes.SUCCESS;

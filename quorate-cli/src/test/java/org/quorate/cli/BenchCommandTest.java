@@ -72,6 +72,42 @@ class BenchCommandTest {
   }
 
   @Test
+  void runsAppProfileThroughPublicClients(@TempDir Path directory) throws IOException {
+    String profile =
+        """
+        base = "app"
+        records = { count = 1_000 }
+        clients = { count = 5 }
+        load = { bookings_per_second = 20 }
+        network = { min_delay_ms = 40, max_delay_ms = 40, jitter_ms = 0 }
+        churn = { fraction_per_hour = 0.0 }
+        coordinators = { vanish_fraction = 0.0 }
+        app = { declares_writes = true, slow_ms = 100 }
+        """;
+    try (TestCluster cluster = TestCluster.start(3)) {
+      CommandResult result =
+          CommandResult.runCommand(
+              "bench",
+              "--profile=" + Files.writeString(directory.resolve("profile.toml"), profile),
+              "--invite="
+                  + Files.writeString(directory.resolve("invite"), cluster.getInvite().encode()),
+              "--duration=2s",
+              "--warm-up=1s",
+              "--client-threads=1",
+              "--json");
+
+      assertThat(result.exitCode()).as("%s", result).isZero();
+      JsonNode report = new ObjectMapper().readTree(result.output());
+      assertThat(report.at("/results/committed").asInt()).isPositive();
+      assertThat(report.path("checked_transaction_count").asInt()).isPositive();
+      assertThat(report.path("phone_bytes_per_booking").asDouble()).isPositive();
+      assertThat(report.path("attempts_per_booking").isNull()).isTrue();
+      // Each of the two rounds has the clients' injected delay.
+      assertThat(report.path("booking_p50_ms").asInt()).isGreaterThanOrEqualTo(2 * 40);
+    }
+  }
+
+  @Test
   void mergesAShareWithoutClients(@TempDir Path directory) throws IOException {
     Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
     int basePort =

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.reflect.Reflection;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -30,7 +29,7 @@ import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testcluster.TestCluster;
 import org.quorate.transport.EventLoop;
-import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.TransportOptions;
 import org.quorate.transport.UdpEndpoint;
 
@@ -99,8 +98,7 @@ class HomeNodeTest {
             UdpEndpoint.open(
                 loop,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                Identity.generate(),
-                ByteString.copyFrom(invite.getSecret()),
+                Membership.createClient(invite),
                 new Counters(),
                 TransportOptions.DEFAULT.withWireVersion(3));
         QuorateClient client =

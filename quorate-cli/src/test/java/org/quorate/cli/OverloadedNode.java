@@ -23,10 +23,12 @@ import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Overloaded;
+import org.quorate.transport.Authority;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.UdpEndpoint;
 
 /** A one-node network that, on demand, rejects every ranked request as in a sustained overload. */
@@ -54,8 +56,7 @@ final class OverloadedNode implements Closeable {
         UdpEndpoint.open(
             loop,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            Identity.generate(),
-            ByteString.copyFrom(network.getSecret()),
+            new Membership(network, Identity.generate(), /* isNode= */ true),
             counters);
     resources.register(endpoint::close);
     Peer self = endpoint.getLocalPeer();
@@ -68,7 +69,13 @@ final class OverloadedNode implements Closeable {
               new NodeStateMachine(
                   new Environment(loop, endpoint, random, counters),
                   storage,
-                  new NodeSettings(self, invite.getGenesis(), List::of, true));
+                  new NodeSettings(
+                      self,
+                      invite.getNetworkId(),
+                      invite.getGenesis(),
+                      List::of,
+                      true,
+                      new Authority(invite)::isAuthentic));
           stateMachine.start();
           endpoint.start(
               (sender, message) -> {
@@ -106,7 +113,7 @@ final class OverloadedNode implements Closeable {
   private static Message createRejection(Message request) {
     return Message.newBuilder()
         .setRequestId(request.getRequestId())
-        .setOverloaded(Overloaded.newBuilder().setSustained(true))
+        .setOverloaded(AdmissionLimit.getDefaultInstance())
         .build();
   }
 }

@@ -1,8 +1,10 @@
 package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.Invite;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -78,6 +81,44 @@ class RecoveryCommandsTest {
             runCommand(ExitCodes.USAGE, "node", getDirectoryOption(1), "--listen=127.0.0.1:0")
                 .errors())
         .contains("is retired");
+  }
+
+  @Test
+  void retiresNodeWithinEligibilityDelayAfterRestartOfAllNodes() throws Exception {
+    startNetwork(3, /* eligibilityMillis= */ 8_000);
+    for (QuorateNode node : nodes) {
+      node.pause(Duration.ZERO);
+    }
+    nodes.forEach(QuorateNode::resume);
+
+    runCommand(ExitCodes.SUCCESS, "leave", getDirectoryOption(1));
+
+    verifyRecords();
+  }
+
+  @Test
+  void exportPassesEachRecordOnceWhenFourOwnersQuit() throws Exception {
+    startNetwork(7);
+    VersionedValue value = new VersionedValue(1, new byte[64 << 10]);
+    Map<String, VersionedValue> expected =
+        Maps.toMap(
+            IntStream.range(0, 200).mapToObj(index -> "photo/" + index).toList(), key -> value);
+    List<Map.Entry<String, VersionedValue>> exported = new ArrayList<>();
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      client.importRecords(expected.entrySet().iterator(), progress -> {});
+
+      client.exportRecords(
+          ExportOptions.DEFAULT.withPrefix("photo/"),
+          (key, record) -> {
+            if (exported.isEmpty()) {
+              for (QuorateNode owner : nodes.subList(0, 4)) {
+                assertThatNoException().isThrownBy(() -> owner.shutDown(Duration.ofSeconds(5)));
+              }
+            }
+            exported.add(Map.entry(key, record));
+          });
+    }
+    assertThat(exported).containsExactlyInAnyOrderElementsOf(expected.entrySet());
   }
 
   @Test
@@ -339,11 +380,15 @@ class RecoveryCommandsTest {
   }
 
   private void startNetwork(int nodeCount) throws IOException {
+    startNetwork(nodeCount, /* eligibilityMillis= */ 0);
+  }
+
+  private void startNetwork(int nodeCount, long eligibilityMillis) throws IOException {
     invite =
         QuorateNode.createNetwork(
             configureNode(root.resolve("network/node-0"), 0).build(),
             Invite.DEFAULT_GENESIS.toBuilder()
-                .setEligibilityMillis(0)
+                .setEligibilityMillis(eligibilityMillis)
                 .setSingleNode(nodeCount < 3)
                 .build());
     Files.writeString(root.resolve("invite"), invite.encode());

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.Permission;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
@@ -32,6 +33,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
 import org.quorate.client.UnfinishedTransaction;
@@ -141,6 +143,32 @@ class TransactionResultsTest {
       phone.close();
       assertThat(restored.connectClient(options).resolveUnfinishedTransactions()).isEmpty();
     }
+  }
+
+  @Test
+  void membersIdFromExportedNetworkIsExpired() throws IOException {
+    TransactionId id;
+    try (QuorateClient member = connectMember(cluster)) {
+      id = member.createPortableTransactionId();
+      assertThat(member.commit(id, createAdd("paid", 10)).isCommitted()).isTrue();
+    }
+
+    try (TestCluster restored = TestCluster.start(3);
+        QuorateClient member = connectMember(restored)) {
+      restored
+          .connectClient()
+          .importRecords(client.getSnapshot(List.of("paid")).entrySet().iterator(), counts -> {});
+
+      assertThat(member.commit(id, createAdd("paid", 10)))
+          .isEqualTo(new TransactionResult.Expired(id));
+      assertThat(member.resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    }
+  }
+
+  private static QuorateClient connectMember(TestCluster network) throws IOException {
+    return QuorateClient.connect(
+        new CredentialIssuer(network.getInvite())
+            .createMemberInvite("ada", List.of(Permission.parse("read,write:paid")), null));
   }
 
   @Test

@@ -32,7 +32,7 @@ final class AddressSelector extends ForwardingNetwork {
     hasIpv4 |= sender.address().getAddress() instanceof Inet4Address;
     DualStackPeer peer =
         peers.computeIfPresent(sender, (unused, known) -> new DualStackPeer(known.named(), true));
-    return peer == null ? sender : peer.named();
+    return peer == null ? sender : peer.named().withPrincipal(sender.principal());
   }
 
   /** Forgets which addresses work, after the device may have changed networks. */

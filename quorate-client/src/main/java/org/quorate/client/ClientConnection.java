@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -12,26 +11,34 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.ClientSession;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
+import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Route;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
-import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +71,21 @@ final class ClientConnection {
   private final IdentityHashMap<CompletableFuture<?>, Runnable> closeTasks =
       new IdentityHashMap<>();
 
+  /** Used on the loop. */
+  private final Set<Watch> watches = new HashSet<>();
+
+  /** Set once the network has rejected the credential, after which the session is stopped. */
+  private volatile CredentialRejection.@Nullable Cause rejection;
+
   private volatile boolean hasReachedNetwork;
   private volatile boolean isClosed;
 
   ClientConnection(Invite invite, ClientOptions options) throws IOException {
+    this(invite, options, ClientInstrumentation.NONE);
+  }
+
+  ClientConnection(Invite invite, ClientOptions options, ClientInstrumentation instrumentation)
+      throws IOException {
     this.invite = invite;
     Path stateDirectory = options.stateDirectory();
     routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);
@@ -84,25 +102,30 @@ final class ClientConnection {
           UdpEndpoint.open(
               loop,
               new InetSocketAddress(options.localAddress(), 0),
-              Identity.generate(),
-              ByteString.copyFrom(invite.getSecret()),
+              Membership.createClient(invite),
               counters);
     } catch (IOException exception) {
       loop.close();
       throw exception;
     }
-    addressSelector = new AddressSelector(endpoint);
+    addressSelector = new AddressSelector(instrumentation.wrapEndpoint(endpoint, loop, counters));
     importMarker = new ImportMarker(addressSelector);
     SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
     session = new ClientSession(environment, bootstrapAddresses, invite.getNetworkId());
     savedRoutes.forEach(session.getRouteCache()::addRoute);
+    RejectionMonitor rejections =
+        new RejectionMonitor(
+            invite.getPrincipal(), scheduler, session.getContext().clock(), this::failSession);
     endpoint.start(
-        (sender, message) -> {
-          hasReachedNetwork = true;
-          network.recordArrival();
-          session.handleMessage(addressSelector.recordSender(sender), message);
-        });
+        instrumentation.wrapHandler(
+            (sender, message) -> {
+              rejections.observeMessage(sender, message);
+              hasReachedNetwork = true;
+              network.recordArrival();
+              session.handleMessage(addressSelector.recordSender(sender), message);
+            }));
+    executeTask(session::startWarmUp);
     executeTask(this::scheduleRouteSave);
   }
 
@@ -166,6 +189,7 @@ final class ClientConnection {
         () -> {
           closeTasks.put(future, closeTask);
           try {
+            checkCredential();
             operation.start(
                 session,
                 result -> {
@@ -218,7 +242,63 @@ final class ClientConnection {
     if (isClosed) {
       throw createClosedError();
     }
+    checkThread();
+    checkCredential();
+  }
+
+  /** Returns the open watches, which fail with the session. Used on the loop. */
+  Set<Watch> getWatches() {
+    return watches;
+  }
+
+  private void checkThread() {
     checkState(!loop.isInLoop(), "a client must not be called on its own event loop");
+  }
+
+  /** Like {@link #checkCallable}, for {@code operation}, which no member may run. */
+  void checkUnrestricted(String operation) {
+    checkCallable();
+    if (endpoint.getLocalPrincipal().isMember()) {
+      throw new ForbiddenException(
+          "a member's invite does not allow " + operation, /* key= */ null);
+    }
+  }
+
+  /**
+   * Throws {@link ForbiddenException} if this client is a member that has not created {@code id}.
+   * After an import, it may have done so in the exported network, and the call reports expired. So
+   * this blocks for one read if {@code id} lacks the member's tag.
+   */
+  void checkOwnId(TransactionId id, long timeoutMillis) {
+    Coordinator coordinator = session.getCoordinator();
+    if (coordinator.isForeignId(id) && !checkRestored(timeoutMillis).orElse(true)) {
+      coordinator.checkOwnId(id);
+    }
+  }
+
+  /** Returns whether the network has imported an export; empty if no quorum answers. */
+  Optional<Boolean> checkRestored(long timeoutMillis) {
+    return waitForResult(
+        this.<Boolean>startOptionalOperation(
+            timeoutMillis,
+            (session, callback) ->
+                session.getCoordinator().checkRestored(timeoutMillis, callback)));
+  }
+
+  private void checkCredential() {
+    CredentialRejection.Cause cause = rejection;
+    if (cause != null) {
+      throw Credentials.createError(invite.getPrincipal(), cause);
+    }
+  }
+
+  private void failSession(CredentialRejection.Cause cause) {
+    rejection = cause;
+    endpoint.close();
+    CredentialException error = Credentials.createError(invite.getPrincipal(), cause);
+    new ArrayList<>(closeTasks.keySet()).forEach(future -> future.completeExceptionally(error));
+    closeTasks.clear();
+    watches.forEach(watch -> watch.reportFailure(error));
   }
 
   /** Keeps overloaded owners and closed shards from rejecting the calls of this connection. */
@@ -268,7 +348,7 @@ final class ClientConnection {
     if (isClosed) {
       return;
     }
-    checkCallable();
+    checkThread();
     isClosed = true;
     List<ShardRoute> routes =
         waitForResult(
@@ -324,7 +404,7 @@ final class ClientConnection {
       return loop.schedule(
           delayMillis,
           () -> {
-            if (!isClosed) {
+            if (!isClosed && rejection == null) {
               task.run();
             }
           });

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,15 +25,15 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
-import org.quorate.protocol.coordinator.FailedCondition;
-import org.quorate.protocol.coordinator.WritePreview;
+import org.quorate.protocol.transaction.WritePreview;
+import org.quorate.protocol.transaction.commit.FailedCondition;
 
 /** One execution of a transaction function: its cached reads and its buffered writes. */
 final class FunctionExecution implements Transaction {
   /** The blocking source of an execution's reads. */
   interface Reader {
     /** Reads {@code keys} in one snapshot with the earlier reads, or returns null if discarded. */
-    @Nullable Map<String, VersionedValue> readRecords(List<String> keys);
+    @Nullable Map<String, VersionedValue> readRecords(List<String> keys, List<String> declaredKeys);
 
     /** Returns the network's time, or null if no node has answered within the timeout. */
     @Nullable Instant readNetworkTime();
@@ -39,6 +41,7 @@ final class FunctionExecution implements Transaction {
 
   private final Reader reader;
   private final Set<String> touchedKeys = new HashSet<>();
+  private final Set<String> declaredKeys = new LinkedHashSet<>();
   private final Map<String, VersionedValue> reads = new HashMap<>();
   private final Map<String, Write> writes = new LinkedHashMap<>();
 
@@ -124,7 +127,9 @@ final class FunctionExecution implements Transaction {
     List<String> missingKeys =
         ImmutableList.copyOf(Sets.difference(Sets.newLinkedHashSet(keys), reads.keySet()));
     if (!missingKeys.isEmpty()) {
-      reads.putAll(requireResult(reader.readRecords(missingKeys)));
+      List<String> declaredKeys =
+          ImmutableList.copyOf(Sets.union(this.declaredKeys, writes.keySet()));
+      reads.putAll(requireResult(reader.readRecords(missingKeys, declaredKeys)));
     }
     Map<String, VersionedValue> records = new LinkedHashMap<>();
     for (String key : keys) {
@@ -138,6 +143,12 @@ final class FunctionExecution implements Transaction {
                   stored.getVersion(), toBytes(applyWrite(key, write, getValue(stored)))));
     }
     return Collections.unmodifiableMap(records);
+  }
+
+  @Override
+  public void declareWrites(Collection<String> keys) {
+    touchKeys(keys);
+    declaredKeys.addAll(keys);
   }
 
   @Override
@@ -172,10 +183,39 @@ final class FunctionExecution implements Transaction {
       writes.put(key, write);
       return;
     }
+    Write combined = combineUpdates(previous, write);
+    if (combined != null && !reads.containsKey(key)) {
+      writes.put(key, combined);
+      return;
+    }
     boolean isGuarded = previous instanceof Write.Add || previous instanceof Write.Append;
     ByteString before = isGuarded ? getValue(get(key)) : applyWrite(key, previous, null);
     ByteString after = applyWrite(key, write, before);
-    writes.put(key, after == null ? new Write.Delete(0) : new Write.Put(after.toByteArray(), 0));
+    // A member may have the right to update the key, but not to put it.
+    Write replacement = after == null ? new Write.Delete(0) : new Write.Put(after.toByteArray(), 0);
+    writes.put(key, combined != null ? combined : replacement);
+  }
+
+  /** Returns one update with the effect and the guards of both, or null if there is none. */
+  private static @Nullable Write combineUpdates(Write first, Write second) {
+    if (first instanceof Write.Append head && second instanceof Write.Append tail) {
+      byte[] suffix = Bytes.concat(head.suffix(), tail.suffix());
+      return suffix.length <= Limits.MAX_VALUE_BYTES ? new Write.Append(suffix) : null;
+    }
+    if (!(first instanceof Write.Add head && second instanceof Write.Add tail)) {
+      return null;
+    }
+    try {
+      long min = Math.max(shiftBound(head.min(), Long.MIN_VALUE, tail.delta()), tail.min());
+      long max = Math.min(shiftBound(head.max(), Long.MAX_VALUE, tail.delta()), tail.max());
+      return min <= max ? new Write.Add(Math.addExact(head.delta(), tail.delta()), min, max) : null;
+    } catch (ArithmeticException overflow) {
+      return null;
+    }
+  }
+
+  private static long shiftBound(long bound, long unbounded, long delta) {
+    return bound == unbounded ? bound : Math.addExact(bound, delta);
   }
 
   private @Nullable ByteString applyWrite(String key, Write write, @Nullable ByteString value) {

@@ -2,8 +2,8 @@ package org.quorate.client;
 
 import com.google.common.collect.Iterables;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RouteRequest;
 import org.quorate.transport.QueueDetector;

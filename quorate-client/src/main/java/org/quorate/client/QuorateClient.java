@@ -19,10 +19,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -30,6 +32,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
@@ -73,6 +76,10 @@ import org.quorate.protocol.routing.ShardRoute;
  *       belongs to a network whose export was imported here.
  * </ul>
  *
+ * <p>With a member's invite, a transaction beyond its rights is refused as {@code FORBIDDEN}. Any
+ * other such call, and one with an ID that the member has not created, throws {@link
+ * org.quorate.api.ForbiddenException}.
+ *
  * <h2>Outbox</h2>
  *
  * <p>With a {@link ClientOptions#stateDirectory}, every ID is stored durably before its first use,
@@ -90,6 +97,11 @@ import org.quorate.protocol.routing.ShardRoute;
  * java.util.concurrent.RejectedExecutionException}, having sent nothing, if {@link
  * ClientOptions#maxAsyncCallCount} calls are in flight. Cancelling a future does not stop its call.
  * Every call after {@link #close} throws {@link IllegalStateException}.
+ *
+ * <h2>Credentials</h2>
+ *
+ * <p>Once nodes have rejected the client's credential, as expired or revoked, the calls in flight
+ * and all later ones throw {@link CredentialException}.
  */
 public final class QuorateClient implements AutoCloseable {
   private static final long MAX_CLOCK_WAIT_MILLIS = 3_000;
@@ -118,12 +130,19 @@ public final class QuorateClient implements AutoCloseable {
 
   /**
    * Resolves the host names in the invite, opens a socket, and returns without waiting for a node.
-   * A name is resolved again whenever it is needed, so it may fail for a while or change.
+   * It learns the network time in the background, and the shard map if that is small. A name is
+   * resolved again whenever it is needed, so it may fail for a while or change.
    *
    * @throws IOException if the socket cannot be opened, no address is in the invite or cached, or
    *     the outbox is unreadable or in use by another client
    */
   public static QuorateClient connect(Invite invite, ClientOptions options) throws IOException {
+    return connect(invite, options, ClientInstrumentation.NONE);
+  }
+
+  static QuorateClient connect(
+      Invite invite, ClientOptions options, ClientInstrumentation instrumentation)
+      throws IOException {
     Path stateDirectory = options.stateDirectory();
     TransactionOutbox outbox =
         stateDirectory == null || !options.usesOutbox()
@@ -131,7 +150,7 @@ public final class QuorateClient implements AutoCloseable {
             : new TransactionOutbox(stateDirectory, invite.getNetworkId());
     try {
       return new QuorateClient(
-          new ClientConnection(invite, options),
+          new ClientConnection(invite, options, instrumentation),
           new AsyncCalls(options.maxAsyncCallCount()),
           outbox,
           options);
@@ -141,6 +160,11 @@ public final class QuorateClient implements AutoCloseable {
       }
       throw exception;
     }
+  }
+
+  /** Returns who holds this client's invite, and what it allows. */
+  public Principal getPrincipal() {
+    return connection.getInvite().getPrincipal();
   }
 
   /** Returns how long one call may take. */
@@ -270,12 +294,7 @@ public final class QuorateClient implements AutoCloseable {
     if (transactions.isEmpty()) {
       return transactions;
     }
-    Optional<Boolean> isRestored =
-        ClientConnection.waitForResult(
-            connection.<Boolean>startOptionalOperation(
-                getTimeoutMillis(),
-                (session, callback) ->
-                    session.getCoordinator().checkRestored(getTimeoutMillis(), callback)));
+    Optional<Boolean> isRestored = connection.checkRestored(getTimeoutMillis());
     if (!isRestored.isPresent()) {
       return transactions;
     }
@@ -429,9 +448,11 @@ public final class QuorateClient implements AutoCloseable {
    * timeout limits each step, not the whole call or {@code consumer}, whose exception ends the
    * export.
    *
+   * <p>The records are passed once all are read. Above 4 MiB they wait in a temporary file.
+   *
    * @return the number of records
-   * @throws UnavailableException if the export is incomplete: a shard has no quorum, or a majority
-   *     of the nodes that owned it at the start has stopped or restarted
+   * @throws UnavailableException if a shard has no quorum; {@code consumer} has then got no record
+   * @throws java.io.UncheckedIOException if the temporary file cannot be written
    */
   public long exportRecords(BiConsumer<String, VersionedValue> consumer) {
     return exportRecords(ExportOptions.DEFAULT, consumer).recordCount();
@@ -445,14 +466,17 @@ public final class QuorateClient implements AutoCloseable {
    */
   public ExportSummary exportRecords(
       ExportOptions exportOptions, BiConsumer<String, VersionedValue> consumer) {
-    connection.checkCallable();
-    return new RecordExporter(connection, exportOptions)
-        .exportRecords(getTimeoutMillis(), consumer);
+    try (RecordSpool spool = new RecordSpool()) {
+      ExportSummary summary = exportRecords(exportOptions, spool::addRecord, spool::discardRecords);
+      spool.replayRecords(consumer);
+      return summary;
+    }
   }
 
   /**
-   * Like {@link #exportRecords(ExportOptions, BiConsumer)}, but starts over with a new snapshot, up
-   * to 4 times, if owners that stop or restart take the snapshot with them.
+   * Like {@link #exportRecords(ExportOptions, BiConsumer)}, but passes each record as it arrives,
+   * with no temporary file. It starts over with a new snapshot, up to 4 times, if owners that stop
+   * or restart take the snapshot with them.
    *
    * @param onRestart must discard the records that {@code consumer} has received
    */
@@ -460,7 +484,7 @@ public final class QuorateClient implements AutoCloseable {
       ExportOptions exportOptions,
       BiConsumer<String, VersionedValue> consumer,
       Runnable onRestart) {
-    connection.checkCallable();
+    connection.checkUnrestricted("an export");
     return RecordExporter.exportWithRestarts(
         connection, exportOptions, getTimeoutMillis(), consumer, onRestart);
   }
@@ -489,7 +513,7 @@ public final class QuorateClient implements AutoCloseable {
       ImportMode mode,
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
-    connection.checkCallable();
+    connection.checkUnrestricted("an import");
     ClientOptions workerOptions =
         ClientOptions.DEFAULT
             .withTimeout(options.timeout())
@@ -504,7 +528,7 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Outcome resolveOutcome(TransactionId id) {
     connection.checkCallable();
-    return runResolution(id);
+    return checkOutcomeAccess(id, () -> runResolution(id));
   }
 
   /**
@@ -513,6 +537,19 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Outcome peekOutcome(TransactionId id) {
     connection.checkCallable();
+    return checkOutcomeAccess(id, () -> readOutcome(id));
+  }
+
+  /** A member gets the outcomes of its own IDs, and the recorded ones of a full invite's IDs. */
+  private Outcome checkOutcomeAccess(TransactionId id, Supplier<Outcome> call) {
+    Outcome outcome = id.belongsToMember() ? null : call.get();
+    if (outcome == null || outcome == Outcome.UNKNOWN) {
+      connection.checkOwnId(id, getTimeoutMillis());
+    }
+    return outcome == null ? call.get() : outcome;
+  }
+
+  private Outcome readOutcome(TransactionId id) {
     return ClientConnection.waitForResult(
         connection.startOperation(
             Outcome.UNKNOWN,
@@ -524,6 +561,7 @@ public final class QuorateClient implements AutoCloseable {
   /** Starts {@link #resolveOutcome}. */
   public CompletableFuture<Outcome> resolveOutcomeAsync(TransactionId id) {
     connection.checkCallable();
+    connection.checkOwnId(id, getTimeoutMillis());
     return outbox == null
         ? asyncCalls.startCall(() -> startResolution(id))
         : asyncCalls.runCall(() -> runResolution(id));
@@ -567,7 +605,7 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   NetworkStatus getNetworkStatus(List<Peer> additionalPeers) {
-    connection.checkCallable();
+    connection.checkUnrestricted("reading the network's status");
     return runOperation(
         "no network status",
         (session, callback) ->
@@ -577,6 +615,7 @@ public final class QuorateClient implements AutoCloseable {
 
   /** Returns the calls behind the operator's commands, with this client's timeout. */
   public OperatorCalls getOperatorCalls() {
+    connection.checkUnrestricted("an operator's commands");
     return new OperatorCalls(this);
   }
 
@@ -652,6 +691,7 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   private TransactionId storeId(TransactionId id) {
+    connection.checkOwnId(id, getTimeoutMillis());
     if (outbox != null) {
       outbox.storeId(id, null);
     }
@@ -696,24 +736,36 @@ public final class QuorateClient implements AutoCloseable {
   private CompletableFuture<Map<String, VersionedValue>> startSnapshot(
       Collection<String> keys, int maxValueBytes) {
     ImmutableList<String> distinctKeys = checkKeys(keys);
+    AtomicInteger retryCount = new AtomicInteger();
     CompletableFuture<Optional<Map<String, VersionedValue>>> pendingRecords =
         connection.startOptionalOperation(
             getTimeoutMillis(),
             (session, callback) ->
                 session
                     .getCoordinator()
-                    .readSnapshot(distinctKeys, maxValueBytes, getTimeoutMillis(), callback));
+                    .readSnapshot(
+                        distinctKeys,
+                        maxValueBytes,
+                        getTimeoutMillis(),
+                        retryCount::set,
+                        callback));
     return pendingRecords.thenApply(
         result -> {
           Map<String, VersionedValue> records =
               result.orElseThrow(
-                  () ->
-                      createUnavailableError(
-                          "the owners are overloaded, or no quorum answered the read"));
+                  () -> createUnavailableError(describeReadFailure(retryCount.get())));
           return records.isEmpty()
               ? records
               : Maps.toMap(distinctKeys, key -> Objects.requireNonNull(records.get(key)));
         });
+  }
+
+  private static String describeReadFailure(int retryCount) {
+    return retryCount == 0
+        ? "the owners are overloaded, or no quorum answered the read"
+        : "concurrent commits to the snapshot's keys invalidated "
+            + retryCount
+            + " of its reads, and none succeeded";
   }
 
   /** Returns the result of {@code operation}, or throws an error that names {@code problem}. */

@@ -17,7 +17,7 @@ import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.bulk.StoreExport;
-import org.quorate.protocol.coordinator.ClientSession;
+import org.quorate.protocol.transaction.ClientSession;
 
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
@@ -34,7 +34,7 @@ final class RecordExporter {
   private Runnable canceller = () -> {};
 
   private final ExportOptions options;
-  private boolean hasReadPage;
+  private boolean isSnapshotLost;
   private long timestamp;
   private List<String> missingShards = ImmutableList.of();
 
@@ -43,7 +43,7 @@ final class RecordExporter {
     this.connection = connection;
   }
 
-  /** An export that has read a page had a quorum of every shard, so a new one may succeed. */
+  /** An export that has lost its snapshot had a quorum of every shard, so a new one may succeed. */
   static ExportSummary exportWithRestarts(
       ClientConnection connection,
       ExportOptions options,
@@ -55,7 +55,9 @@ final class RecordExporter {
       try {
         return exporter.exportRecords(timeoutMillis, consumer);
       } catch (UnavailableException exception) {
-        if (!exporter.hasReadPage || restartCount == MAX_RESTART_COUNT || connection.isClosed()) {
+        if (!exporter.isSnapshotLost
+            || restartCount == MAX_RESTART_COUNT
+            || connection.isClosed()) {
           throw exception;
         }
         onRestart.run();
@@ -63,7 +65,8 @@ final class RecordExporter {
     }
   }
 
-  ExportSummary exportRecords(long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
+  private ExportSummary exportRecords(
+      long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
     Invite invite = connection.getInvite();
     String network = invite.getNetworkId() + "/" + Long.toUnsignedString(invite.getGeneration());
     ExportSummary since = options.since();
@@ -89,7 +92,7 @@ final class RecordExporter {
       for (Optional<Page> page = Uninterruptibles.takeUninterruptibly(pages);
           page.isPresent();
           page = Uninterruptibles.takeUninterruptibly(pages)) {
-        hasReadPage = true;
+
         page.get().records().forEach(consumer);
         recordCount += page.get().records().size();
         connection.executeTask(page.get().onConsumed());
@@ -125,7 +128,8 @@ final class RecordExporter {
               }
 
               @Override
-              public void handleFailure(String problem) {
+              public void handleFailure(String problem, boolean wasPinned) {
+                isSnapshotLost = wasPinned;
                 callback.accept(Optional.of(problem));
               }
             });

@@ -3,9 +3,9 @@ package org.quorate.client;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.coordinator.RequestFingerprint;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
+import org.quorate.protocol.transaction.RequestFingerprint;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
 
 /** Commits a fixed request, and checks that an earlier commit of its ID was the same request. */
 final class RequestBody implements TransactionBody {

@@ -41,6 +41,21 @@ public interface Transaction {
   }
 
   /**
+   * Names keys that the function expects to write without reading them. Call it before the first
+   * read, which then locks them in the same round trip. It does not block, and changes no result.
+   *
+   * <p>That saves a round trip for {@code put} and {@code delete}, and about half of one for {@code
+   * add} and {@code append}. The client still uses shared locks for an update of a busy or large
+   * record. A declared key that the commit does not write costs a round trip.
+   */
+  void declareWrites(Collection<String> keys);
+
+  /** See {@link #declareWrites(Collection)}. */
+  default void declareWrites(String... keys) {
+    declareWrites(Arrays.asList(keys));
+  }
+
+  /**
    * Returns the network's time, the median of the nodes' clocks, whatever this device's clock says.
    * It is the same throughout one execution. Use it to write and to compare expiry times.
    */
@@ -72,8 +87,8 @@ public interface Transaction {
   /**
    * Adds {@code delta} to the decimal 64-bit integer in {@code key}; an absent record counts as 0.
    * The transaction is refused with {@code GUARD} if the value is not such an integer or the sum is
-   * outside [{@code min}, {@code max}]. Unless the function also reads {@code key} or writes it
-   * again, a concurrent update of it does not rerun the function.
+   * outside [{@code min}, {@code max}]. Unless the function also reads {@code key} or overwrites
+   * it, a concurrent update of it does not rerun the function.
    */
   void add(String key, long delta, long min, long max);
 

@@ -2,6 +2,7 @@ package org.quorate.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Instant;
 import java.util.Collection;
@@ -19,8 +20,8 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,9 +133,11 @@ final class TransactionRunner implements FunctionExecution.Reader {
   }
 
   @Override
-  public @Nullable Map<String, VersionedValue> readRecords(List<String> keys) {
-    scope.checkKeys(keys);
-    startCall(keys);
+  public @Nullable Map<String, VersionedValue> readRecords(
+      List<String> keys, List<String> declaredKeys) {
+    List<String> allKeys = ImmutableList.copyOf(Iterables.concat(keys, declaredKeys));
+    scope.checkKeys(allKeys);
+    startCall(allKeys);
     TransactionContext current = context;
     if (current == null) {
       return null;
@@ -142,7 +145,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
     CompletableFuture<Optional<Map<String, VersionedValue>>> read =
         connection.startOptionalOperation(
             getRemainingMillis(),
-            (session, callback) -> current.read(keys, callback, () -> callback.accept(null)));
+            (session, callback) -> {
+              current.declareWrites(declaredKeys);
+              current.read(keys, callback, () -> callback.accept(null));
+            });
     return ClientConnection.waitForResult(read).orElse(null);
   }
 

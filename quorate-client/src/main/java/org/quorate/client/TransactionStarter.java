@@ -2,14 +2,16 @@ package org.quorate.client;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.quorate.api.CredentialException;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.TransactionBody;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.TransactionBody;
 
 /**
  * Starts one call of a transaction, unless its ID is dated more than the retention period ahead.
@@ -38,7 +40,14 @@ final class TransactionStarter {
     return connection
         .<Supplier<TransactionResult>>startOperation(
             () -> new TransactionResult.Unknown(id), timeoutMillis, this::checkIdAndRun)
+        .exceptionally(this::rethrowFailure)
         .thenApply(result -> explainResult(result.get()));
+  }
+
+  private Supplier<TransactionResult> rethrowFailure(Throwable failure) {
+    throw failure instanceof CredentialException rejection
+        ? rejection.withTransactionId(id)
+        : new CompletionException(failure);
   }
 
   private TransactionResult explainResult(TransactionResult result) {

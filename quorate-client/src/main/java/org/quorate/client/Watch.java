@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.KeyWatch;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ public final class Watch implements AutoCloseable {
   private WatchState reportedState = WatchState.CONNECTING;
   private volatile WatchState state = WatchState.CONNECTING;
   private volatile boolean isClosed;
+  private final CompletableFuture<CredentialException> rejection = new CompletableFuture<>();
 
   /** Starts the watch. Called on the event loop. */
   Watch(
@@ -51,14 +54,10 @@ public final class Watch implements AutoCloseable {
 
               @Override
               public void handleState(WatchState newState) {
-                state = newState;
-                callListener(
-                    () -> {
-                      reportedState = newState;
-                      stateListener.accept(newState);
-                    });
+                reportState(newState);
               }
             });
+    connection.getWatches().add(this);
   }
 
   /** Returns whether the watch currently learns of changes. */
@@ -81,13 +80,44 @@ public final class Watch implements AutoCloseable {
   }
 
   /**
+   * Calls {@code listener} once if the watch ends, or has ended, because the client's credential
+   * has expired or was revoked. The state is then {@link WatchState#DISCONNECTED} for good.
+   */
+  public void addFailureListener(Consumer<CredentialException> listener) {
+    requireNonNull(listener, "listener is null");
+    var unused = rejection.thenAccept(error -> callListener(() -> listener.accept(error)));
+  }
+
+  /** Called on the event loop. */
+  void reportFailure(CredentialException error) {
+    keyWatch.close();
+    rejection.complete(error);
+    if (state != WatchState.DISCONNECTED) {
+      reportState(WatchState.DISCONNECTED);
+    }
+  }
+
+  /**
    * Ends the watch without blocking, so a listener may call it. A listener call that has been
    * dispatched runs to its end. Idempotent.
    */
   @Override
   public void close() {
     isClosed = true;
-    connection.executeTask(keyWatch::close);
+    connection.executeTask(
+        () -> {
+          keyWatch.close();
+          connection.getWatches().remove(this);
+        });
+  }
+
+  private void reportState(WatchState newState) {
+    state = newState;
+    callListener(
+        () -> {
+          reportedState = newState;
+          stateListener.accept(newState);
+        });
   }
 
   private void callListener(Runnable call) {

@@ -23,6 +23,7 @@ class FunctionExecutionTest {
   private static final VersionedValue STORED = new VersionedValue(3, "50".getBytes(UTF_8));
 
   private final List<List<String>> reads = new ArrayList<>();
+  private final List<List<String>> declarations = new ArrayList<>();
   private boolean isDiscarded;
   private final FunctionExecution execution =
       new FunctionExecution(
@@ -30,7 +31,9 @@ class FunctionExecutionTest {
             private long nowMillis;
 
             @Override
-            public Map<String, VersionedValue> readRecords(List<String> keys) {
+            public Map<String, VersionedValue> readRecords(
+                List<String> keys, List<String> declaredKeys) {
+              declarations.add(declaredKeys);
               reads.add(keys);
               return isDiscarded ? null : Maps.toMap(keys, key -> STORED);
             }
@@ -55,6 +58,18 @@ class FunctionExecutionTest {
 
     assertThat(execution.getAll("c", "b").keySet()).containsExactly("c", "b");
     assertThat(reads).containsExactly(List.of("a", "b"), List.of("c"));
+  }
+
+  @Test
+  void passesDeclaredAndWrittenKeysToNextRead() {
+    execution.declareWrites("a");
+    execution.add("b", 1, 0, 9);
+    assertThat(reads).isEmpty();
+
+    execution.get("c");
+
+    assertThat(reads).containsExactly(List.of("c"));
+    assertThat(declarations).containsExactly(List.of("a", "b"));
   }
 
   @Test
@@ -90,11 +105,35 @@ class FunctionExecutionTest {
               transaction.add("b", 7, 0, 100);
               transaction.put("c", "text");
               transaction.delete("c");
+              transaction.append("d", "x");
+              transaction.append("d", "y");
             });
 
     assertThat(request.getWrites())
-        .isEqualTo(Map.of("a", createPut("10"), "b", createPut("7"), "c", new Write.Delete(0)));
-    assertThat(reads).containsExactly(List.of("a"));
+        .isEqualTo(
+            Map.of(
+                "a",
+                new Write.Add(-40, 0, 80),
+                "b",
+                createPut("7"),
+                "c",
+                new Write.Delete(0),
+                "d",
+                new Write.Append("xy".getBytes(UTF_8))));
+    assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void readsRecordIfSumOfDeltasOverflows() {
+    TransactionRequest request =
+        execution.runFunction(
+            transaction -> {
+              transaction.add("a", Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE);
+              transaction.add("a", -1, Long.MIN_VALUE, Long.MAX_VALUE);
+            });
+
+    assertThat(request.getWrites())
+        .isEqualTo(Map.of("a", createPut(Long.toString(Long.MIN_VALUE + 49))));
   }
 
   @Test

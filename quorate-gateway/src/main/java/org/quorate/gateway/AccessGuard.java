@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
 import org.quorate.gateway.http.Endpoint;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
@@ -40,18 +41,52 @@ final class AccessGuard {
   /** Returns {@code endpoint} behind the check of the token, if there is one. */
   Endpoint requireToken(Endpoint endpoint) {
     return exchange -> {
-      String header = exchange.getHeader("Authorization");
-      boolean isBearer =
-          header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
-      String candidate = header != null && isBearer ? header.substring(SCHEME.length()) : "";
-      if (token != null && !token.matchesText(candidate.strip())) {
-        exchange.setHeader("WWW-Authenticate", "Bearer");
+      String bearer = findBearer(exchange);
+      if (hasInvite(exchange)) {
+        throw new HttpError(
+            Code.FORBIDDEN, exchange.getPath() + " is for the operator, and takes no invite");
+      } else if (token == null && bearer != null) {
+        throw new HttpError(
+            Code.UNAUTHORIZED, "the bearer value is no invite, and this gateway has no token");
+      } else if (token != null && !token.matchesText(bearer == null ? "" : bearer)) {
         throw new HttpError(
             Code.UNAUTHORIZED,
-            isBearer ? "the token is wrong" : "missing header \"Authorization: Bearer TOKEN\"");
+            bearer != null
+                ? "the token is wrong"
+                : "missing header \"Authorization: Bearer TOKEN\"");
       }
       endpoint.handleRequest(exchange);
     };
+  }
+
+  /** Returns whether the caller presents an invite in place of the token. */
+  boolean hasInvite(Exchange exchange) {
+    String header = exchange.getHeader("Authorization");
+    // A malformed header must not get the gateway's own access where there is no token.
+    return header != null
+        && header.contains("quorate:")
+        && (token == null || !token.matchesText(String.valueOf(findBearer(exchange))));
+  }
+
+  /** Returns the invite that the caller presents. */
+  static Invite parseInvite(Exchange exchange) {
+    String bearer = findBearer(exchange);
+    if (bearer == null) {
+      throw new HttpError(
+          Code.UNAUTHORIZED, "expected the header \"Authorization: Bearer INVITE\"");
+    }
+    try {
+      return Invite.parse(bearer);
+    } catch (IllegalArgumentException exception) {
+      throw new HttpError(Code.UNAUTHORIZED, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static @Nullable String findBearer(Exchange exchange) {
+    String header = exchange.getHeader("Authorization");
+    return header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        ? header.substring(SCHEME.length()).strip()
+        : null;
   }
 
   /** DNS rebinding needs a name that the attacker controls, so an IP address is always safe. */

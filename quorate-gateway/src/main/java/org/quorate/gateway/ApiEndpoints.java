@@ -29,14 +29,12 @@ final class ApiEndpoints {
   private static final String TIMEOUT = "timeout_ms";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
-  private final QuorateClient client;
   private final SnapshotReader snapshots;
   private final Consumer<TransactionResult> onResult;
 
-  ApiEndpoints(
-      QuorateClient client, SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
+  ApiEndpoints(SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
     this.snapshots = snapshots;
-    this.client = client;
+
     this.onResult = onResult;
   }
 
@@ -52,62 +50,64 @@ final class ApiEndpoints {
     return keys;
   }
 
-  void readSnapshot(Exchange exchange) throws IOException {
+  void readSnapshot(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = readKeys(exchange, TIMEOUT);
     snapshots.readSnapshot(
-        getClient(exchange),
+        applyTimeout(exchange, client),
         keys,
         records ->
             exchange.sendResponse(
                 200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
   }
 
-  void locateKey(Exchange exchange) throws IOException {
+  void locateKey(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = readKeys(exchange, TIMEOUT);
     checkArgument(keys.size() == 1, "expected one key, got %s", keys.size());
     String key = keys.get(0);
-    exchange.sendJson(200, JsonForms.formatLocation(key, getClient(exchange).locate(key)));
+    exchange.sendJson(
+        200, JsonForms.formatLocation(key, applyTimeout(exchange, client).locate(key)));
   }
 
   /** The caller may use the ID at another gateway, so this client must not assume it unused. */
-  void createId(Exchange exchange) throws IOException {
+  void createId(Exchange exchange, QuorateClient client) throws IOException {
     exchange.parseQuery();
     exchange.sendJson(200, JsonForms.formatId(client.createPortableTransactionId()));
   }
 
-  void readTime(Exchange exchange) throws IOException {
+  void readTime(Exchange exchange, QuorateClient client) throws IOException {
     exchange.parseQuery(TIMEOUT);
-    exchange.sendJson(200, JsonForms.formatTime(getClient(exchange).getNetworkTime()));
+    exchange.sendJson(200, JsonForms.formatTime(applyTimeout(exchange, client).getNetworkTime()));
   }
 
-  void commitWithNewId(Exchange exchange) throws IOException {
+  void commitWithNewId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionRequest request = readTransaction(exchange);
-    QuorateClient timedClient = getClient(exchange);
+    QuorateClient timedClient = applyTimeout(exchange, client);
     sendResult(
         exchange,
         timedClient.commit(timedClient.createTransactionId(request.getWrites().keySet()), request));
   }
 
-  void commitWithGivenId(Exchange exchange) throws IOException {
+  void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
     TransactionRequest request = readTransaction(exchange);
     try {
-      sendResult(exchange, getClient(exchange).commit(id, request));
+      sendResult(exchange, applyTimeout(exchange, client).commit(id, request));
     } catch (TransactionIdReusedException exception) {
       throw new HttpError(Code.ID_REUSED, String.valueOf(exception.getMessage()));
     }
   }
 
-  void peekOutcome(Exchange exchange) throws IOException {
+  void peekOutcome(Exchange exchange, QuorateClient client) throws IOException {
     exchange.parseQuery(TIMEOUT);
     TransactionId id = parseId(exchange);
-    exchange.sendJson(200, JsonForms.formatOutcome(id, getClient(exchange).peekOutcome(id)));
+    exchange.sendJson(
+        200, JsonForms.formatOutcome(id, applyTimeout(exchange, client).peekOutcome(id)));
   }
 
-  void resolveOutcome(Exchange exchange) throws IOException {
+  void resolveOutcome(Exchange exchange, QuorateClient client) throws IOException {
     exchange.parseQuery(TIMEOUT);
     TransactionId id = parseId(exchange);
-    Outcome outcome = getClient(exchange).resolveOutcome(id);
+    Outcome outcome = applyTimeout(exchange, client).resolveOutcome(id);
     int status =
         switch (outcome) {
           case COMMITTED, ABORTED -> 200;
@@ -127,6 +127,7 @@ final class ApiEndpoints {
       return switch (refused.reason()) {
         case CONFLICT, ABORTED -> 409;
         case GUARD, DECLINED -> 422;
+        case FORBIDDEN -> 403;
         case UNAVAILABLE -> 503;
       };
     }
@@ -158,7 +159,7 @@ final class ApiEndpoints {
     return TransactionId.parse(Splitter.on('/').splitToList(exchange.getPath()).get(3));
   }
 
-  private QuorateClient getClient(Exchange exchange) {
+  private static QuorateClient applyTimeout(Exchange exchange, QuorateClient client) {
     String text = exchange.findParameter(TIMEOUT);
     if (text == null) {
       return client;

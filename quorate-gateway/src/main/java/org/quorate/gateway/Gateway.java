@@ -1,6 +1,7 @@
 package org.quorate.gateway;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.URI;
@@ -8,6 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.TransactionId;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.gateway.http.ConcurrencyLimit;
@@ -17,6 +21,7 @@ import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.http.Router;
 import org.quorate.gateway.http.WebServer;
+import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.metrics.GatewayMetrics;
 import org.quorate.gateway.metrics.MonitoringEndpoints;
 import org.quorate.gateway.metrics.StatusMetrics;
@@ -29,6 +34,8 @@ public final class Gateway implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
   private final Router router = new Router();
+  private final QuorateClient client;
+  private final CallerPool callers;
   private final AccessGuard guard;
   private final ConcurrencyLimit requestLimit;
   private final StatusMonitor statusMonitor;
@@ -40,21 +47,25 @@ public final class Gateway implements AutoCloseable {
    * @throws IOException if the address cannot be bound
    */
   public Gateway(QuorateClient client, GatewayConfig config) throws IOException {
+    this.client = client;
+    callers = new CallerPool(client);
     guard = new AccessGuard(config);
     requestLimit = new ConcurrencyLimit(config.maxRequestCount(), "requests");
     ConcurrencyLimit watchLimit = new ConcurrencyLimit(config.maxWatchCount(), "watches");
     statusMonitor = new StatusMonitor(client);
     PrometheusRegistry registry = new PrometheusRegistry();
     GatewayMetrics metrics = new GatewayMetrics(registry, router, requestLimit, watchLimit);
-    registry.register(StatusMetrics.createNetworkCollector(statusMonitor::getStatus));
+    if (!client.getPrincipal().isMember()) {
+      registry.register(StatusMetrics.createNetworkCollector(statusMonitor::getStatus));
+    }
 
     SnapshotReader snapshots = new SnapshotReader();
-    ApiEndpoints api = new ApiEndpoints(client, snapshots, metrics::countResult);
-    Endpoint watches = watchLimit.limitEndpoint(new WatchEndpoint(client, snapshots));
+    ApiEndpoints api = new ApiEndpoints(snapshots, metrics::countResult);
+    Endpoint watches = selectClient(watchLimit, new WatchEndpoint(snapshots));
     // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
     for (String method : List.of("GET", "POST")) {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
-      router.addRoute(method, "/v1/watch", guard.requireToken(watches));
+      router.addRoute(method, "/v1/watch", watches);
     }
     addApiRoute("GET", "/v1/time", api::readTime);
     addApiRoute("POST", "/v1/ids", api::createId);
@@ -63,8 +74,12 @@ public final class Gateway implements AutoCloseable {
     addApiRoute("GET", "/v1/transactions/{id}", api::peekOutcome);
     addApiRoute("POST", "/v1/transactions/{id}/resolve", api::resolveOutcome);
     addApiRoute("GET", "/v1/locate", api::locateKey);
-    addApiRoute(
-        "GET", "/v1/status", exchange -> exchange.sendJson(200, statusMonitor.formatStatus()));
+    router.addRoute(
+        "GET",
+        "/v1/status",
+        guard.requireToken(
+            requestLimit.limitEndpoint(
+                exchange -> exchange.sendJson(200, statusMonitor.formatStatus()))));
     router.addRoute(
         "GET", "/metrics", guard.requireToken(MonitoringEndpoints.createMetricsEndpoint(registry)));
     Supplier<Optional<String>> networkProblem =
@@ -99,16 +114,54 @@ public final class Gateway implements AutoCloseable {
     statusMonitor.close();
     requestLimit.drainRequests();
     server.close();
+    callers.close();
   }
 
-  private void addApiRoute(String method, String template, Endpoint endpoint) {
-    router.addRoute(method, template, guard.requireToken(requestLimit.limitEndpoint(endpoint)));
+  private void addApiRoute(String method, String template, CallerPool.ClientEndpoint endpoint) {
+    router.addRoute(method, template, selectClient(requestLimit, endpoint));
+  }
+
+  /** Serves a caller with the invite that it presents, and otherwise with the gateway's own. */
+  private Endpoint selectClient(ConcurrencyLimit limit, CallerPool.ClientEndpoint endpoint) {
+    Endpoint asCaller = limit.limitEndpoint(exchange -> serveCaller(exchange, endpoint));
+    Endpoint asGateway =
+        guard.requireToken(
+            limit.limitEndpoint(exchange -> endpoint.handleRequest(exchange, client)));
+    return exchange -> (guard.hasInvite(exchange) ? asCaller : asGateway).handleRequest(exchange);
+  }
+
+  private void serveCaller(Exchange exchange, CallerPool.ClientEndpoint endpoint)
+      throws IOException {
+    try {
+      callers.serveRequest(exchange, AccessGuard.parseInvite(exchange), endpoint);
+    } catch (CredentialException exception) {
+      String message = String.valueOf(exception.getMessage());
+      TransactionId id = exception.getTransactionId();
+      if (id == null) {
+        throw new HttpError(Code.UNAUTHORIZED, message);
+      }
+      exchange.setHeader("WWW-Authenticate", "Bearer");
+      exchange.sendJson(
+          401,
+          JsonForms.formatFields(
+              ImmutableMap.of(
+                  "error",
+                  "unauthorized",
+                  "message",
+                  message,
+                  "id",
+                  id.toString(),
+                  "outcome",
+                  "unknown")));
+    }
   }
 
   private void routeRequest(Exchange exchange) throws IOException {
     try {
       router.handleRequest(exchange);
-    } catch (UnavailableException exception) {
+    } catch (ForbiddenException exception) {
+      throw new HttpError(Code.FORBIDDEN, String.valueOf(exception.getMessage()));
+    } catch (UnavailableException | CredentialException exception) {
       throw new HttpError(Code.UNAVAILABLE, String.valueOf(exception.getMessage()));
     }
   }
@@ -118,6 +171,8 @@ public final class Gateway implements AutoCloseable {
     try {
       client.withTimeout(PROBE_TIMEOUT).locate("readiness");
       return Optional.empty();
+    } catch (CredentialException exception) {
+      return Optional.ofNullable(exception.getMessage());
     } catch (UnavailableException exception) {
       return Optional.of("no node answered within " + PROBE_TIMEOUT.toMillis() + " ms");
     }

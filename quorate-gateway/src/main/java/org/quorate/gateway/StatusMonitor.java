@@ -9,6 +9,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.client.status.NetworkStatus;
@@ -62,7 +64,7 @@ final class StatusMonitor implements AutoCloseable {
   private void pollStatus() {
     try {
       var unused = cachedReport.get();
-    } catch (UnavailableException exception) {
+    } catch (UnavailableException | ForbiddenException | CredentialException exception) {
       LOGGER.debug("Cannot collect the status", exception);
     }
   }

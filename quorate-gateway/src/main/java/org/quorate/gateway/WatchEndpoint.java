@@ -11,35 +11,34 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.client.Watch;
-import org.quorate.gateway.http.Endpoint;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.json.JsonForms;
 
 /** Streams a watch as server-sent events. A slow reader skips to the newest snapshot. */
-final class WatchEndpoint implements Endpoint {
+final class WatchEndpoint implements CallerPool.ClientEndpoint {
   /** Only a failed write shows that the caller has gone, so an idle stream sends comments. */
   private static final long KEEP_ALIVE_MILLIS = 2_000;
 
   private static final String STATES = "states";
 
-  private final QuorateClient client;
   private final SnapshotReader snapshots;
 
   /** A watch holds the snapshot that it sends, and the next one, which may be in transfer. */
   private final MemoryBudget budget = new MemoryBudget(/* heapDivisor= */ 16, "watches");
 
-  WatchEndpoint(QuorateClient client, SnapshotReader snapshots) {
-    this.client = client;
+  WatchEndpoint(SnapshotReader snapshots) {
+
     this.snapshots = snapshots;
   }
 
   @Override
-  public void handleRequest(Exchange exchange) throws IOException {
+  public void handleRequest(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
     boolean sendsStates = exchange.getFlag(STATES);
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
@@ -54,6 +53,7 @@ final class WatchEndpoint implements Endpoint {
         if (sendsStates) {
           watch.setStateListener(stream::setState);
         }
+        watch.addFailureListener(stream::setFailure);
         stream.sendEvents();
       }
     } catch (InterruptedException exception) {
@@ -69,6 +69,7 @@ final class WatchEndpoint implements Endpoint {
         new AtomicReference<>();
     private final Semaphore changes = new Semaphore(0);
     private volatile WatchState state = WatchState.CONNECTING;
+    private volatile @Nullable CredentialException failure;
 
     EventStream(Exchange exchange, MemoryBudget.Reservation reservation) {
       this.exchange = exchange;
@@ -82,6 +83,11 @@ final class WatchEndpoint implements Endpoint {
 
     void setState(WatchState newState) {
       state = newState;
+      changes.release();
+    }
+
+    void setFailure(CredentialException rejection) {
+      failure = rejection;
       changes.release();
     }
 
@@ -100,6 +106,14 @@ final class WatchEndpoint implements Endpoint {
       while (!exchange.getMethod().equals("HEAD")) {
         if (!changes.tryAcquire(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS)) {
           sendText(":\n\n");
+        }
+        CredentialException rejection = failure;
+        if (rejection != null) {
+          sendText(
+              "event: error\ndata: "
+                  + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
+                  + "\n\n");
+          return;
         }
         // The state is read first, so that "connected" follows the changes of an outage.
         WatchState currentState = state;

@@ -1,7 +1,6 @@
 package org.quorate.node;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.SecureRandom;
@@ -17,10 +16,13 @@ import org.quorate.api.Invite;
 import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.transport.Authority;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
@@ -31,9 +33,12 @@ final class NodeIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeIncarnation.class);
   private static final long ADDRESS_POLL_MILLIS = 2_000;
   private static final Duration FINAL_SYNC_TIMEOUT = Duration.ofSeconds(2);
-  private static final int BATCHES_PER_ROUND_TRIP = 32;
-  private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(8);
+  private static final int BATCHES_PER_ROUND_TRIP = 16;
+  private static final Duration MAX_BATCHING_INTERVAL = Duration.ofMillis(16);
   private static final long BATCHING_UPDATE_MILLIS = 2_000;
+
+  /** With fewer messages between two updates, few would share a batch. */
+  private static final int MIN_BUSY_MESSAGE_COUNT = 100;
 
   private final NodeRuntime runtime;
   private final OpenedStore store;
@@ -44,6 +49,7 @@ final class NodeIncarnation {
   private final NodeStateMachine stateMachine;
   private volatile Peer peer;
   private boolean isStopped;
+  private int recentMessageCount;
   private final RejectionLog rejections;
 
   private NodeIncarnation(
@@ -57,7 +63,7 @@ final class NodeIncarnation {
     this.leaveHandler = leaveHandler;
     rejections = new RejectionLog(runtime.getLoop());
     this.statusExtension = statusExtension;
-    endpoint = runtime.openEndpoint(config, ByteString.copyFrom(invite.getSecret()));
+    endpoint = runtime.openEndpoint(config, invite);
     store = runtime.openStore(invite, config.storeOptions);
     hostAddresses = new HostAddresses(config, endpoint.getLocalPeer());
     peer = hostAddresses.createPolicy(hostAddresses.listLocalAddresses()).configured();
@@ -71,9 +77,11 @@ final class NodeIncarnation {
     NodeSettings settings =
         new NodeSettings(
             peer,
+            invite.getNetworkId(),
             invite.getGenesis(),
             new BootstrapAddresses(invite.getBootstrapAddresses()),
-            store.isAuthentic());
+            store.isAuthentic(),
+            new Authority(invite)::isAuthentic);
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     stateMachine =
@@ -172,12 +180,24 @@ final class NodeIncarnation {
 
   /** Batches events only for a time that is negligible against the network's round trip. */
   private void adaptBatching() {
+    if (recentMessageCount >= MIN_BUSY_MESSAGE_COUNT) {
+      stateMachine.sampleRoundTrip();
+    }
+    recentMessageCount = 0;
     Duration roundTrip = Duration.ofMillis(stateMachine.getRoundTripMillis());
     runtime
         .getLoop()
         .setBatchingInterval(
             Comparators.min(roundTrip.dividedBy(BATCHES_PER_ROUND_TRIP), MAX_BATCHING_INTERVAL));
     runtime.getLoop().schedule(BATCHING_UPDATE_MILLIS, this::adaptBatching);
+  }
+
+  /** Throws once the node's own credential has ended, which stops the node for good. */
+  private void checkOwnCredential() {
+    CredentialRejection.Cause cause = stateMachine.getOwnRejection();
+    if (cause != null) {
+      throw Credentials.createError(endpoint.getLocalPrincipal(), cause);
+    }
   }
 
   private void pollAddresses() {
@@ -198,9 +218,15 @@ final class NodeIncarnation {
   }
 
   private void dispatchMessage(Peer sender, Message message) {
-    if (message.hasStatusRequest()
-        || (message.hasLeaveRequest()
-            && leaveHandler.test(message.getLeaveRequest().getSecret()))) {
+    if ((message.hasStatusRequest() || message.hasLeaveRequest())
+        && !stateMachine.admitCredential(sender, message)) {
+      return;
+    }
+    recentMessageCount++;
+    if (!sender.principal().isMember()
+        && (message.hasStatusRequest()
+            || (message.hasLeaveRequest()
+                && leaveHandler.test(message.getLeaveRequest().getSecret())))) {
       // The state machine's own answer would lack the warnings about the disk and about restarts.
       Message.Builder reply = Message.newBuilder().setRequestId(message.getRequestId());
       endpoint.send(sender, reply.setStatusReply(buildStatus()).build());
@@ -213,6 +239,7 @@ final class NodeIncarnation {
     }
     try {
       stateMachine.handleMessage(sender, message);
+      checkOwnCredential();
     } catch (IllegalArgumentException exception) {
       runtime.getCounters().increment("malformed_messages");
       rejections.reportRejection(sender, message, exception);

@@ -29,6 +29,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.UdpEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,23 +78,23 @@ final class NodeRuntime implements Closeable {
   }
 
   /** Binds the listen address with the directory's identity, which is generated if it is absent. */
-  UdpEndpoint openEndpoint(NodeConfig config, ByteString networkSecret) throws IOException {
-    Identity identity = loadIdentity();
+  UdpEndpoint openEndpoint(NodeConfig config, Invite invite) throws IOException {
+    Membership membership = new Membership(invite, loadIdentity(), /* isNode= */ true);
     int port = config.listenAddress.getPort();
     if (port != 0) {
-      return bindPort(config, port, identity, networkSecret);
+      return bindPort(config, port, membership);
     }
     // The invites and route caches that name this node stay valid if it keeps its port.
     String portText = directory.readText(TextFile.PORT);
     Integer previousPort = portText == null ? null : Ints.tryParse(portText);
     if (previousPort != null && previousPort > 0 && previousPort <= 0xffff) {
       try {
-        return bindPort(config, previousPort, identity, networkSecret);
+        return bindPort(config, previousPort, membership);
       } catch (BindException exception) {
         LOGGER.info("Selecting a new port: {}", exception.getMessage());
       }
     }
-    UdpEndpoint endpoint = bindPort(config, 0, identity, networkSecret);
+    UdpEndpoint endpoint = bindPort(config, 0, membership);
     directory.writeText(
         TextFile.PORT, Integer.toString(endpoint.getLocalPeer().address().getPort()));
     return endpoint;
@@ -176,11 +177,11 @@ final class NodeRuntime implements Closeable {
     loop.close();
   }
 
-  private UdpEndpoint bindPort(NodeConfig config, int port, Identity identity, ByteString secret)
+  private UdpEndpoint bindPort(NodeConfig config, int port, Membership membership)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(config.listenAddress.getAddress(), port);
     UdpEndpoint endpoint =
-        UdpEndpoint.open(loop, address, identity, secret, counters, config.transportOptions);
+        UdpEndpoint.open(loop, address, membership, counters, config.transportOptions);
     resources.register(endpoint::close);
     endpoint.setNetworkConditions(config.networkConditions);
     return endpoint;

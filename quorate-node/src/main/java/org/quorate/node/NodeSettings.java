@@ -1,14 +1,22 @@
 package org.quorate.node;
 
+import java.util.function.Predicate;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.wire.Genesis;
+import org.quorate.protocol.wire.Revocation;
 
 /**
  * What a node's state machine needs besides its environment and store.
  *
  * @param self this node's key and advertised address
  * @param storeAuthentic false if the store was copied or restored (R7)
+ * @param revocationVerifier checks the signature of a revocation
  */
 public record NodeSettings(
-    Peer self, Genesis genesis, BootstrapPeers bootstrapPeers, boolean storeAuthentic) {}
+    Peer self,
+    String networkId,
+    Genesis genesis,
+    BootstrapPeers bootstrapPeers,
+    boolean storeAuthentic,
+    Predicate<Revocation> revocationVerifier) {}

@@ -1,13 +1,23 @@
 package org.quorate.node;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.decision.DelegationService;
 import org.quorate.node.dht.AddressPolicy;
 import org.quorate.node.dht.Dht;
-import org.quorate.node.owner.LoadShedder;
+import org.quorate.node.dispatch.AccessPolicy;
+import org.quorate.node.dispatch.AdmissionService;
+import org.quorate.node.dispatch.LoadShedder;
+import org.quorate.node.dispatch.MessageDispatcher;
+import org.quorate.node.dispatch.TimestampFilter;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.owner.RecordOwner;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.owner.TimestampFilter;
+import org.quorate.node.record.RecordOwner;
+import org.quorate.node.revocation.CredentialGate;
+import org.quorate.node.revocation.RevocationGossip;
+import org.quorate.node.revocation.RevocationTable;
 import org.quorate.node.shard.AddressBook;
 import org.quorate.node.shard.Availability;
 import org.quorate.node.shard.BackgroundBudget;
@@ -16,19 +26,20 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.ShardManager;
-import org.quorate.node.shard.StartLineage;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoreDamage;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.PeerContext;
-import org.quorate.protocol.coordinator.Requester;
 import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
@@ -47,6 +58,9 @@ public final class NodeStateMachine implements MessageHandler {
   private final Dht dht;
   private final ShardManager shards;
   private final RecordOwner owner;
+  private final AccessPolicy access;
+  private final CredentialGate credentialGate;
+  private final RevocationGossip revocationGossip;
   private final MessageDispatcher dispatcher;
   private final long startMillis;
   private boolean isStarted;
@@ -56,7 +70,10 @@ public final class NodeStateMachine implements MessageHandler {
     this.environment = environment;
     startMillis = environment.getMonotonicMillis();
     LoadShedder shedder = new LoadShedder(environment);
-    addresses = new AddressBook(environment.network(), settings.self());
+    NetworkClock clock = new NetworkClock(environment.scheduler());
+    RevocationTable revocations = new RevocationTable(storage, settings.revocationVerifier());
+    credentialGate = new CredentialGate(environment, clock, revocations);
+    addresses = new AddressBook(credentialGate, settings.self());
     Environment forwarding =
         new Environment(
             environment.scheduler(),
@@ -71,7 +88,6 @@ public final class NodeStateMachine implements MessageHandler {
         new StartLineage(
             store, environment.createId(), !damage.hasLostVotes() && settings.storeAuthentic());
     routes = new RouteCache();
-    NetworkClock clock = new NetworkClock(environment.scheduler());
     dht =
         new Dht(
             environment,
@@ -92,7 +108,11 @@ public final class NodeStateMachine implements MessageHandler {
         new TimestampFilter(
             peer,
             store,
-            Math.max(readMarks.getBoundAtStart(), rows.getPinnedRows().getHighestRecordTimestamp()),
+            () ->
+                Longs.max(
+                    readMarks.getBoundAtStart(),
+                    readMarks.getHighestMark(),
+                    rows.getPinnedRows().getHighestRecordTimestamp()),
             dht::refreshHorizon);
     Availability availability = new Availability(store, environment.scheduler());
     dht.setAddressListener(
@@ -115,14 +135,24 @@ public final class NodeStateMachine implements MessageHandler {
                 availability,
                 addresses,
                 new BackgroundBudget(environment.scheduler(), environment.load())));
-    owner =
-        new RecordOwner(
-            new OwnerContext(
-                peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this)));
+    OwnerContext ownerContext =
+        new OwnerContext(peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this));
+    owner = new RecordOwner(ownerContext);
+    access =
+        new AccessPolicy(peer, rows, settings.networkId(), settings.genesis().getRetentionMillis());
     dispatcher = new MessageDispatcher(timestamps, shedder, requester);
+    dispatcher.addHandlers(new AdmissionService(peer, roles, shedder).getHandlers());
     dispatcher.addHandlers(owner.getHandlers());
+    dispatcher.addHandlers(
+        ImmutableMap.of(
+            Message.BodyCase.DELEGATION_REQUEST,
+            new DelegationService(ownerContext, settings.networkId())::handleRequest));
     dispatcher.addHandlers(shards.getHandlers());
     dispatcher.addHandlers(dht.getHandlers());
+    revocationGossip =
+        new RevocationGossip(
+            peer, settings.self().publicKey(), revocations, dht::listPeersByDistance);
+    dispatcher.addHandlers(revocationGossip.getHandlers());
   }
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
@@ -147,6 +177,7 @@ public final class NodeStateMachine implements MessageHandler {
           dht.start();
           owner.start();
           shards.start();
+          revocationGossip.start();
         });
   }
 
@@ -170,6 +201,8 @@ public final class NodeStateMachine implements MessageHandler {
     StatusReply.Builder status =
         StatusReply.newBuilder()
             .setNode(dht.getSelf())
+            .setSubject(credentialGate.getLocalPrincipal().subject())
+            .setSecretNumber(credentialGate.getLocalPrincipal().secretNumber())
             .setRoutingEntryCount(dht.countRoutingEntries())
             .setCachedRouteCount(routes.countRoutes())
             .setLockCount(owner.countLocks())
@@ -189,6 +222,9 @@ public final class NodeStateMachine implements MessageHandler {
    */
   @Override
   public void handleMessage(Peer sender, Message message) {
+    if (!admitCredential(sender, message) || !access.admitMessage(sender, message)) {
+      return;
+    }
     addresses.confirmAddress(sender);
     if (message.hasHeartbeat()) {
       dht.observeCoOwner(sender);
@@ -207,6 +243,18 @@ public final class NodeStateMachine implements MessageHandler {
     }
   }
 
+  /**
+   * Returns whether the credential of {@code sender} is valid now, and otherwise tells it why not.
+   */
+  public boolean admitCredential(Peer sender, Message message) {
+    return credentialGate.admitMessage(sender, message);
+  }
+
+  /** See {@link CredentialGate#getOwnRejection}. */
+  public CredentialRejection.@Nullable Cause getOwnRejection() {
+    return credentialGate.getOwnRejection();
+  }
+
   /** Returns whether this node is an active owner, and waits for no role of an earlier start. */
   public boolean isRepaired() {
     return !roles.getRoles().isEmpty() && roles.getRoles().stream().allMatch(Role::holdsState);
@@ -220,6 +268,11 @@ public final class NodeStateMachine implements MessageHandler {
   /** Returns the recent round trip to other nodes; 0 if none has answered yet. */
   public long getRoundTripMillis() {
     return dht.getRecentRoundTripMillis();
+  }
+
+  /** See {@link Dht#sampleRoundTrip}. */
+  public void sampleRoundTrip() {
+    dht.sampleRoundTrip();
   }
 
   private boolean ownsPosition(long position) {

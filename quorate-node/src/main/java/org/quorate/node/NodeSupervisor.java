@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
 import org.quorate.node.shard.DrainMode;
 import org.quorate.node.storage.DamagedFileException;
@@ -241,6 +242,13 @@ final class NodeSupervisor {
           backoffMillis = MIN_BACKOFF_MILLIS;
         }
         while (failure != null) {
+          if (failure instanceof CredentialException) {
+            LOGGER.error("Node {} stops: {}", getPeer(), failure.getMessage());
+            failureWarning = "The node has stopped: " + failure.getMessage() + ".";
+            retirement.completeExceptionally(failure);
+            stopRequested.countDown();
+            break;
+          }
           LOGGER.error("Node {} failed and restarts in {} ms", getPeer(), backoffMillis, failure);
           failureWarning = "The node was restarted after a failure: " + failure + ".";
           if (Uninterruptibles.awaitUninterruptibly(

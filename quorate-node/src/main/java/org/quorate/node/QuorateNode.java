@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -104,9 +103,7 @@ public final class QuorateNode implements AutoCloseable {
           "data directory %s already belongs to a network; use an empty directory",
           directory.getPath());
       HostAddresses host =
-          new HostAddresses(
-              config,
-              runtime.openEndpoint(config, ByteString.copyFrom(invite.getSecret())).getLocalPeer());
+          new HostAddresses(config, runtime.openEndpoint(config, invite).getLocalPeer());
       Peer self = host.createPolicy(host.listLocalAddresses()).configured();
       List<String> addresses =
           config.advertiseAddresses.isEmpty()
@@ -156,6 +153,10 @@ public final class QuorateNode implements AutoCloseable {
           "the creation of a network in %s was interrupted; run init again, or use an empty directory",
           directory.getPath());
       invite = selectInvite(directory, config.invite);
+      checkArgument(
+          !invite.getPrincipal().isMember(),
+          "the invite of %s cannot run a node; issue one with `quorate credential create --node`",
+          invite.getPrincipal().describeHolder());
       supervisor = new NodeSupervisor(directory, config, invite);
     } catch (IOException | RuntimeException | Error exception) {
       directory.close();
@@ -207,7 +208,7 @@ public final class QuorateNode implements AutoCloseable {
     return supervisor.createControlFile().boundPeer().address().getPort();
   }
 
-  /** Returns the network's invite, with this node's address first. It contains the secret. */
+  /** Returns the invite that this node runs with, with this node's address first. It is secret. */
   public Invite getInvite() {
     return addBootstrapAddresses(invite, supervisor.formatInviteAddresses());
   }
@@ -299,7 +300,9 @@ public final class QuorateNode implements AutoCloseable {
 
   /**
    * Returns a future that completes once this node has left, by {@link #leave} or by {@code quorate
-   * leave}, and fails if it is closed first. Its callbacks must not block.
+   * leave}, and fails if it is closed first. It fails with a {@link
+   * org.quorate.api.CredentialException} if the node stops because its credential has ended. Its
+   * callbacks must not block.
    */
   public CompletableFuture<Void> getRetirement() {
     return supervisor.getRetirement().thenApply(unused -> unused);
@@ -383,7 +386,19 @@ public final class QuorateNode implements AutoCloseable {
               directory.getPath(),
               storedInvite.getGeneration());
     }
-    return storedInvite.withBootstrapAddresses(configuredInvite.getBootstrapAddresses());
+    return selectCredential(storedInvite, configuredInvite)
+        .withGeneration(storedInvite.getGeneration())
+        .withBootstrapAddresses(configuredInvite.getBootstrapAddresses());
+  }
+
+  /** Prefers {@code configured}, unless that would make the node trust a replaced secret again. */
+  private static Invite selectCredential(Invite stored, Invite configured) {
+    if (configured.getPrincipal().secretNumber() >= stored.getPrincipal().secretNumber()) {
+      return configured;
+    }
+    LoggerFactory.getLogger(QuorateNode.class)
+        .warn("The given invite was replaced, so the node keeps the one in its data directory.");
+    return stored;
   }
 
   private static Invite addBootstrapAddresses(Invite invite, List<String> firstAddresses) {

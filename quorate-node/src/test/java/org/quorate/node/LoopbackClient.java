@@ -2,7 +2,6 @@ package org.quorate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -15,16 +14,16 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.protocol.wire.StatusRequest;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
-import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.UdpEndpoint;
 
 /** A blocking client for tests of real nodes. */
@@ -38,8 +37,7 @@ final class LoopbackClient implements AutoCloseable {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress("127.0.0.1", 0);
     UdpEndpoint endpoint =
-        UdpEndpoint.open(
-            loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
+        UdpEndpoint.open(loop, address, Membership.createClient(invite), counters);
     Environment environment = new Environment(loop, endpoint, new SecureRandom(), counters);
     List<Peer> peers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
     session = loop.submit(() -> new ClientSession(environment, peers)).join();

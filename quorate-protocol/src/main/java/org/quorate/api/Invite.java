@@ -14,12 +14,14 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.InviteData;
 
 /**
- * Everything needed to join a network: its ID, its secret, its genesis parameters and some
- * bootstrap addresses. Immutable. Error messages and {@link #toString} never contain the secret.
+ * Everything needed to join a network: its ID, its genesis parameters, some bootstrap addresses,
+ * and either the network's secret (a <em>full</em> invite) or the credential of a member or a node.
+ * Immutable. Error messages and {@link #toString} never contain the secret.
  */
 public final class Invite {
   /** The longest text that {@link #parse} accepts, whitespace included. */
@@ -46,6 +48,7 @@ public final class Invite {
   private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange('!', '~');
 
   private final InviteData data;
+  private final Principal principal;
 
   private Invite(InviteData data) {
     checkArgument(
@@ -53,11 +56,20 @@ public final class Invite {
         "invite has format version %s; this release reads versions 1 to %s",
         data.getFormatVersion(),
         FORMAT_VERSION);
-    checkArgument(
-        data.getSecret().size() == SECRET_BYTES,
-        "invite secret has %s bytes; expected %s",
-        data.getSecret().size(),
-        SECRET_BYTES);
+    principal =
+        data.hasCredential()
+            ? Credentials.decodeClaims(data.getCredential().getClaims())
+            : Principal.ADMINISTRATOR;
+    if (principal.kind() == Principal.Kind.ADMINISTRATOR) {
+      checkKeySize("secret", data.getSecret());
+    } else {
+      checkKeySize("private key", data.getPrivateKey());
+      checkKeySize("authority key", data.getAuthorityKey());
+    }
+    if (data.hasCredential()) {
+      checkKeySize("member secret", data.getMemberSecret());
+      checkKeySize("any-node key", data.getAnyNodeKey());
+    }
     checkGenesis(data.getGenesis());
     checkArgument(
         data.getBootstrapAddressesCount() <= MAX_BOOTSTRAP_ADDRESSES,
@@ -116,6 +128,28 @@ public final class Invite {
     }
   }
 
+  /** Returns the invite with the content {@code data}. Applications use {@link #parse}. */
+  public static Invite fromData(InviteData data) {
+    return new Invite(data);
+  }
+
+  /** Returns the content with its secrets, the derived ones too. It may change with any release. */
+  public InviteData getData() {
+    if (data.hasCredential()) {
+      return data;
+    }
+    byte[] secret = data.getSecret().toByteArray();
+    return data.toBuilder()
+        .setMemberSecret(ByteString.copyFrom(deriveKey(secret, "quorate member")))
+        .setAnyNodeKey(ByteString.copyFrom(deriveKey(secret, "quorate any node")))
+        .build();
+  }
+
+  /** Returns who holds this invite, and what it allows. */
+  public Principal getPrincipal() {
+    return principal;
+  }
+
   /** Returns the text form, one line that contains the secret. */
   public String encode() {
     String body = BASE64.encode(data.toByteArray());
@@ -146,7 +180,7 @@ public final class Invite {
 
   /** Returns the secret that keys all traffic of this generation. It does not reveal the invite. */
   public byte[] getSecret() {
-    byte[] memberSecret = deriveKey(data.getSecret().toByteArray(), "quorate member");
+    byte[] memberSecret = getData().getMemberSecret().toByteArray();
     return deriveKey(memberSecret, "quorate generation " + getGeneration());
   }
 
@@ -199,6 +233,15 @@ public final class Invite {
 
   private static String computeChecksum(String body) {
     return Hashing.crc32().hashString(body, StandardCharsets.UTF_8).toString();
+  }
+
+  private static void checkKeySize(String name, ByteString key) {
+    checkArgument(
+        key.size() == SECRET_BYTES,
+        "invite %s has %s bytes; expected %s",
+        name,
+        key.size(),
+        SECRET_BYTES);
   }
 
   private static void checkGenesis(Genesis genesis) {

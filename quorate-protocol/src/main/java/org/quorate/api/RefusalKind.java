@@ -15,7 +15,17 @@ public enum RefusalKind {
   /** The record does not have the version that the request expects. */
   VERSION_MISMATCH(RefusalReason.CONFLICT),
   /** More transactions wait for the record than it can commit within the timeout. */
-  CONTENDED(RefusalReason.CONFLICT);
+  CONTENDED(RefusalReason.CONFLICT),
+  /** A read, an expected version or a bound of an {@code add} lacks {@link Right#READ}. */
+  READ_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** A put or a delete lacks {@link Right#WRITE}. */
+  WRITE_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** An {@code append} lacks {@link Right#APPEND}. */
+  APPEND_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** A negative {@code add} lacks {@link Right#DEBIT}, or would have left a number below 0. */
+  DEBIT_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** A positive {@code add} lacks {@link Right#CREDIT}, or exceeds the transaction's debits. */
+  CREDIT_FORBIDDEN(RefusalReason.FORBIDDEN);
 
   private final RefusalReason reason;
 

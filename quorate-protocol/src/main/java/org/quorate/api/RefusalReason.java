@@ -11,5 +11,7 @@ public enum RefusalReason {
   /** The transaction ID was already aborted or refused, or is bound to another client. */
   ABORTED,
   /** The transaction function declined to commit. */
-  DECLINED
+  DECLINED,
+  /** The member's credential does not allow the transaction. */
+  FORBIDDEN
 }

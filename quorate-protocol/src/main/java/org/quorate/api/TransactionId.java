@@ -9,15 +9,21 @@ import java.util.Random;
 import java.util.UUID;
 import org.quorate.protocol.TransactionIdTag;
 
-/** Identifies a transaction across retries: a UUIDv7 in network time. */
+/**
+ * Identifies a transaction across retries: a UUIDv7 in network time. An ID that a member has
+ * created is a UUIDv8 with the same layout, and no one else can commit it.
+ */
 public record TransactionId(UUID uuid) {
   /**
    * Wraps a UUID.
    *
-   * @throws IllegalArgumentException if {@code uuid} is not of version 7
+   * @throws IllegalArgumentException if {@code uuid} is not of version 7 or 8
    */
   public TransactionId {
-    checkArgument(uuid.version() == 7, "transaction ID must be a version 7 UUID, got %s", uuid);
+    checkArgument(
+        uuid.version() == 7 || uuid.version() == TransactionIdTag.MEMBER_VERSION,
+        "transaction ID must be a version 7 UUID, got %s",
+        uuid);
   }
 
   /**
@@ -26,6 +32,11 @@ public record TransactionId(UUID uuid) {
    */
   public static TransactionId create(long epochMillis, Random random) {
     return new TransactionId(TransactionIdTag.OFFLINE.drawUuid(epochMillis, random));
+  }
+
+  /** Returns whether a client with a member's credential created this ID. */
+  public boolean belongsToMember() {
+    return uuid.version() == TransactionIdTag.MEMBER_VERSION;
   }
 
   /** Returns the time in this ID, in milliseconds since 1970. */

@@ -52,7 +52,7 @@ public sealed interface TransactionResult {
       return switch (reason) {
         case UNAVAILABLE, ABORTED -> true;
         case CONFLICT -> kind != RefusalKind.VERSION_MISMATCH;
-        case GUARD, DECLINED -> false;
+        case GUARD, DECLINED, FORBIDDEN -> false;
       };
     }
   }

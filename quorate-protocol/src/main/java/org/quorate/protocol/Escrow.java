@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
@@ -90,27 +91,42 @@ public final class Escrow {
   }
 
   /** Returns the newest base among {@code grants}, which is not empty. */
-  public static Vote.Base findNewestBase(List<Vote> grants) {
+  private static Vote.Base findNewestBase(List<Vote> grants) {
     return Collections.max(grants, Comparator.comparingLong(vote -> vote.getBase().getVersion()))
         .getBase();
   }
 
-  /** Returns whether {@code vote} lets its attempt commit as requested, with no confirmation. */
-  public static boolean permitsFirstProposal(Vote vote) {
+  /** Returns whether {@code vote} lets its attempt commit at {@code offeredTimestamp}. */
+  public static boolean permitsTimestamp(Vote vote, long offeredTimestamp) {
     return vote.getKind() == Vote.Kind.ACKNOWLEDGED
-        || (vote.getKind() == Vote.Kind.GRANTED
-            && vote.getMinTimestamp() == 0
-            && !vote.getContended());
+        || (vote.getKind() == Vote.Kind.GRANTED && vote.getMinTimestamp() <= offeredTimestamp);
+  }
+
+  /**
+   * Returns the version that an update directly follows, given a quorum of {@code grants} that
+   * permit its timestamp, or null if they report other updates.
+   */
+  public static @Nullable Long findBaseVersion(List<Vote> grants) {
+    Vote.Base base = findNewestBase(grants);
+    return mergeClaims(grants, base).isEmpty() ? base.getVersion() : null;
   }
 
   /**
    * Returns whether the guards hold for {@code own} and the claims that a quorum of {@code grants}
-   * reports. A claim that several owners report counts once; sums are added up, which is safe.
+   * reports. If those permit the commit timestamp, they report every update that commits below it:
+   * an owner in both quorums that granted such an update second would not have permitted it.
    */
   public static boolean permitsGrants(List<Vote> grants, Claim own, Predicate<Claim> isIncluded) {
     Vote.Base base = findNewestBase(grants);
-    List<Claim> claims = new ArrayList<>();
+    List<Claim> claims = mergeClaims(grants, base);
+    claims.removeIf(isIncluded.negate());
     claims.add(own);
+    return permitsClaims(base, claims);
+  }
+
+  /** A claim that several owners report counts once; sums are added up, which is safe. */
+  private static List<Claim> mergeClaims(List<Vote> grants, Vote.Base base) {
+    List<Claim> claims = new ArrayList<>();
     Map<Long, Claim> claimsByAttempt = new HashMap<>();
     for (Vote grant : grants) {
       for (Claim claim : grant.getClaimsList()) {
@@ -127,7 +143,6 @@ public final class Escrow {
         claims.add(claim);
       }
     }
-    claims.subList(1, claims.size()).removeIf(isIncluded.negate());
-    return permitsClaims(base, claims);
+    return claims;
   }
 }

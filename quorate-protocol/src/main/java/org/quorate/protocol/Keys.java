@@ -5,6 +5,7 @@ import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 
 /**
@@ -78,7 +79,10 @@ public final class Keys {
 
   /** Returns the key of the receipt of {@code transactionId}. */
   public static ByteString getReceiptKey(ByteString transactionId) {
-    return ByteString.copyFrom(new byte[] {RECEIPT_MARKER}).concat(transactionId);
+    byte[] key = new byte[1 + transactionId.size()];
+    key[0] = RECEIPT_MARKER;
+    transactionId.copyTo(key, 1);
+    return UnsafeByteOperations.unsafeWrap(key);
   }
 
   /** Returns whether {@code key} names a receipt. */
@@ -86,9 +90,19 @@ public final class Keys {
     return key.size() == 1 + TRANSACTION_ID_BYTES && key.byteAt(0) == RECEIPT_MARKER;
   }
 
+  /** Returns whether {@code key} names the receipt of {@code transactionId}. */
+  public static boolean isReceiptOf(ByteString key, ByteString transactionId) {
+    return isReceiptKey(key) && key.substring(1).equals(transactionId);
+  }
+
+  /** Returns whether a member has created {@code transactionId}. */
+  public static boolean isMemberId(ByteString transactionId) {
+    return (transactionId.byteAt(6) >> 4 & 0xf) == TransactionIdTag.MEMBER_VERSION;
+  }
+
   /** Returns the transaction ID in {@code receiptKey}. */
   public static ByteString getTransactionId(ByteString receiptKey) {
-    return ByteString.copyFrom(receiptKey.substring(1).toByteArray());
+    return UnsafeByteOperations.unsafeWrap(receiptKey.substring(1).toByteArray());
   }
 
   /** Returns the network time at which {@code transactionId} was created. */

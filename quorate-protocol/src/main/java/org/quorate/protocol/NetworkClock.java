@@ -17,7 +17,7 @@ import org.quorate.protocol.runtime.Scheduler;
  * <p>If most clocks were ahead and are corrected, network time falls below watermarks and
  * timestamps, which never do. Two bounds, which peers exchange, keep transactions going then: the
  * <em>ID floor</em> is above every first watermark, and the <em>horizon</em> is the most advanced
- * time that owners have had.
+ * time that owners have had. A third, the <em>timestamp bound</em>, covers the timestamps in use.
  */
 public final class NetworkClock {
   private static final int MAX_SAMPLE_COUNT = 15;
@@ -35,11 +35,13 @@ public final class NetworkClock {
   private long wallOffsetMillis;
   private long idFloorOffsetMillis;
   private long horizonOffsetMillis;
+  private long timestampBoundOffsetMillis;
 
   /** Creates a clock that follows the wall clock until it has a sample. */
   public NetworkClock(Scheduler scheduler) {
     this.scheduler = scheduler;
     idFloorOffsetMillis = -scheduler.getMonotonicMillis() / 2;
+    timestampBoundOffsetMillis = idFloorOffsetMillis;
     horizonOffsetMillis = -scheduler.getMonotonicMillis();
   }
 
@@ -122,6 +124,19 @@ public final class NetworkClock {
   /** Makes the horizon at least {@code millis}. */
   public void raiseHorizon(long millis) {
     horizonOffsetMillis += computeRise(getHorizonMillis(), millis);
+  }
+
+  /**
+   * Returns the timestamp bound. It advances at half speed, so that commits can follow the highest
+   * timestamp in use, and network time still overtakes it.
+   */
+  public long getTimestampBoundMillis() {
+    return scheduler.getMonotonicMillis() / 2 + timestampBoundOffsetMillis;
+  }
+
+  /** Makes the timestamp bound at least {@code millis}. */
+  public void raiseTimestampBound(long millis) {
+    timestampBoundOffsetMillis += computeRise(getTimestampBoundMillis(), millis);
   }
 
   private void updateMedian() {

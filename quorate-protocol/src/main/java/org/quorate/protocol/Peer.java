@@ -18,19 +18,25 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.NodeAddress;
+import org.quorate.api.Principal;
 
 /**
  * A public key and a UDP address. Encoded as 32 key bytes, a 4 or 16 byte IP and a 2 byte port.
  *
  * @param ipv6Address a second address for clients without IPv4, or null. It is encoded after an
  *     IPv4 {@code address}, and {@link #equals} ignores it.
+ * @param principal what the transport authenticated, for the sender of a received message, and
+ *     otherwise {@link Principal#ANONYMOUS}. It is not encoded, and {@link #equals} ignores it.
  */
 public record Peer(
-    ByteString publicKey, InetSocketAddress address, @Nullable InetSocketAddress ipv6Address) {
+    ByteString publicKey,
+    InetSocketAddress address,
+    @Nullable InetSocketAddress ipv6Address,
+    Principal principal) {
   /** The length of a public key. */
   public static final int KEY_BYTES = 32;
 
-  /** Addresses whichever member listens at an address, such as one from an invite. */
+  /** Addresses whichever node listens at an address, such as one from an invite. */
   public static final ByteString UNKNOWN_KEY = ByteString.copyFrom(new byte[KEY_BYTES]);
 
   private static final int ID_BYTES = 16;
@@ -41,6 +47,17 @@ public record Peer(
   /** Creates a peer with one address. */
   public Peer(ByteString publicKey, InetSocketAddress address) {
     this(publicKey, address, null);
+  }
+
+  /** Creates a peer that is not authenticated. */
+  public Peer(
+      ByteString publicKey, InetSocketAddress address, @Nullable InetSocketAddress ipv6Address) {
+    this(publicKey, address, ipv6Address, Principal.ANONYMOUS);
+  }
+
+  /** Returns this peer, authenticated as {@code authenticated}. */
+  public Peer withPrincipal(Principal authenticated) {
+    return new Peer(publicKey, address, ipv6Address, authenticated);
   }
 
   /**

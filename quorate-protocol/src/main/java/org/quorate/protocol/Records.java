@@ -1,8 +1,10 @@
 package org.quorate.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ComparisonChain;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,19 +19,23 @@ import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /** How changes turn one version of a record into the next. */
 public final class Records {
   /** The decision that an attempt never commits. */
-  public static final Decision ABANDON = Decision.getDefaultInstance();
+  public static final Decision ABANDON = Decision.newBuilder().setAbandon(true).build();
 
   /** Timestamps from peers are below this, so that sums of them cannot overflow. */
   public static final long TIMESTAMP_LIMIT = 1L << 62;
 
   /** No commit follows a version above this. Only a store of release 0.1.0 can hold one. */
   private static final long MAX_WRITABLE_VERSION = Limits.MAX_IMPORTED_VERSION + (1L << 61);
+
+  /** The most keys of an attempt: its records, its receipt and, for a delegate, the member's. */
+  public static final int MAX_KEY_COUNT = Limits.MAX_RECORD_COUNT + 2;
 
   /** A read lock is stored behind at most this many exclusive locks; later requests queue. */
   public static final int MAX_PREDECESSOR_COUNT = 3;
@@ -59,7 +65,18 @@ public final class Records {
 
   /** Returns whether {@code decision} is COMMIT. */
   public static boolean isCommit(Decision decision) {
-    return decision.getCommitTimestamp() != 0;
+    return decision.hasCommitTimestamp();
+  }
+
+  /**
+   * Checks a decision from a peer.
+   *
+   * @throws IllegalArgumentException if {@code decision} is neither COMMIT nor ABANDON
+   */
+  public static void checkDecision(Decision decision) {
+    checkArgument(
+        decision.getCommitTimestamp() > 0 || decision.equals(ABANDON),
+        "decision must be COMMIT at a positive timestamp or ABANDON");
   }
 
   /** Returns the value of {@code record} as a decimal integer, 0 if absent, or null if neither. */
@@ -87,12 +104,19 @@ public final class Records {
     return version < 0 || version > MAX_WRITABLE_VERSION;
   }
 
-  /** Returns the version that follows {@code record} when {@code lock} commits. */
+  /**
+   * Returns the version that follows {@code record} when {@code lock} commits. Only a dishonest
+   * coordinator commits an update that is impossible, and that keeps the value.
+   */
   public static Record applyLock(Record record, Lock lock, long commitTimestamp) {
     Record.Builder next =
         record.toBuilder().setVersion(record.getVersion() + 1).setTimestamp(commitTimestamp);
     if (!lock.getChange().hasReplace()) {
-      return next.clearWriter().setValue(computeUpdatedValue(record, lock.getChange())).build();
+      next.clearWriter();
+      return (canUpdate(record, lock.getChange())
+              ? next.setValue(computeUpdatedValue(record, lock.getChange()))
+              : next)
+          .build();
     }
     checkState(
         canReplace(record, lock.getChange()),
@@ -107,6 +131,28 @@ public final class Records {
       next.clearValue();
     }
     return next.build();
+  }
+
+  private static boolean canUpdate(Record record, Change change) {
+    Change.Add unbounded = change.getAdd().toBuilder().clearMin().clearMax().build();
+    return Escrow.permitsChange(
+        record, change.hasAdd() ? Change.newBuilder().setAdd(unbounded).build() : change);
+  }
+
+  /**
+   * Returns whether {@code record} replaces {@code other} in a merge. The order is total, so owners
+   * converge even if a dishonest coordinator has given one version several values.
+   */
+  public static boolean isNewer(Record record, Record other) {
+    return ComparisonChain.start()
+            .compare(record.getVersion(), other.getVersion())
+            .compare(record.getTimestamp(), other.getTimestamp())
+            .compare(record.getWriter(), other.getWriter())
+            .compareFalseFirst(record.hasValue(), other.hasValue())
+            .compare(
+                record.getValue(), other.getValue(), ByteString.unsignedLexicographicalComparator())
+            .result()
+        > 0;
   }
 
   /** Applies, in commit order and once each, the {@code updates} that {@code base} lacks. */
@@ -137,6 +183,11 @@ public final class Records {
         && lock.getCommitTimestamp() == 0;
   }
 
+  /** Returns the timestamp at which {@code request} offers to commit. */
+  public static long getOfferedTimestamp(LockRequest request) {
+    return Math.max(request.getTimestamp(), request.getCommitTimestamp());
+  }
+
   /** Returns whether {@code change} determines the next version without the previous one. */
   public static boolean isSelfContained(Change change) {
     return change.getReplace().hasValue() || change.getReplace().getDelete();
@@ -156,7 +207,8 @@ public final class Records {
         Lock.newBuilder()
             .setTransactionId(lock.getTransactionId())
             .setAttemptId(lock.getAttemptId())
-            .setCommitTimestamp(lock.getCommitTimestamp());
+            .setCommitTimestamp(lock.getCommitTimestamp())
+            .setUnconditional(lock.getUnconditional());
     if (lock.hasChange()
         && LargeValues.getValue(lock.getChange()).size() <= LargeValues.MAX_INLINE_BYTES) {
       description.setChange(lock.getChange());

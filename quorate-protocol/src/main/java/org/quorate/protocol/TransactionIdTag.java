@@ -2,55 +2,75 @@ package org.quorate.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Random;
 import java.util.UUID;
+import org.quorate.api.Principal;
 
 /**
  * The last 24 bits of a transaction ID: a hash of its other bits and of where the ID may commit.
  * That leaves 50 random bits for each millisecond. An ID from another source matches a tag with a
- * probability of 2^-24.
+ * probability of 2^-24. A member's tag also covers its subject, has 32 bits, and is checked by the
+ * owners.
  */
 public final class TransactionIdTag {
   /** The tag of an ID that was created without an invite. */
-  public static final TransactionIdTag OFFLINE = new TransactionIdTag("offline");
+  public static final TransactionIdTag OFFLINE =
+      new TransactionIdTag("offline", /* isMember= */ false);
 
-  private static final long TAG_MASK = 0xff_ffff;
+  /** The UUID version of a member's IDs. */
+  public static final int MEMBER_VERSION = 8;
 
+  private final String scope;
   private final long scopeHash;
+  private final int version;
+  private final long tagMask;
+  private final HashFunction hashFunction;
 
-  private TransactionIdTag(String scope) {
+  private TransactionIdTag(String scope, boolean isMember) {
+    this.scope = scope;
     scopeHash = Hashing.sha256().hashString(scope, UTF_8).asLong();
+    version = isMember ? MEMBER_VERSION : 7;
+    tagMask = isMember ? 0xffff_ffffL : 0xff_ffffL;
+    hashFunction = isMember ? Hashing.sipHash24(scopeHash, 0) : Hashing.farmHashFingerprint64();
   }
 
   /** Returns the tag of an ID that only the client that created it may commit. */
   public static TransactionIdTag createBoundTag(String networkId) {
-    return new TransactionIdTag("bound " + networkId);
+    return new TransactionIdTag("bound " + networkId, /* isMember= */ false);
   }
 
   /** Returns the tag of an ID that every client of the network may commit. */
   public static TransactionIdTag createPortableTag(String networkId) {
-    return new TransactionIdTag("portable " + networkId);
+    return new TransactionIdTag("portable " + networkId, /* isMember= */ false);
   }
 
-  /** Returns a random UUIDv7 with this tag and the time {@code epochMillis}. */
+  /** Returns this tag, narrowed to the subject of {@code principal} if that is a member. */
+  public TransactionIdTag restrictTo(Principal principal) {
+    return principal.isMember()
+        ? new TransactionIdTag(scope + " member " + principal.subject(), /* isMember= */ true)
+        : this;
+  }
+
+  /** Returns a random UUID with this tag and the time {@code epochMillis}. */
   public UUID drawUuid(long epochMillis, Random random) {
     long bits = random.nextLong();
-    long high = epochMillis << 16 | 0x7000 | (bits & 0xfff);
+    long high = epochMillis << 16 | (long) version << 12 | (bits & 0xfff);
     return applyTag(high, bits >>> 2 | Long.MIN_VALUE);
   }
 
   /** Returns whether {@code uuid} has this tag. */
   public boolean matchesUuid(UUID uuid) {
-    return uuid.equals(applyTag(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits()));
+    return uuid.version() == version
+        && uuid.equals(applyTag(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits()));
   }
 
   private UUID applyTag(long high, long low) {
-    long untagged = low & ~TAG_MASK;
+    long untagged = low & ~tagMask;
     byte[] input =
         ByteBuffer.allocate(24).putLong(scopeHash).putLong(high).putLong(untagged).array();
-    long hash = Hashing.farmHashFingerprint64().hashBytes(input).asLong();
-    return new UUID(high, untagged | (hash & TAG_MASK));
+    return new UUID(high, untagged | (hashFunction.hashBytes(input).asLong() & tagMask));
   }
 }

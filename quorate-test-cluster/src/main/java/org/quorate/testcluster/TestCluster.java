@@ -105,9 +105,15 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Returns a new client, which {@link #close} closes. */
-  public synchronized QuorateClient connectClient(ClientOptions options) throws IOException {
+  public QuorateClient connectClient(ClientOptions options) throws IOException {
+    return connectClient(getInvite(), options);
+  }
+
+  /** Returns a new client of {@code invite}, such as a member's, which {@link #close} closes. */
+  public synchronized QuorateClient connectClient(Invite invite, ClientOptions options)
+      throws IOException {
     checkOpen();
-    QuorateClient client = QuorateClient.connect(getInvite(), options);
+    QuorateClient client = QuorateClient.connect(invite, options);
     clients.add(client);
     return client;
   }

@@ -21,6 +21,12 @@ final class BulkSender {
   /** After this long without a transfer, the window describes a path that may have changed. */
   private static final long IDLE_RESTART_MILLIS = 5_000;
 
+  /** A request of this size is repeated by its sender, like one that fits a datagram. */
+  private static final int MAX_REPEATED_BYTES = 4 * Frame.Chunk.DATA_BYTES;
+
+  /** R11: a slow receiver would otherwise get every such request, long after its call has ended. */
+  private static final long MAX_REPEATED_QUEUE_MILLIS = 3_000;
+
   private static final int TIMESTAMP_MASK = 0xffff;
 
   /** The state that the senders of one endpoint share. */
@@ -70,6 +76,9 @@ final class BulkSender {
     int remainingCount;
     boolean isBackground;
 
+    /** When the transfer is dropped, unless it has started. */
+    long expiryMillis = Long.MAX_VALUE;
+
     Transfer(BulkSender sender, int id, byte[] message) {
       this.sender = sender;
       this.id = id;
@@ -117,6 +126,10 @@ final class BulkSender {
   void addMessage(byte[] message, boolean isBackground) {
     for (Transfer transfer : transfers) {
       if (Arrays.equals(transfer.message, message)) {
+        if (message.length <= MAX_REPEATED_BYTES && !isBackground) {
+          transfer.expiryMillis = Math.max(transfer.expiryMillis, computeExpiryMillis());
+          repeatChunks(transfer);
+        }
         return;
       }
     }
@@ -138,10 +151,43 @@ final class BulkSender {
     }
     Transfer transfer = new Transfer(this, shared.nextTransferId++, message);
     transfer.isBackground = isBackground;
+    if (message.length <= MAX_REPEATED_BYTES && !isBackground) {
+      transfer.expiryMillis = computeExpiryMillis();
+    }
     transfers.add(transfer);
     shared.transfersById.put(transfer.id, transfer);
     addPendingBytes(message.length);
     shared.outbox.scheduleFlush(connection);
+  }
+
+  private long computeExpiryMillis() {
+    return shared.context.getNowMillis() + MAX_REPEATED_QUEUE_MILLIS;
+  }
+
+  private void dropExpiredTransfers(long nowMillis) {
+    for (int index = transfers.size() - 1; index >= 0; index--) {
+      if (transfers.get(index).expiryMillis < nowMillis) {
+        shared.context.counters().increment(TransportCounters.MESSAGES_UNDELIVERABLE);
+        removeTransfer(transfers.get(index));
+      }
+    }
+  }
+
+  private void removeTransfer(Transfer transfer) {
+    transfers.remove(transfer);
+    shared.transfersById.remove(transfer.id);
+    addPendingBytes(-transfer.message.length);
+  }
+
+  private void repeatChunks(Transfer transfer) {
+    long nowMillis = shared.context.getNowMillis();
+    for (int index : transfer.inFlight.stream().toArray()) {
+      if (shared.bandwidthLimit.getDelayMillis(nowMillis) == 0
+          && shared.outbox.sendFrameNow(
+              connection, transfer.createChunk(index, nowMillis), nowMillis)) {
+        shared.bandwidthLimit.consumeTokens(DatagramTransport.MAX_DATAGRAM_BYTES);
+      }
+    }
   }
 
   /** Detects losses, sends what the window and the rate limits allow, and sets the timer. */
@@ -151,6 +197,7 @@ final class BulkSender {
     if (nowMillis - progressMillis >= ABORT_TIMEOUT_MILLIS) {
       abortTransfers();
     }
+    dropExpiredTransfers(nowMillis);
     detectLosses(nowMillis);
     if (transfers.isEmpty()) {
       return;
@@ -191,9 +238,7 @@ final class BulkSender {
     window.setBackground(Iterables.all(transfers, other -> other.isBackground));
     window.recordAck(inFlightAcked, rttMillis, nowMillis);
     if (transfer.remainingCount == 0) {
-      transfers.remove(transfer);
-      shared.transfersById.remove(transfer.id);
-      addPendingBytes(-transfer.message.length);
+      removeTransfer(transfer);
     }
     shared.outbox.scheduleFlush(connection);
   }
@@ -263,6 +308,7 @@ final class BulkSender {
       }
       window.getPacer().consumeTokens(1);
       shared.bandwidthLimit.consumeTokens(DatagramTransport.MAX_DATAGRAM_BYTES);
+      transfer.expiryMillis = Long.MAX_VALUE;
       transfer.unsent.clear(index);
       transfer.inFlight.set(index);
       inFlightCount++;

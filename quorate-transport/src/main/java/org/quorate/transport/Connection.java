@@ -1,5 +1,6 @@
 package org.quorate.transport;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ final class Connection {
   private static final int MAX_REMOTE_SESSIONS = 4;
 
   final Peer remote;
-  final byte[] pairKey;
+  final Pairing pairing;
 
   /** Random; the low half is the connection ID, which only a receiver at the address learns. */
   final long sessionId;
@@ -36,7 +37,7 @@ final class Connection {
   /** Frames that wait for the next flush or for address validation. */
   final ArrayDeque<Frame> queuedFrames = new ArrayDeque<>(2);
 
-  /** Messages that are not delivered until the address is validated. */
+  /** Messages that are not delivered until the address is validated and the credential known. */
   final List<byte[]> heldMessages = new ArrayList<>();
 
   int queuedBytes;
@@ -57,21 +58,33 @@ final class Connection {
   private long remoteIdMillis = NEVER;
   private long validatedByRemoteMillis = NEVER;
   private int remoteId;
+  private Peer sender;
+  private @Nullable ByteString senderClaims;
 
   /** True unless an inbound datagram, whose source may be forged, created the connection. */
   private final boolean initiatedLocally;
 
   Connection(
       Peer remote,
-      byte[] pairKey,
+      Pairing pairing,
       long sessionId,
       boolean initiatedLocally,
       TokenBucket inboundLimit) {
     this.remote = remote;
-    this.pairKey = pairKey;
+    this.pairing = pairing;
+    sender = remote;
     this.sessionId = sessionId;
     this.initiatedLocally = initiatedLocally;
     this.inboundLimit = inboundLimit;
+  }
+
+  /** Returns the remote side with the principal of {@code claims}. */
+  Peer getSender(ByteString claims) {
+    if (!claims.equals(senderClaims)) {
+      senderClaims = claims;
+      sender = remote.withPrincipal(CredentialExchange.decodePrincipal(claims));
+    }
+    return sender;
   }
 
   int getLocalId() {
@@ -95,9 +108,10 @@ final class Connection {
     lastReceivedMillis = nowMillis;
     sendAllowanceBytes += (long) AMPLIFICATION_FACTOR * datagramBytes;
     validated |= !header.hasFlag(Header.LONG) && header.token() == getLocalId();
-    if (!header.hasFlag(Header.ANY_MEMBER | Header.FRESH_PORT)) {
+    if (!header.hasFlag(Header.ANY_NODE | Header.FRESH_PORT)) {
       remoteId = (int) header.sessionId();
       remoteIdMillis = nowMillis;
+      pairing.lastHeardMillis = nowMillis;
       validatedByRemoteMillis = header.hasFlag(Header.VALIDATED) ? nowMillis : NEVER;
     }
   }

@@ -12,8 +12,11 @@ import org.quorate.protocol.runtime.Timer;
 /** The connections of one endpoint, bounded by count and by idle time. */
 final class ConnectionTable {
   static final int MAX_CONNECTIONS = 8_192;
-  private static final long IDLE_TIMEOUT_MILLIS = 30_000;
-  private static final long SWEEP_INTERVAL_MILLIS = 10_000;
+
+  /** Exceeds the reply window, a transfer's timeout and the longest heartbeat interval. */
+  private static final long IDLE_TIMEOUT_MILLIS = 16_000;
+
+  private static final long SWEEP_INTERVAL_MILLIS = 4_000;
 
   /** A session is replaced long before its sequence number could overflow. */
   private static final int MAX_SEQUENCE = 3 << 29;
@@ -54,15 +57,19 @@ final class ConnectionTable {
   }
 
   /** Returns the connection with {@code remote}, or null if its public key is invalid. */
-  @Nullable Connection findOrCreate(Peer remote, boolean outbound, long nowMillis) {
+  @Nullable Connection findOrCreate(Peer remote, long nowMillis) {
     Connection connection = findByPeer(remote, nowMillis);
     if (connection != null) {
       return connection;
     }
-    byte[] pairKey = keyRing.getPairKey(remote.publicKey(), /* asAnyMember= */ false);
-    if (pairKey == null) {
-      return null;
-    }
+    Pairing pairing = keyRing.getPairing(remote.publicKey(), /* remoteInstanceId= */ 0);
+    return pairing == null
+        ? null
+        : createConnection(remote, pairing, /* outbound= */ true, nowMillis);
+  }
+
+  /** Adds the connection with {@code remote}, which has none. */
+  Connection createConnection(Peer remote, Pairing pairing, boolean outbound, long nowMillis) {
     if (byPeer.size() >= MAX_CONNECTIONS) {
       removeConnection(getLeastRecentlyUsed());
     }
@@ -73,9 +80,9 @@ final class ConnectionTable {
     boolean initiatedLocally =
         outbound || byPeer.containsKey(new Peer(Peer.UNKNOWN_KEY, remote.address()));
     long rate = context.options().datagramsPerSecondPerSender();
-    connection =
+    Connection connection =
         new Connection(
-            remote, pairKey, sessionId, initiatedLocally, new TokenBucket(rate, rate, nowMillis));
+            remote, pairing, sessionId, initiatedLocally, new TokenBucket(rate, rate, nowMillis));
     connection.nextSequence =
         context.random().nextInt(FIRST_SEQUENCE_LIMIT) & -ReplayWindow.SEQUENCE_COUNT;
     connection.lastUsedMillis = nowMillis;
@@ -125,7 +132,8 @@ final class ConnectionTable {
     return byPeer.values().iterator().next();
   }
 
-  private void removeConnection(Connection connection) {
+  void removeConnection(Connection connection) {
+    keyRing.retainPairing(connection.pairing);
     byPeer.remove(connection.remote);
     byLocalId.remove(connection.getLocalId());
     lastValidatedByKey.remove(connection.remote.publicKey(), connection);

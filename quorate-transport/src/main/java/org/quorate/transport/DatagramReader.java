@@ -26,8 +26,11 @@ final class DatagramReader {
   private final Map<Long, ReplayWindow> longHeaderWindows =
       new BoundedMap<>(MAX_LONG_HEADER_SESSIONS);
 
-  /** The content of an authentic datagram, and the connection with its source address. */
-  record Accepted(Connection connection, Header header, List<Frame> frames) {}
+  /**
+   * The content of an authentic datagram, the connection with its source address, and the pairing
+   * that opened it.
+   */
+  record Accepted(Connection connection, Pairing pairing, Header header, List<Frame> frames) {}
 
   DatagramReader(
       TransportContext context,
@@ -82,11 +85,20 @@ final class DatagramReader {
       return dropDatagram(TransportCounters.DROPPED_MALFORMED);
     }
     Connection known = connections.findByPeer(sender, nowMillis);
-    if (!isWithinRateLimits(header, known, nowMillis)) {
+    Pairing cached = addressed == null ? findPairing(header, known) : addressed.pairing;
+    if (!isWithinRateLimits(header, known, /* needsAgreement= */ cached == null, nowMillis)) {
       return dropDatagram(TransportCounters.DROPPED_OVERLOAD);
     }
-    byte[] payload = openPayload(header, datagram, addressed == null ? known : addressed);
-    if (payload == null) {
+    Pairing pairing =
+        cached != null
+            ? cached
+            : keyRing.derivePairing(
+                header.senderKey(), header.instanceId(), header.hasFlag(Header.ANY_NODE));
+    byte[] payload =
+        pairing == null
+            ? null
+            : cipher.openPayload(pairing.receiveKey, datagram, Header.getLength(header.flags()));
+    if (pairing == null || payload == null) {
       return dropDatagram(TransportCounters.DROPPED_UNAUTHENTIC);
     }
     if (window == null) {
@@ -94,14 +106,44 @@ final class DatagramReader {
       windows.put(header.sessionId(), window);
     }
     window.addSequence(header.sequence());
+    if (cached == null) {
+      keyRing.storePairing(pairing, null);
+    }
     return acceptPayload(
-        known != null ? known : connections.findOrCreate(sender, /* outbound= */ false, nowMillis),
-        header,
-        payload);
+        selectConnection(sender, known, pairing, nowMillis), pairing, header, payload);
+  }
+
+  /** Returns the known pairing that opens a datagram with the long {@code header}, or null. */
+  private @Nullable Pairing findPairing(Header header, @Nullable Connection known) {
+    boolean isAnyNode = header.hasFlag(Header.ANY_NODE);
+    Pairing pairing =
+        known == null || isAnyNode
+            ? keyRing.findPairing(header.senderKey(), isAnyNode)
+            : known.pairing;
+    return pairing != null && pairing.remoteInstanceId == header.instanceId() ? pairing : null;
+  }
+
+  /**
+   * Returns the connection on which to answer {@code sender}. One that was opened to a member's key
+   * without its instance ID has wrong keys, and is replaced.
+   */
+  private @Nullable Connection selectConnection(
+      Peer sender, @Nullable Connection known, Pairing opener, long nowMillis) {
+    if (known != null) {
+      if (opener.isAnyNode || known.pairing.remoteInstanceId == opener.remoteInstanceId) {
+        return known;
+      }
+      connections.removeConnection(known);
+    }
+    Pairing pairing =
+        opener.isAnyNode ? keyRing.getPairing(opener.remoteKey, opener.remoteInstanceId) : opener;
+    return pairing == null
+        ? null
+        : connections.createConnection(sender, pairing, /* outbound= */ false, nowMillis);
   }
 
   private @Nullable Accepted acceptPayload(
-      @Nullable Connection connection, Header header, byte[] payload) {
+      @Nullable Connection connection, Pairing pairing, Header header, byte[] payload) {
     if (connection == null) {
       return dropDatagram(TransportCounters.DROPPED_UNAUTHENTIC);
     }
@@ -109,45 +151,31 @@ final class DatagramReader {
     List<Frame> frames = Frame.parseAll(payload);
     return frames == null
         ? dropDatagram(TransportCounters.DROPPED_MALFORMED)
-        : new Accepted(connection, header, frames);
+        : new Accepted(connection, pairing, header, frames);
   }
 
   private boolean hasMembershipTag(Header header, byte[] datagram) {
     ByteString receiverKey =
-        header.hasFlag(Header.ANY_MEMBER) ? Peer.UNKNOWN_KEY : keyRing.getLocalKey();
+        header.hasFlag(Header.ANY_NODE) ? Peer.UNKNOWN_KEY : keyRing.getLocalKey();
     return header.hasFlag(Header.LONG)
         && header.token()
             == keyRing.computeMembershipTag(datagram, Header.TAGGED_BYTES, receiverKey);
   }
 
-  private boolean isWithinRateLimits(Header header, @Nullable Connection known, long nowMillis) {
+  private boolean isWithinRateLimits(
+      Header header, @Nullable Connection known, boolean needsAgreement, long nowMillis) {
     if (known != null && known.inboundLimit.getDelayMillis(nowMillis) > 0) {
       return false;
     }
-    boolean asAnyMember = header.hasFlag(Header.ANY_MEMBER);
-    if (!header.hasFlag(Header.LONG)
-        || (known != null && !asAnyMember)
-        || keyRing.hasPairKey(header.senderKey(), asAnyMember)) {
+    if (!needsAgreement) {
       return true;
     }
     if (keyAgreementLimit.getDelayMillis(nowMillis) > 0) {
       return false;
     }
     // A reply under the local key needs a second agreement.
-    keyAgreementLimit.consumeTokens(asAnyMember ? 2 : 1);
+    keyAgreementLimit.consumeTokens(header.hasFlag(Header.ANY_NODE) ? 2 : 1);
     return true;
-  }
-
-  private byte @Nullable [] openPayload(
-      Header header, byte[] datagram, @Nullable Connection connection) {
-    boolean asAnyMember = header.hasFlag(Header.ANY_MEMBER);
-    byte[] pairKey =
-        connection != null && !asAnyMember
-            ? connection.pairKey
-            : keyRing.getPairKey(header.senderKey(), asAnyMember);
-    return pairKey == null
-        ? null
-        : cipher.openPayload(pairKey, datagram, Header.getLength(header.flags()));
   }
 
   private @Nullable Accepted dropDatagram(String counterName) {

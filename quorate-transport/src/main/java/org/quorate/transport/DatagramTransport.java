@@ -2,6 +2,7 @@ package org.quorate.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
@@ -38,6 +40,8 @@ public final class DatagramTransport implements Network {
   private final DatagramReader reader;
   private final WireVersions versions;
   private final Outbox outbox;
+  private final Principal localPrincipal;
+  private final CredentialExchange credentials;
   private final BulkSender.Shared bulkState;
   private final Reassembler reassembler;
   private final ArrayDeque<LocalMessage> localMessages = new ArrayDeque<>();
@@ -48,21 +52,19 @@ public final class DatagramTransport implements Network {
   private @Nullable Message lastMessage;
   private byte[] lastEncoding = {};
 
-  /** Creates the transport of {@code identity} in the network of {@code networkSecret}. */
+  /** Creates the transport of {@code membership}. */
   public DatagramTransport(
-      TransportContext context,
-      Identity identity,
-      ByteString networkSecret,
-      DatagramSink sink,
-      MessageHandler handler) {
+      TransportContext context, Membership membership, DatagramSink sink, MessageHandler handler) {
     this.context = context;
     this.handler = handler;
-    localKey = identity.getPublicKey();
+    localKey = membership.identity.getPublicKey();
+    localPrincipal = membership.invite.getPrincipal();
     KeyRing keyRing =
-        new KeyRing(identity, networkSecret, context.options().maxCachedKeys(), context.counters());
+        new KeyRing(membership, context.options().maxCachedKeys(), context.counters());
     DatagramCipher cipher = new DatagramCipher();
     DatagramWriter writer = new DatagramWriter(keyRing, cipher, sink, context);
     outbox = new Outbox(context, writer, this::requestFlush);
+    credentials = new CredentialExchange(membership, keyRing, outbox, context.counters());
     connections = new ConnectionTable(context, keyRing, outbox::discardQueued);
     versions = new WireVersions(context, keyRing, sink);
     reader = new DatagramReader(context, keyRing, cipher, connections, versions);
@@ -82,7 +84,11 @@ public final class DatagramTransport implements Network {
     if (connection == null) {
       return;
     }
+    credentials.prepareSend(connection, connection.lastUsedMillis);
     byte[] encoded = encodeMessage(message);
+    if (peer.publicKey().equals(Peer.UNKNOWN_KEY)) {
+      encoded = credentials.signAnyNodeMessage(encoded);
+    }
     if (encoded.length <= Frame.Whole.MAX_MESSAGE_BYTES) {
       outbox.queueFrame(connection, new Frame.Whole(encoded), expectedReplyBytes);
       return;
@@ -100,11 +106,18 @@ public final class DatagramTransport implements Network {
 
   @Override
   public void sendFromFreshPort(Peer peer, Message message) {
-    checkSize(message, Frame.Whole.MAX_MESSAGE_BYTES);
+    // The receiver cannot ask a closed port for the credential.
+    Frame presentation = credentials.getPresentation();
+    checkSize(message, Frame.Whole.MAX_MESSAGE_BYTES - presentation.getEncodedBytes());
     Connection connection = routeMessage(peer, message);
     if (connection != null) {
-      outbox.sendFromFreshPort(connection, new Frame.Whole(message.toByteArray()));
+      outbox.sendFromFreshPort(connection, presentation, new Frame.Whole(message.toByteArray()));
     }
+  }
+
+  @Override
+  public Principal getLocalPrincipal() {
+    return localPrincipal;
   }
 
   @Override
@@ -136,9 +149,20 @@ public final class DatagramTransport implements Network {
     }
     Connection connection = accepted.connection();
     List<byte[]> messages = new ArrayList<>();
-    updateValidation(connection, accepted.header(), datagram.length, messages, nowMillis);
+    updateValidation(connection, accepted.header(), datagram.length, nowMillis);
+    if (Iterables.getFirst(accepted.frames(), null) instanceof Frame.Presentation presentation) {
+      credentials.handlePresentation(connection, accepted.pairing(), presentation);
+    }
     for (Frame frame : accepted.frames()) {
-      handleFrame(connection, frame, messages, nowMillis);
+      handleFrame(accepted, frame, messages, nowMillis);
+    }
+    ByteString claims = accepted.pairing().claims;
+    if (claims == null) {
+      if (!messages.isEmpty()) {
+        outbox.holdMessages(connection, messages);
+        credentials.requestCredential(connection);
+      }
+      return;
     }
     if (!connection.isAddressTrusted()
         && !accepted.header().hasFlag(Header.FRESH_PORT)
@@ -148,9 +172,12 @@ public final class DatagramTransport implements Network {
       outbox.holdMessages(connection, messages);
       return;
     }
+    if (!accepted.pairing().isAnyNode) {
+      outbox.releaseMessages(connection, messages);
+    }
     // The handler runs last, so that its exceptions leave the transport consistent.
     for (byte[] message : messages) {
-      deliverMessage(connection.remote, message);
+      deliverMessage(connection, claims, message);
     }
   }
 
@@ -193,15 +220,14 @@ public final class DatagramTransport implements Network {
       return null;
     }
     if (!peer.publicKey().equals(localKey)) {
-      Connection connection =
-          connections.findOrCreate(peer, /* outbound= */ true, context.getNowMillis());
+      Connection connection = connections.findOrCreate(peer, context.getNowMillis());
       if (connection == null) {
         context.counters().increment(TransportCounters.MESSAGES_UNDELIVERABLE);
       }
       return connection;
     }
     if (localMessages.size() < MAX_LOCAL_MESSAGES) {
-      localMessages.add(new LocalMessage(peer, message));
+      localMessages.add(new LocalMessage(peer.withPrincipal(getLocalPrincipal()), message));
       requestFlush();
     } else {
       context.counters().increment(TransportCounters.MESSAGES_OVERFLOW);
@@ -243,11 +269,7 @@ public final class DatagramTransport implements Network {
   }
 
   private void updateValidation(
-      Connection connection,
-      Header header,
-      int datagramBytes,
-      List<byte[]> messages,
-      long nowMillis) {
+      Connection connection, Header header, int datagramBytes, long nowMillis) {
     boolean wasValidated = connection.isValidated();
     connection.recordReceived(header, datagramBytes, nowMillis);
     if (connection.challengeTimer != Timer.NONE) {
@@ -255,27 +277,33 @@ public final class DatagramTransport implements Network {
     }
     if (connection.isValidated() && !wasValidated) {
       connections.recordValidated(connection);
-      outbox.releaseMessages(connection, messages);
     }
   }
 
   private void handleFrame(
-      Connection connection, Frame frame, List<byte[]> messages, long nowMillis) {
+      DatagramReader.Accepted accepted, Frame frame, List<byte[]> messages, long nowMillis) {
+    Connection connection = accepted.connection();
+    boolean isAnyNode = accepted.pairing().isAnyNode;
+    byte[] message = null;
     if (frame instanceof Frame.Whole whole) {
-      messages.add(whole.message());
+      message = whole.message();
     } else if (frame instanceof Frame.Chunk chunk) {
-      byte[] message = reassembler.addChunk(connection, chunk, nowMillis);
-      if (message != null) {
-        messages.add(message);
-      }
-    } else if (frame instanceof Frame.Ack ack) {
+      message = reassembler.addChunk(connection, chunk, isAnyNode, nowMillis);
+    } else if (frame instanceof Frame.Ack ack && !isAnyNode) {
       bulkState.handleAck(connection.remote.publicKey(), ack, nowMillis);
     } else if (frame instanceof Frame.Ping ping && ping.isChallenge()) {
       outbox.queueFrame(connection, CHALLENGE_RESPONSE, 0);
     }
+    if (message != null && isAnyNode) {
+      message = credentials.verifyAnyNodeMessage(accepted.pairing(), message);
+      context.counters().add(TransportCounters.DROPPED_UNAUTHENTIC, message == null ? 1 : 0);
+    }
+    if (message != null) {
+      messages.add(message);
+    }
   }
 
-  private void deliverMessage(Peer sender, byte[] encoded) {
+  private void deliverMessage(Connection connection, ByteString claims, byte[] encoded) {
     Message message;
     try {
       message = Message.parseFrom(encoded);
@@ -284,7 +312,11 @@ public final class DatagramTransport implements Network {
       return;
     }
     if (!closed) {
-      handler.handleMessage(sender, message);
+      if (message.hasCredentialRejection()) {
+        // The remote side may hold an earlier credential of this identity.
+        credentials.presentCredential(connection);
+      }
+      handler.handleMessage(connection.getSender(claims), message);
     }
   }
 }

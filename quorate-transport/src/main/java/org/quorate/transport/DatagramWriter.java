@@ -51,7 +51,7 @@ final class DatagramWriter {
   int sendDatagram(Connection connection, int connectionFlags) {
     Peer remote = connection.remote;
     int flags =
-        connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_MEMBER : 0);
+        connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_NODE : 0);
     boolean isLong = (flags & Header.LONG) != 0;
     ByteString senderKey = isLong ? keyRing.getLocalKey() : ByteString.EMPTY;
     new Header(
@@ -60,6 +60,7 @@ final class DatagramWriter {
             connection.sessionId,
             connection.nextSequence++,
             senderKey,
+            keyRing.getLocalInstanceId(),
             connection.getRemoteId())
         .writeTo(ByteBuffer.wrap(datagram));
     if (isLong) {
@@ -68,7 +69,7 @@ final class DatagramWriter {
     }
     int length =
         cipher.sealPayload(
-            connection.pairKey,
+            connection.pairing.sendKey,
             datagram,
             Header.getLength(flags),
             payload.array(),

@@ -42,6 +42,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private final Thread thread;
   private final long originNanos = System.nanoTime();
   private final TimerQueue timers = new TimerQueue();
+  private final TimerQueue unbatchedTimers = new TimerQueue();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
   private final Consumer<Runnable> taskRunner = this::runTask;
 
@@ -50,7 +51,10 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       ByteBuffer.allocateDirect(DatagramTransport.MAX_DATAGRAM_BYTES + 1);
 
   private long batchingNanos;
-  private long iterationStartNanos = originNanos;
+  private long nextBatchNanos = originNanos;
+  private long busyNanos;
+  private long busyNanosAtPoll;
+  private long pollGapNanos;
 
   private final Object lock = new Object();
   // The next four fields are guarded by lock.
@@ -85,9 +89,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   /**
-   * Sets the shortest time between two wake-ups, which is 0 at first. Datagrams and timers wait up
-   * to that long, and then share one wake-up, warm caches and one sync (journal/cost.md). A
-   * submitted task, such as the completion of a sync, ends the wait. Called on the loop.
+   * Sets the shortest time between two batches, which is 0 at first. Datagrams and delayed timers
+   * wait up to that long, and then share one wake-up, warm caches and one sync (journal/cost.md). A
+   * submitted task, such as the completion of a sync, runs at once. Called on the loop.
    */
   public void setBatchingInterval(Duration interval) {
     checkInLoop();
@@ -107,6 +111,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getBusyMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(busyNanos);
   }
 
   @Override
@@ -169,11 +178,22 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         thread);
   }
 
-  /** Like {@link #execute} on the loop, but discards {@code task} if the loop is closing. */
+  /** Like {@link #schedule} with a positive delay, but {@code task} does not wait for a batch. */
+  void scheduleUnbatched(long delayMillis, Runnable task) {
+    unbatchedTimers.add(getMonotonicMillis(), delayMillis, task);
+  }
+
+  /** Starts the next batch at once, with {@code task}. Discards it if the loop is closing. */
   void runInNextIteration(Runnable task) {
+    nextBatchNanos = originNanos;
     synchronized (lock) {
       submittedTasks.add(task);
     }
+  }
+
+  /** Returns how long the loop has run tasks between its last two polls of the sockets. */
+  long getPollGapMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(pollGapNanos);
   }
 
   /** Returns a buffer that all sockets of this loop share; valid within one system call. */
@@ -220,13 +240,19 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Returns false after the last iteration. */
   private boolean runIteration() throws IOException {
-    waitForBatch();
-    pollSockets();
-    iterationStartNanos = System.nanoTime();
+    boolean isBatchDue = waitForBatch();
+    if (isBatchDue) {
+      pollSockets();
+      pollGapNanos = busyNanos - busyNanosAtPoll;
+      busyNanosAtPoll = busyNanos;
+    }
+    long startNanos = System.nanoTime();
+    nextBatchNanos = isBatchDue ? startNanos + batchingNanos : nextBatchNanos;
     List<Runnable> tasks;
     boolean running;
     synchronized (lock) {
       blocked = false;
+      parked = false;
       running = !closed;
       tasks = submittedTasks;
       submittedTasks = new ArrayList<>();
@@ -240,30 +266,42 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     }
     readyKeys.clear();
     tasks.forEach(taskRunner);
-    timers.runDelayed(getMonotonicMillis(), taskRunner);
+    long nowMillis = getMonotonicMillis();
+    unbatchedTimers.runDelayed(nowMillis, taskRunner);
+    if (isBatchDue) {
+      timers.runDelayed(nowMillis, taskRunner);
+    }
     for (int round = 0; round < MAX_IMMEDIATE_ROUNDS; round++) {
       timers.runImmediate(taskRunner);
     }
+    busyNanos += System.nanoTime() - startNanos;
     return running;
   }
 
-  /** Sleeps for the rest of the batching interval, unless work is already waiting. */
-  private void waitForBatch() {
-    long remainingNanos = iterationStartNanos + batchingNanos - System.nanoTime();
-    if (remainingNanos <= 0 || timers.hasImmediate()) {
-      return;
-    }
-    synchronized (lock) {
-      if (!submittedTasks.isEmpty() || closed) {
-        return;
+  /** Sleeps until the next batch is due. Returns false if other work is waiting before that. */
+  private boolean waitForBatch() {
+    while (true) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - nextBatchNanos >= 0) {
+        return true;
       }
-      parked = true;
+      synchronized (lock) {
+        if (timers.hasImmediate() || !submittedTasks.isEmpty() || closed) {
+          return false;
+        }
+        parked = true;
+      }
+      long timerMillis = unbatchedTimers.getDelayMillis(getMonotonicMillis());
+      LockSupport.parkNanos(
+          Math.min(nextBatchNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(timerMillis)));
+      unbatchedTimers.runDelayed(getMonotonicMillis(), taskRunner);
     }
-    LockSupport.parkNanos(remainingNanos);
   }
 
   private void pollSockets() throws IOException {
-    long timeoutMillis = timers.getDelayMillis(getMonotonicMillis());
+    long nowMillis = getMonotonicMillis();
+    long timeoutMillis =
+        Math.min(timers.getDelayMillis(nowMillis), unbatchedTimers.getDelayMillis(nowMillis));
     boolean mayBlock;
     synchronized (lock) {
       mayBlock = timeoutMillis > 0 && submittedTasks.isEmpty() && !closed;

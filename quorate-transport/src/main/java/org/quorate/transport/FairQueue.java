@@ -2,14 +2,20 @@ package org.quorate.transport;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.runtime.Counters;
 
 /**
  * Received datagrams that wait for processing, served round-robin by source address. A flood then
  * overflows its own queue instead of the socket buffer that all senders share.
+ *
+ * <p>Co-owners have priority. An abort or a recovery takes several hops between them, and would
+ * miss the deadline of promise 4 if each hop waited behind thousands of clients.
  */
 public final class FairQueue<T> {
   static final int MAX_TOTAL_BYTES = 4 * 1024 * 1024;
@@ -32,6 +38,11 @@ public final class FairQueue<T> {
   /** Timers and other sockets run between two batches. */
   private static final int MAX_DATAGRAMS_PER_BATCH = 64;
 
+  /** The rest of a batch is for the other sources, so that a shard copy cannot starve clients. */
+  static final int MAX_PRIORITY_DATAGRAMS_PER_BATCH = 48;
+
+  private static final int MAX_PRIORITY_SOURCE_COUNT = 1_024;
+
   private record Entry<T>(T datagram, int bytes, long arrivalMillis) {}
 
   private static final class Source<T> {
@@ -48,6 +59,9 @@ public final class FairQueue<T> {
   private final Counters counters;
   private final Map<InetSocketAddress, Source<T>> sources = new HashMap<>();
   private final ArrayDeque<Source<T>> serviceOrder = new ArrayDeque<>();
+  private final ArrayDeque<Source<T>> priorityOrder = new ArrayDeque<>();
+  private final Set<InetSocketAddress> priorityAddresses =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_PRIORITY_SOURCE_COUNT));
   private int totalBytes;
   private long servedDelayMillis;
 
@@ -58,7 +72,12 @@ public final class FairQueue<T> {
 
   /** Returns whether no datagram waits. */
   public boolean isEmpty() {
-    return serviceOrder.isEmpty();
+    return sources.isEmpty();
+  }
+
+  /** Serves {@code address} at the start of each batch, from when its queue is next empty. */
+  public void prioritizeSource(InetSocketAddress address) {
+    priorityAddresses.add(address);
   }
 
   /** Returns how long the datagram that is being served has waited; 0 if there is none. */
@@ -77,7 +96,7 @@ public final class FairQueue<T> {
     if (source == null) {
       source = new Source<>(address);
       sources.put(address, source);
-      serviceOrder.add(source);
+      (priorityAddresses.contains(address) ? priorityOrder : serviceOrder).add(source);
     }
     source.datagrams.add(new Entry<>(datagram, bytes, nowMillis));
     source.bytes += bytes;
@@ -88,8 +107,12 @@ public final class FairQueue<T> {
   /** Passes a bounded number of datagrams to {@code consumer}, and drops those that are too old. */
   public void serveBatch(long nowMillis, BiConsumer<InetSocketAddress, T> consumer) {
     for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && !isEmpty(); ) {
-      Source<T> source = serviceOrder.element();
-      Entry<T> entry = removeEntry(source);
+      boolean servesPriority =
+          serviceOrder.isEmpty()
+              || (count < MAX_PRIORITY_DATAGRAMS_PER_BATCH && !priorityOrder.isEmpty());
+      ArrayDeque<Source<T>> order = servesPriority ? priorityOrder : serviceOrder;
+      Source<T> source = order.element();
+      Entry<T> entry = removeEntry(order);
       if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
         counters.increment(TransportCounters.DROPPED_OVERLOAD);
         continue;
@@ -101,14 +124,15 @@ public final class FairQueue<T> {
     }
   }
 
-  private Entry<T> removeEntry(Source<T> source) {
+  private Entry<T> removeEntry(ArrayDeque<Source<T>> order) {
+    Source<T> source = order.element();
     Entry<T> entry = source.datagrams.remove();
     source.bytes -= entry.bytes();
     totalBytes -= entry.bytes();
     if (source.datagrams.isEmpty()) {
-      sources.remove(serviceOrder.remove().address);
+      sources.remove(order.remove().address);
     } else if (++source.servedCount % DATAGRAMS_PER_TURN == 0) {
-      serviceOrder.add(serviceOrder.remove());
+      order.add(order.remove());
     }
     return entry;
   }

@@ -3,6 +3,7 @@ package org.quorate.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -57,6 +58,8 @@ sealed interface Frame {
       case Chunk.TYPE -> Chunk.parse(input, length);
       case Ack.TYPE -> Ack.parse(input, length);
       case Ping.TYPE -> new Ping(readBytes(input, length).length == 0);
+      case Presentation.TYPE ->
+          new Presentation(input.get() != 0, ByteString.copyFrom(readBytes(input, length - 1)));
       default -> throw new IllegalArgumentException("unknown frame type " + type);
     };
   }
@@ -184,6 +187,26 @@ sealed interface Frame {
     public void writeBody(ByteBuffer output) {
       output.putInt(transferId).putChar((char) timestamp).putChar((char) firstMissing);
       output.put(received.toByteArray());
+    }
+  }
+
+  /** The sender's encoded credential, which counts only as the first frame of a datagram. */
+  record Presentation(boolean isRequest, ByteString credential) implements Frame {
+    static final int TYPE = 5;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public int getBodyBytes() {
+      return 1 + credential.size();
+    }
+
+    @Override
+    public void writeBody(ByteBuffer output) {
+      credential.copyTo(output.put((byte) (isRequest ? 1 : 0)));
     }
   }
 

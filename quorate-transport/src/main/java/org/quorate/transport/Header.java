@@ -14,15 +14,22 @@ import org.quorate.protocol.Peer;
  * @param sequence counts the datagrams of the session from a random start; the last 4 bytes of the
  *     nonce
  * @param senderKey the sender's public key; empty in a short header
+ * @param instanceId see {@link Identity#createInstance}; 0 in a short header
  * @param token the membership tag of a long header, or the receiver's connection ID in a short one
  */
 record Header(
-    int version, int flags, long sessionId, int sequence, ByteString senderKey, int token) {
+    int version,
+    int flags,
+    long sessionId,
+    int sequence,
+    ByteString senderKey,
+    int instanceId,
+    int token) {
   /** The header carries the sender's key, so the receiver needs no state. */
   static final int LONG = 1;
 
   /** The receiver is addressed as {@link Peer#UNKNOWN_KEY}. */
-  static final int ANY_MEMBER = 2;
+  static final int ANY_NODE = 2;
 
   /** The sender does not limit what it sends to the receiver's address. */
   static final int VALIDATED = 4;
@@ -33,7 +40,7 @@ record Header(
   static final int NONCE_OFFSET = 1;
   static final int NONCE_BYTES = Long.BYTES + Integer.BYTES;
   static final int SHORT_BYTES = NONCE_OFFSET + NONCE_BYTES + Integer.BYTES;
-  static final int LONG_BYTES = SHORT_BYTES + Peer.KEY_BYTES;
+  static final int LONG_BYTES = SHORT_BYTES + Peer.KEY_BYTES + Integer.BYTES;
 
   /** The part of a long header that its membership tag covers. */
   static final int TAGGED_BYTES = LONG_BYTES - Integer.BYTES;
@@ -62,6 +69,7 @@ record Header(
             sessionId,
             sequence,
             senderKey,
+            (flags & LONG) != 0 ? input.getInt() : 0,
             input.getInt());
   }
 
@@ -75,7 +83,10 @@ record Header(
 
   void writeTo(ByteBuffer output) {
     output.put((byte) (version << FLAG_BITS | flags)).putLong(sessionId).putInt(sequence);
-    senderKey.copyTo(output);
+    if (hasFlag(LONG)) {
+      senderKey.copyTo(output);
+      output.putInt(instanceId);
+    }
     output.putInt(token);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Random;
 import org.bouncycastle.math.ec.rfc7748.X25519;
@@ -12,12 +13,32 @@ import org.jspecify.annotations.Nullable;
 public final class Identity {
   private final byte[] privateKey;
   private final ByteString publicKey;
+  private final int instanceId;
 
-  private Identity(byte[] privateKey) {
+  private Identity(byte[] privateKey, int instanceId) {
+    this.instanceId = instanceId;
     this.privateKey = privateKey;
     byte[] point = new byte[X25519.POINT_SIZE];
     X25519.generatePublicKey(privateKey, 0, point, 0);
-    publicKey = ByteString.copyFrom(point);
+    publicKey = applyInstanceId(ByteString.copyFrom(point), instanceId);
+  }
+
+  /**
+   * Returns one of several identities that share {@code privateKey}, as the clients of one member
+   * do. They are distinct peers, because their public keys differ by {@link #applyInstanceId}.
+   */
+  static Identity createInstance(byte[] privateKey, int instanceId) {
+    return new Identity(privateKey, instanceId);
+  }
+
+  /** Converts an X25519 point to the public key of an instance, or back, by an exclusive or. */
+  static ByteString applyInstanceId(ByteString key, int instanceId) {
+    ByteBuffer bytes = ByteBuffer.wrap(key.toByteArray());
+    return ByteString.copyFrom(bytes.putInt(0, bytes.getInt(0) ^ instanceId));
+  }
+
+  int getInstanceId() {
+    return instanceId;
   }
 
   /** Generates a key pair from the system's secure random source. */
@@ -29,7 +50,7 @@ public final class Identity {
   public static Identity generate(Random random) {
     byte[] privateKey = new byte[X25519.SCALAR_SIZE];
     random.nextBytes(privateKey);
-    return new Identity(privateKey);
+    return new Identity(privateKey, 0);
   }
 
   /**
@@ -43,7 +64,7 @@ public final class Identity {
         "private key has %s bytes; expected %s",
         privateKey.length,
         X25519.SCALAR_SIZE);
-    return new Identity(privateKey.clone());
+    return new Identity(privateKey.clone(), 0);
   }
 
   /** Returns the private key, which must be stored owner-only. */

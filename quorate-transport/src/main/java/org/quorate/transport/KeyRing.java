@@ -4,7 +4,9 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
@@ -17,31 +19,46 @@ import org.quorate.protocol.runtime.Counters;
 /** Derives and caches the keys of one identity in one network. */
 final class KeyRing {
   private static final int KEY_BYTES = 32;
-  private static final int MAX_ANY_MEMBER_KEYS = 256;
+  private static final ByteString PAIR_LABEL = ByteString.copyFromUtf8("quorate 2 pair");
+  private static final int MAX_ANY_NODE_PAIRINGS = 256;
+  private static final int MAX_CACHED_CLAIMS_BYTES = 4 * 1024 * 1024;
 
   private final Identity identity;
   private final byte[] networkSecret;
   private final Counters counters;
   private final HashFunction membershipHash;
 
-  /** The key pair that every member derives; it stands in for {@link Peer#UNKNOWN_KEY}. */
-  private final Identity anyMember;
+  /** The key pair that stands in for {@link Peer#UNKNOWN_KEY}. A member has only its public key. */
+  private final @Nullable Identity anyNode;
 
-  private final Map<ByteString, byte[]> pairKeys;
-  private final Map<ByteString, byte[]> anyMemberKeys = new BoundedMap<>(MAX_ANY_MEMBER_KEYS);
+  private final ByteString anyNodeKey;
+  private final int maxCachedKeys;
+  private final Map<ByteString, Pairing> pairings = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<ByteString, Pairing> anyNodePairings = new BoundedMap<>(MAX_ANY_NODE_PAIRINGS);
+  private int cachedClaimsBytes;
 
-  KeyRing(Identity identity, ByteString networkSecret, int maxCachedKeys, Counters counters) {
-    this.identity = identity;
-    this.networkSecret = networkSecret.toByteArray();
+  KeyRing(Membership membership, int maxCachedKeys, Counters counters) {
+    identity = membership.identity;
+    networkSecret = membership.invite.getSecret();
+    this.maxCachedKeys = maxCachedKeys;
     this.counters = counters;
-    pairKeys = new BoundedMap<>(maxCachedKeys);
-    anyMember = Identity.fromBytes(deriveKey(this.networkSecret, "quorate 1 any member"));
-    ByteBuffer hashKey = ByteBuffer.wrap(deriveKey(this.networkSecret, "quorate 1 membership"));
+    ByteString invitedKey = membership.invite.getData().getAnyNodeKey();
+    anyNode =
+        membership.invite.getPrincipal().isMember()
+            ? null
+            : Identity.fromBytes(invitedKey.toByteArray());
+    anyNodeKey = anyNode == null ? invitedKey : anyNode.getPublicKey();
+    ByteBuffer hashKey =
+        ByteBuffer.wrap(deriveKeys(networkSecret, ByteString.copyFromUtf8("quorate 1 membership")));
     membershipHash = Hashing.sipHash24(hashKey.getLong(), hashKey.getLong());
   }
 
   ByteString getLocalKey() {
     return identity.getPublicKey();
+  }
+
+  int getLocalInstanceId() {
+    return identity.getInstanceId();
   }
 
   /** Returns the tag that shows, without a key agreement, that a member wrote this header. */
@@ -52,38 +69,86 @@ final class KeyRing {
     return membershipHash.hashBytes(input).asInt();
   }
 
-  boolean hasPairKey(ByteString remoteKey, boolean asAnyMember) {
-    return (asAnyMember ? anyMemberKeys : pairKeys).containsKey(remoteKey);
+  @Nullable Pairing findPairing(ByteString remoteKey, boolean isAnyNode) {
+    return (isAnyNode ? anyNodePairings : pairings).get(remoteKey);
   }
 
-  /**
-   * Returns the symmetric key shared with {@code remoteKey}, or null if that key is invalid.
-   *
-   * @param asAnyMember whether the local side is addressed as {@link Peer#UNKNOWN_KEY}
-   */
-  byte @Nullable [] getPairKey(ByteString remoteKey, boolean asAnyMember) {
-    Map<ByteString, byte[]> cache = asAnyMember ? anyMemberKeys : pairKeys;
-    byte[] pairKey = cache.get(remoteKey);
-    if (pairKey != null || remoteKey.size() != Peer.KEY_BYTES) {
-      return pairKey;
+  /** Returns the pairing under which to send to {@code remoteKey}, or null if that is invalid. */
+  @Nullable Pairing getPairing(ByteString remoteKey, int remoteInstanceId) {
+    Pairing pairing = pairings.get(remoteKey);
+    if (pairing == null) {
+      pairing = derivePairing(remoteKey, remoteInstanceId, /* isAnyNode= */ false);
+      if (pairing != null) {
+        storePairing(pairing, null);
+      }
+    }
+    return pairing;
+  }
+
+  /** Returns a new pairing that is not cached, or null if no key can be agreed. */
+  @Nullable Pairing derivePairing(ByteString remoteKey, int remoteInstanceId, boolean isAnyNode) {
+    Identity local = isAnyNode ? anyNode : identity;
+    if (local == null || remoteKey.size() != Peer.KEY_BYTES) {
+      return null;
     }
     counters.increment(TransportCounters.KEY_AGREEMENTS);
-    ByteString point = remoteKey.equals(Peer.UNKNOWN_KEY) ? anyMember.getPublicKey() : remoteKey;
-    byte[] sharedSecret = (asAnyMember ? anyMember : identity).computeSharedSecret(point);
+    ByteString localKey = local.getPublicKey();
+    ByteString boundKey = remoteKey.equals(Peer.UNKNOWN_KEY) ? anyNodeKey : remoteKey;
+    byte[] sharedSecret =
+        local.computeSharedSecret(Identity.applyInstanceId(boundKey, remoteInstanceId));
     if (sharedSecret == null) {
       return null;
     }
-    pairKey = deriveKey(sharedSecret, "quorate 1 pair");
-    cache.put(remoteKey, pairKey);
-    return pairKey;
+    boolean isLocalFirst =
+        ByteString.unsignedLexicographicalComparator().compare(localKey, boundKey) < 0;
+    byte[] keys =
+        deriveKeys(
+            sharedSecret,
+            PAIR_LABEL.concat(
+                isLocalFirst ? localKey.concat(boundKey) : boundKey.concat(localKey)));
+    byte[] first = Arrays.copyOf(keys, KEY_BYTES);
+    // A node reaches itself through an address of its invite.
+    byte[] second =
+        localKey.equals(boundKey) ? first : Arrays.copyOfRange(keys, KEY_BYTES, keys.length);
+    return new Pairing(
+        remoteKey,
+        remoteInstanceId,
+        isAnyNode,
+        isLocalFirst ? first : second,
+        isLocalFirst ? second : first);
   }
 
-  private byte[] deriveKey(byte[] input, String label) {
+  /** Sets the claims of {@code pairing}, and caches it in place of any other of its key. */
+  void storePairing(Pairing pairing, @Nullable ByteString claims) {
+    if (pairing.isAnyNode) {
+      pairing.claims = claims;
+      anyNodePairings.put(pairing.remoteKey, pairing);
+      return;
+    }
+    Pairing replaced = pairings.put(pairing.remoteKey, pairing);
+    cachedClaimsBytes -= replaced == null ? 0 : replaced.getClaimsBytes();
+    pairing.claims = claims;
+    cachedClaimsBytes += pairing.getClaimsBytes();
+    Iterator<Pairing> leastRecentlyUsed = pairings.values().iterator();
+    while (pairings.size() > maxCachedKeys || cachedClaimsBytes > MAX_CACHED_CLAIMS_BYTES) {
+      cachedClaimsBytes -= leastRecentlyUsed.next().getClaimsBytes();
+      leastRecentlyUsed.remove();
+    }
+  }
+
+  /** Marks {@code pairing} as used. A connection bypasses the cache, which may have evicted it. */
+  void retainPairing(Pairing pairing) {
+    if (pairings.get(pairing.remoteKey) == null) {
+      storePairing(pairing, pairing.claims);
+    }
+  }
+
+  /** Returns two concatenated keys. */
+  private byte[] deriveKeys(byte[] input, ByteString label) {
     HKDFBytesGenerator generator = new HKDFBytesGenerator(new SHA256Digest());
-    generator.init(
-        new HKDFParameters(input, networkSecret, label.getBytes(StandardCharsets.US_ASCII)));
-    byte[] key = new byte[KEY_BYTES];
-    generator.generateBytes(key, 0, KEY_BYTES);
-    return key;
+    generator.init(new HKDFParameters(input, networkSecret, label.toByteArray()));
+    byte[] keys = new byte[2 * KEY_BYTES];
+    generator.generateBytes(keys, 0, keys.length);
+    return keys;
   }
 }

@@ -45,6 +45,22 @@ final class Outbox {
       }
     }
     connection.queuedFrames.add(frame);
+    recordQueuedFrame(connection, frame, expectedReplyBytes);
+  }
+
+  /** Queues {@code frame} ahead of all others, in place of a presentation that is there. */
+  void queuePresentation(Connection connection, Frame.Presentation frame, int expectedReplyBytes) {
+    if (connection.queuedFrames.peek() instanceof Frame.Presentation queued) {
+      if (queued.isRequest() || !frame.isRequest()) {
+        return;
+      }
+      pollFrame(connection, Integer.MAX_VALUE);
+    }
+    connection.queuedFrames.addFirst(frame);
+    recordQueuedFrame(connection, frame, expectedReplyBytes);
+  }
+
+  private void recordQueuedFrame(Connection connection, Frame frame, int expectedReplyBytes) {
     addQueuedBytes(connection, frame.getEncodedBytes() + FRAME_HEAP_BYTES);
     if (expectedReplyBytes > 0) {
       long datagramCount = Frame.Chunk.countChunks(expectedReplyBytes);
@@ -55,7 +71,7 @@ final class Outbox {
     scheduleFlush(connection);
   }
 
-  /** Withholds inbound {@code messages} until the address of {@code connection} is validated. */
+  /** Withholds inbound {@code messages} and has the address of {@code connection} validated. */
   void holdMessages(Connection connection, List<byte[]> messages) {
     for (byte[] message : messages) {
       if (isQueueFull(connection) || message.length > MAX_QUEUED_BYTES) {
@@ -70,8 +86,11 @@ final class Outbox {
 
   /** Moves the withheld messages of {@code connection} to {@code messages}. */
   void releaseMessages(Connection connection, List<byte[]> messages) {
+    if (connection.heldMessages.isEmpty()) {
+      return;
+    }
+    messages.addAll(0, connection.heldMessages);
     for (byte[] message : connection.heldMessages) {
-      messages.add(message);
       addQueuedBytes(connection, -message.length - FRAME_HEAP_BYTES);
     }
     connection.heldMessages.clear();
@@ -112,13 +131,16 @@ final class Outbox {
     return true;
   }
 
-  void sendFromFreshPort(Connection connection, Frame frame) {
-    if (DatagramWriter.getOverheadBytes(Header.LONG) + frame.getEncodedBytes()
+  void sendFromFreshPort(Connection connection, Frame presentation, Frame frame) {
+    if (DatagramWriter.getOverheadBytes(Header.LONG)
+            + presentation.getEncodedBytes()
+            + frame.getEncodedBytes()
         > connection.getSendAllowanceBytes(context.getNowMillis())) {
       context.counters().increment(TransportCounters.MESSAGES_OVERFLOW);
       challengeAddress(connection);
       return;
     }
+    writer.addFrame(presentation);
     writer.addFrame(frame);
     writer.sendDatagram(connection, Header.LONG | Header.FRESH_PORT);
   }

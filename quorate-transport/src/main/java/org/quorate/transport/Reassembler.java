@@ -22,7 +22,7 @@ final class Reassembler {
   private static final int MAX_FINISHED_TRANSFERS = 2_048;
 
   /** The address is not part of the key, so a transfer survives a change of address. */
-  private record TransferKey(ByteString senderKey, int transferId) {}
+  private record TransferKey(ByteString senderKey, int transferId, boolean isAnyNode) {}
 
   private static final class Transfer {
     final TransferKey key;
@@ -64,8 +64,9 @@ final class Reassembler {
   }
 
   /** Returns the message if {@code chunk} completes it. */
-  byte @Nullable [] addChunk(Connection connection, Frame.Chunk chunk, long nowMillis) {
-    TransferKey key = new TransferKey(connection.remote.publicKey(), chunk.transferId());
+  byte @Nullable [] addChunk(
+      Connection connection, Frame.Chunk chunk, boolean isAnyNode, long nowMillis) {
+    TransferKey key = new TransferKey(connection.remote.publicKey(), chunk.transferId(), isAnyNode);
     Transfer transfer = transfers.get(key);
     if (transfer == null) {
       transfer = startTransfer(key, connection, chunk.messageBytes());

@@ -7,6 +7,7 @@ public final class TransportCounters {
   public static final String DATAGRAMS_RECEIVED = "datagrams_received";
   public static final String BYTES_RECEIVED = "bytes_received";
   public static final String KEY_AGREEMENTS = "key_agreements";
+  public static final String CREDENTIAL_CHECKS = "credential_checks";
   public static final String CHALLENGES_SENT = "address_challenges_sent";
   public static final String CHUNKS_LOST = "chunks_lost";
   public static final String SOCKET_ERRORS = "socket_errors";

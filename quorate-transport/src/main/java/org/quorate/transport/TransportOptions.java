@@ -7,7 +7,7 @@ import org.quorate.protocol.HeapLimits;
 /**
  * The resource limits of one endpoint. Memory is allocated on use.
  *
- * @param maxCachedKeys agreed keys that are kept, at about 170 bytes each
+ * @param maxCachedKeys agreed keys that are kept, at about 400 bytes each
  * @param maxTransferBytes bytes of multi-datagram messages being sent, and again being reassembled;
  *     one peer may use half
  * @param datagramsPerSecondPerSender the inbound rate limit of each sender
@@ -31,7 +31,7 @@ public record TransportOptions(
   /** Limits that suit a node and a client. */
   public static final TransportOptions DEFAULT =
       new TransportOptions(
-          32_768,
+          16_384,
           HeapLimits.scaleBytes(12 << 20),
           200_000,
           4_000,

@@ -2,7 +2,6 @@ package org.quorate.transport;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -38,6 +38,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private static final int MAX_READS_PER_BATCH = 1_024;
 
   private static final int MAX_DELAYED_DATAGRAMS = 65_536;
+  private static final long DELAY_RESOLUTION_MILLIS = 4;
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private final EventLoop loop;
@@ -56,8 +57,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private UdpEndpoint(
       EventLoop loop,
       InetSocketAddress bindAddress,
-      Identity identity,
-      ByteString networkSecret,
+      Membership membership,
       TransportContext context)
       throws IOException {
     this.loop = loop;
@@ -65,22 +65,18 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     counters = context.counters();
     inbound = new FairQueue<>(counters);
     transport =
-        new DatagramTransport(
-            context, identity, networkSecret, this::sendDatagram, this::deliverMessage);
+        new DatagramTransport(context, membership, this::sendDatagram, this::deliverMessage);
     sourceSockets = new SourceSockets(loop, this::handleReadable);
     channel = openChannel(bindAddress);
-    localPeer = new Peer(identity.getPublicKey(), (InetSocketAddress) channel.getLocalAddress());
+    localPeer =
+        new Peer(membership.identity.getPublicKey(), (InetSocketAddress) channel.getLocalAddress());
   }
 
   /** Like the other overload, with {@link TransportOptions#DEFAULT}. */
   public static UdpEndpoint open(
-      EventLoop loop,
-      InetSocketAddress bindAddress,
-      Identity identity,
-      ByteString networkSecret,
-      Counters counters)
+      EventLoop loop, InetSocketAddress bindAddress, Membership membership, Counters counters)
       throws IOException {
-    return open(loop, bindAddress, identity, networkSecret, counters, TransportOptions.DEFAULT);
+    return open(loop, bindAddress, membership, counters, TransportOptions.DEFAULT);
   }
 
   /**
@@ -93,13 +89,12 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   public static UdpEndpoint open(
       EventLoop loop,
       InetSocketAddress bindAddress,
-      Identity identity,
-      ByteString networkSecret,
+      Membership membership,
       Counters counters,
       TransportOptions options)
       throws IOException {
     TransportContext context = new TransportContext(loop, SECURE_RANDOM, counters, options);
-    return new UdpEndpoint(loop, bindAddress, identity, networkSecret, context);
+    return new UdpEndpoint(loop, bindAddress, membership, context);
   }
 
   /** Starts passing messages to {@code messageHandler}. A later call replaces the handler. */
@@ -136,8 +131,18 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
+  public Principal getLocalPrincipal() {
+    return transport.getLocalPrincipal();
+  }
+
+  @Override
   public long getQueueDelayMillis() {
     return inbound.getServedDelayMillis();
+  }
+
+  @Override
+  public void prioritizeSender(Peer peer) {
+    inbound.prioritizeSource(peer.address());
   }
 
   @Override
@@ -274,7 +279,11 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   private void readSocket(DatagramChannel readable) {
-    long nowMillis = loop.getMonotonicMillis();
+    // A datagram may have waited in the socket since the previous poll. On a slow or starved
+    // machine that is most of its delay. The cap keeps the estimate alone from dropping it.
+    long arrivalMillis =
+        loop.getMonotonicMillis()
+            - Math.min(loop.getPollGapMillis(), FairQueue.MAX_WAIT_MILLIS / 2);
     ByteBuffer buffer = loop.getSocketBuffer();
     try {
       for (int count = 0; count < MAX_READS_PER_BATCH; count++) {
@@ -287,7 +296,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
         byte[] datagram = new byte[buffer.remaining()];
         buffer.get(datagram);
         sourceSockets.recordArrival(source, readable);
-        inbound.addDatagram(source, datagram, datagram.length, nowMillis);
+        inbound.addDatagram(source, datagram, datagram.length, arrivalMillis);
       }
     } catch (IOException exception) {
       counters.increment(TransportCounters.SOCKET_ERRORS);
@@ -315,13 +324,24 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     } else if (delayMillis > 0 && delayedCount < MAX_DELAYED_DATAGRAMS) {
       byte[] copy = Arrays.copyOf(buffer, length);
       delayedCount++;
-      loop.schedule(
-          delayMillis,
+      // A real link does not wait for the sender's next batch.
+      loop.scheduleUnbatched(
+          roundDelayMillis(delayMillis),
           () -> {
             delayedCount--;
             writeSocket(remote.address(), copy, length, freshPort);
           });
     }
+  }
+
+  /** Lets long delays share wake-ups, without changing their mean. */
+  private long roundDelayMillis(long delayMillis) {
+    if (delayMillis < 10 * DELAY_RESOLUTION_MILLIS) {
+      return delayMillis;
+    }
+    long nowMillis = loop.getMonotonicMillis();
+    long endMillis = nowMillis + delayMillis + DELAY_RESOLUTION_MILLIS / 2;
+    return endMillis - endMillis % DELAY_RESOLUTION_MILLIS - nowMillis;
   }
 
   /** Any failure, such as an unreachable network or a full socket buffer, is a lost datagram. */

@@ -37,7 +37,7 @@ class BulkTransferTest {
 
   @Test
   void sendsTwelveChunksInOneFlightAlsoToUnknownKey() {
-    Message message = createMessage(1, 12 * Frame.Chunk.DATA_BYTES);
+    Message message = createMessage(1, 12 * Frame.Chunk.DATA_BYTES - SigningKey.SIGNATURE_BYTES);
 
     sender.transport.send(new Peer(Peer.UNKNOWN_KEY, receiver.address), message);
     network.runFor(100);
@@ -60,6 +60,39 @@ class BulkTransferTest {
     network.runFor(5_000);
 
     assertThat(receiver.deliveries).hasSize(2);
+  }
+
+  @Test
+  void dropsShortMessagesThatWaitForSecondsButNoLongOne() {
+    network.lossRate = 1;
+    for (int index = 0; index < 200; index++) {
+      sender.sendMessage(receiver, createMessage(index, 2_500));
+    }
+    Message longMessage = createMessage(200, 20_000);
+    sender.sendMessage(receiver, longMessage);
+    network.runFor(5_000);
+
+    network.lossRate = 0;
+    network.runFor(30_000);
+
+    assertThat(receiver.deliveries)
+        .hasSizeLessThan(CongestionWindow.INITIAL_CHUNKS)
+        .anyMatch(delivery -> delivery.message().equals(longMessage));
+    assertThat(sender.transport.getPendingBytes()).isZero();
+  }
+
+  @Test
+  void repeatedShortMessageMasksLossOfFirstCopy() {
+    Message message = createMessage(1, 2_500);
+    network.lossRate = 1;
+    sender.sendMessage(receiver, message);
+    network.runFor(1);
+    network.lossRate = 0;
+
+    sender.sendMessage(receiver, message);
+    network.runFor(5_000);
+
+    assertThat(receiver.deliveries).containsExactly(new Delivery(sender.getPeer(), message, 51));
   }
 
   @Test

@@ -1,6 +1,6 @@
 package org.quorate.transport;
 
-import static org.quorate.transport.TestMessages.SECRET;
+import static org.quorate.transport.TestMessages.INVITE;
 import static org.quorate.transport.TestMessages.createMessage;
 
 import java.io.IOException;
@@ -128,6 +128,9 @@ final class CpuBenchmark {
 
   private static UdpEndpoint openEndpoint(EventLoop loop) throws IOException {
     return UdpEndpoint.open(
-        loop, new InetSocketAddress("127.0.0.1", 0), Identity.generate(), SECRET, new Counters());
+        loop,
+        new InetSocketAddress("127.0.0.1", 0),
+        Membership.createClient(INVITE),
+        new Counters());
   }
 }

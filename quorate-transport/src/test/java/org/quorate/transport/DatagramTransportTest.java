@@ -38,22 +38,22 @@ class DatagramTransportTest {
     network.runFor(1_000);
 
     assertThat(client.deliveries).containsExactly(new Delivery(node.getPeer(), MESSAGE, 100));
-    assertThat(datagrams).extracting(datagram -> datagram.bytes().length).containsExactly(167, 135);
+    assertThat(datagrams).extracting(datagram -> datagram.bytes().length).containsExactly(262, 135);
     assertThat(datagrams).noneMatch(datagram -> containsPlaintext(datagram, MESSAGE));
   }
 
   @Test
   void fillsDatagramsUpToTheLimit() {
-    for (int id = 1; id <= 22; id++) {
+    for (int id = 1; id <= 21; id++) {
       client.sendMessage(node, createMessage(id, 100));
     }
     client.sendMessage(node, createMessage(23, Frame.Whole.MAX_MESSAGE_BYTES));
     network.runFor(1_000);
 
-    assertThat(node.deliveries).hasSize(23);
+    assertThat(node.deliveries).hasSize(22);
     assertThat(datagrams)
         .extracting(datagram -> datagram.bytes().length)
-        .containsExactly(1_187, 1_187, 1_200);
+        .containsExactly(1_180, 1_191, 1_200);
   }
 
   @Test
@@ -95,7 +95,7 @@ class DatagramTransportTest {
   void dropsOtherNetworkAndWrongKeyBeforeKeyAgreement() {
     Host outsider =
         network
-        .new Host(client.identity, ByteString.copyFromUtf8("other"), TransportOptions.DEFAULT);
+        .new Host(client.identity, TestMessages.INVITE.withGeneration(1), TransportOptions.DEFAULT);
 
     outsider.sendMessage(node, MESSAGE);
     outsider.transport.send(new Peer(Peer.UNKNOWN_KEY, node.address), MESSAGE);
@@ -277,7 +277,7 @@ class DatagramTransportTest {
     closing.transport.close();
     network.runFor(100);
 
-    assertThat(datagrams.get(0).bytes()).hasSize(167);
+    assertThat(datagrams.get(0).bytes()).hasSize(262);
     assertThat(closing.transport.getPendingBytes()).isZero();
     assertThat(network.getTimerCount()).isZero();
   }

@@ -3,6 +3,7 @@ package org.quorate.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,20 +37,41 @@ class EventLoopTest {
   }
 
   @Test
-  void submittedTaskEndsTheBatchingWaitAndRunsTheTimersThatWaited() {
-    CompletableFuture<Boolean> fired = new CompletableFuture<>();
-    loop.submit(
-            () -> {
-              loop.setBatchingInterval(Duration.ofHours(1));
-              return loop.schedule(100, () -> fired.complete(true));
-            })
-        .join();
+  void onlySubmittedTasksAndUnbatchedTimersRunBetweenBatches() {
+    CompletableFuture<Boolean> batched = new CompletableFuture<>();
+    CompletableFuture<Boolean> unbatched = new CompletableFuture<>();
+    CompletableFuture<Boolean> immediate = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.setBatchingInterval(Duration.ofHours(1));
+          loop.runInNextIteration(
+              () -> {
+                loop.schedule(100, () -> batched.complete(true));
+                loop.scheduleUnbatched(200, () -> unbatched.complete(true));
+              });
+        });
 
-    assertThatThrownBy(() -> fired.get(300, TimeUnit.MILLISECONDS))
+    assertThat(unbatched.join()).isTrue();
+    loop.execute(() -> loop.schedule(0, () -> immediate.complete(true)));
+    assertThat(immediate.join()).isTrue();
+    assertThatThrownBy(() -> batched.get(100, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
-    loop.execute(() -> {});
 
-    assertThat(fired.join()).isTrue();
+    loop.execute(() -> loop.runInNextIteration(() -> {}));
+    assertThat(batched.join()).isTrue();
+  }
+
+  @Test
+  void busyTimeCountsTasksButNoWaits() {
+    long startMillis = loop.getMonotonicMillis();
+    CompletableFuture<Long> busyMillis = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Uninterruptibles.sleepUninterruptibly(50, TimeUnit.MILLISECONDS);
+          loop.schedule(500, () -> busyMillis.complete(loop.getBusyMillis()));
+        });
+
+    assertThat(busyMillis.join()).isBetween(49L, loop.getMonotonicMillis() - startMillis - 100);
   }
 
   @Test

@@ -31,6 +31,23 @@ class FairQueueTest {
   }
 
   @Test
+  void servesPrioritySourceFirstAndOthersInTheSameBatch() {
+    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
+    InetSocketAddress client = new InetSocketAddress("127.0.0.1", 1);
+    InetSocketAddress coOwner = new InetSocketAddress("127.0.0.1", 2);
+    queue.prioritizeSource(coOwner);
+    queue.addDatagram(client, new byte[1], 1, 0);
+    for (int index = 0; index < 100; index++) {
+      queue.addDatagram(coOwner, new byte[1], 1, 0);
+    }
+
+    List<InetSocketAddress> served = new ArrayList<>();
+    queue.serveBatch(0, (source, datagram) -> served.add(source));
+
+    assertThat(served.indexOf(client)).isEqualTo(FairQueue.MAX_PRIORITY_DATAGRAMS_PER_BATCH);
+  }
+
+  @Test
   void reportsDelayOfDatagramOnlyWhileItIsServed() {
     FairQueue<byte[]> queue = new FairQueue<>(new Counters());
     queue.addDatagram(new InetSocketAddress("127.0.0.1", 1), new byte[1], 1, 100);

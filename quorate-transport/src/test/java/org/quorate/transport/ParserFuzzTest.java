@@ -1,6 +1,7 @@
 package org.quorate.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.transport.TestMessages.INVITE;
 import static org.quorate.transport.TestMessages.SECRET;
 import static org.quorate.transport.TestMessages.createMessage;
 
@@ -31,11 +32,17 @@ class ParserFuzzTest {
   private static final int MUTATION_COUNT = 40;
   private static final Identity MEMBER = Identity.generate(new Random(2));
   private static final Identity RECEIVER = Identity.generate(new Random(3));
-  private static final KeyRing MEMBER_KEYS = new KeyRing(MEMBER, SECRET, 1, new Counters());
+  private static final Membership MEMBERSHIP = new Membership(INVITE, MEMBER, /* isNode= */ false);
+  private static final KeyRing MEMBER_KEYS = new KeyRing(MEMBERSHIP, 1, new Counters());
   private static final Message PROBE = createMessage(77, 50);
 
+  private static final Frame PRESENTATION =
+      new Frame.Presentation(/* isRequest= */ false, MEMBERSHIP.credential.toByteString());
   private static final byte[] AUTHENTIC_DATAGRAM =
-      sealPayload(encodeFrame(new Frame.Whole(PROBE.toByteArray())), 0);
+      sealPayload(
+          Bytes.concat(
+              encodeFrame(PRESENTATION), encodeFrame(new Frame.Whole(PROBE.toByteArray()))),
+          0);
 
   /** Each input has a new receiver, so that no cached key or replay window hides an acceptance. */
   @MethodSource("createDatagramSeeds")
@@ -59,7 +66,7 @@ class ParserFuzzTest {
   void survivesAuthenticDatagramsWithAnyPayload(byte[] input) {
     TestNetwork network = new TestNetwork(/* seed= */ 1);
     Host receiver = addReceiver(network);
-    Host member = network.new Host(MEMBER, SECRET, TransportOptions.DEFAULT);
+    Host member = network.new Host(MEMBER, INVITE, TransportOptions.DEFAULT);
     member.disconnect();
     receiver.sendMessage(member, createMessage(1, 20_000));
     ByteBuffer payloads = ByteBuffer.wrap(input);
@@ -112,6 +119,7 @@ class ParserFuzzTest {
     int transferId = new Random(1).nextInt();
     byte[] small =
         Bytes.concat(
+            encodePayload(PRESENTATION),
             encodePayload(new Frame.Chunk(5, message.length, 1, 0, tail)),
             encodePayload(new Frame.Ack(transferId, 0, 2, BitSet.valueOf(new byte[] {6}))),
             encodePayload(new Frame.Ping(/* isChallenge= */ true)),
@@ -138,14 +146,14 @@ class ParserFuzzTest {
       return false;
     }
     byte[] extracted =
-        Hashing.hmacSha256(SECRET.toByteArray()).hashBytes(SECRET.toByteArray()).asBytes();
+        Hashing.hmacSha256(INVITE.getSecret()).hashBytes(INVITE.getSecret()).asBytes();
     ByteBuffer key =
         ByteBuffer.wrap(
             Hashing.hmacSha256(extracted)
                 .hashString("quorate 1 membership\1", StandardCharsets.US_ASCII)
                 .asBytes());
     ByteString receiverKey =
-        (datagram[0] & Header.ANY_MEMBER) == 0 ? RECEIVER.getPublicKey() : Peer.UNKNOWN_KEY;
+        (datagram[0] & Header.ANY_NODE) == 0 ? RECEIVER.getPublicKey() : Peer.UNKNOWN_KEY;
     byte[] input =
         Bytes.concat(Arrays.copyOf(datagram, Header.TAGGED_BYTES), receiverKey.toByteArray());
     return Hashing.sipHash24(key.getLong(), key.getLong()).hashBytes(input).asInt()
@@ -153,7 +161,7 @@ class ParserFuzzTest {
   }
 
   private static Host addReceiver(TestNetwork network) {
-    return network.new Host(RECEIVER, SECRET, TransportOptions.DEFAULT);
+    return network.new Host(RECEIVER, INVITE, TransportOptions.DEFAULT);
   }
 
   private static Stream<byte[]> addMutations(byte[] seed) {
@@ -182,12 +190,12 @@ class ParserFuzzTest {
     ByteString receiverKey = RECEIVER.getPublicKey();
     byte[] datagram = new byte[Header.LONG_BYTES + payload.length + DatagramCipher.TAG_BYTES];
     ByteBuffer output = ByteBuffer.wrap(datagram);
-    new Header(WireVersions.CURRENT_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0)
+    new Header(WireVersions.CURRENT_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0, 0)
         .writeTo(output);
     output.putInt(
         Header.TAGGED_BYTES,
         MEMBER_KEYS.computeMembershipTag(datagram, Header.TAGGED_BYTES, receiverKey));
-    byte[] pairKey = MEMBER_KEYS.getPairKey(receiverKey, /* asAnyMember= */ false);
+    byte[] pairKey = MEMBER_KEYS.getPairing(receiverKey, /* remoteInstanceId= */ 0).sendKey;
     new DatagramCipher().sealPayload(pairKey, datagram, Header.LONG_BYTES, payload, payload.length);
     return datagram;
   }

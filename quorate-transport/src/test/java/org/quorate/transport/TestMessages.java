@@ -5,11 +5,21 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Random;
+import org.quorate.api.Invite;
+import org.quorate.protocol.wire.InviteData;
 import org.quorate.protocol.wire.Message;
 
-/** Messages of a chosen size, and a network secret. */
+/** Messages of a chosen size, and a full invite. */
 final class TestMessages {
   static final ByteString SECRET = ByteString.copyFromUtf8("0123456789abcdef0123456789abcdef");
+
+  static final Invite INVITE =
+      Invite.fromData(
+          InviteData.newBuilder()
+              .setFormatVersion(2)
+              .setSecret(SECRET)
+              .setGenesis(Invite.DEFAULT_GENESIS)
+              .build());
 
   /** Not in the schema; protobuf keeps unknown fields, so the tests depend on no message type. */
   private static final int FILLER_FIELD = 2_000;

@@ -1,7 +1,6 @@
 package org.quorate.transport;
 
 import com.google.common.net.InetAddresses;
-import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -52,11 +52,15 @@ final class TestNetwork implements Scheduler {
     int uplinkQueueBytes = Integer.MAX_VALUE;
     private double uplinkIdleMillis;
 
-    Host(Identity identity, ByteString secret, TransportOptions options) {
-      this.identity = identity;
+    Host(Identity identity, Invite invite, TransportOptions options) {
+      this(new Membership(invite, identity, /* isNode= */ false), options);
+    }
+
+    Host(Membership membership, TransportOptions options) {
+      identity = membership.identity;
       TransportContext context = new TransportContext(TestNetwork.this, random, counters, options);
       transport =
-          new DatagramTransport(context, identity, secret, this::sendDatagram, this::handleMessage);
+          new DatagramTransport(context, membership, this::sendDatagram, this::handleMessage);
       moveTo(createAddress());
     }
 
@@ -133,11 +137,11 @@ final class TestNetwork implements Scheduler {
   }
 
   Host addHost(TransportOptions options) {
-    return new Host(Identity.generate(random), TestMessages.SECRET, options);
+    return new Host(Identity.generate(random), TestMessages.INVITE, options);
   }
 
   Host addClone(Host original) {
-    return new Host(original.identity, TestMessages.SECRET, TransportOptions.DEFAULT);
+    return new Host(original.identity, TestMessages.INVITE, TransportOptions.DEFAULT);
   }
 
   InetSocketAddress createAddress() {

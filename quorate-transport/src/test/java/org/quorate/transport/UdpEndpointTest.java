@@ -3,9 +3,10 @@ package org.quorate.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.quorate.transport.TestMessages.SECRET;
+import static org.quorate.transport.TestMessages.INVITE;
 import static org.quorate.transport.TestMessages.createMessage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramPacket;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +49,7 @@ class UdpEndpointTest {
     Member(String host, int port) throws IOException {
       endpoint =
           UdpEndpoint.open(
-              loop, new InetSocketAddress(host, port), Identity.generate(), SECRET, counters);
+              loop, new InetSocketAddress(host, port), Membership.createClient(INVITE), counters);
       endpoint.start((sender, message) -> deliveries.add(new Delivery(sender, message)));
     }
 
@@ -172,6 +174,9 @@ class UdpEndpointTest {
   void appliesInjectedDropAndDelay() throws Exception {
     Member sender = new Member(LOOPBACK, 0);
     Member receiver = new Member(LOOPBACK, 0);
+    sender.sendMessage(receiver.getPeer(), createMessage(4, 100));
+    receiver.sendMessage(sender.getPeer(), receiver.deliveries.take().message());
+    sender.deliveries.take();
     AtomicInteger datagramCount = new AtomicInteger();
     long[] delaysMillis = {NetworkConditions.DROP, 50, 0};
     sender.endpoint.setNetworkConditions(
@@ -206,8 +211,7 @@ class UdpEndpointTest {
           UdpEndpoint.open(
               floodLoop,
               new InetSocketAddress(LOOPBACK, 0),
-              Identity.generate(),
-              SECRET,
+              Membership.createClient(INVITE),
               new Counters());
       floodLoop.execute(() -> sendFlood(floodLoop, flooder, node.getPeer()));
       while (node.getCount(TransportCounters.DROPPED_OVERLOAD) == 0) {
@@ -228,6 +232,22 @@ class UdpEndpointTest {
   private static void sendFlood(EventLoop floodLoop, UdpEndpoint flooder, Peer target) {
     flooder.send(target, createMessage(1, 1_000));
     floodLoop.schedule(0, () -> sendFlood(floodLoop, flooder, target));
+  }
+
+  @Test
+  void queueDelayIncludesTheWaitInTheSocketBuffer() throws Exception {
+    Member sender = new Member(LOOPBACK, 0);
+    Member receiver = new Member(LOOPBACK, 0);
+    BlockingQueue<Long> delays = new LinkedBlockingQueue<>();
+    receiver.endpoint.start((peer, message) -> delays.add(receiver.endpoint.getQueueDelayMillis()));
+
+    loop.execute(
+        () -> {
+          sender.endpoint.send(receiver.getPeer(), createMessage(1, 50));
+          loop.schedule(0, () -> Uninterruptibles.sleepUninterruptibly(200, TimeUnit.MILLISECONDS));
+        });
+
+    assertThat(delays.take()).isGreaterThanOrEqualTo(199);
   }
 
   @Test

@@ -171,6 +171,9 @@ public final class Exchange {
     if (error.code == Code.OVERLOADED || error.code == Code.UNAVAILABLE) {
       setHeader("Retry-After", "1");
     }
+    if (error.code == Code.UNAUTHORIZED) {
+      setHeader("WWW-Authenticate", "Bearer");
+    }
     String message = String.valueOf(error.getMessage());
     sendJson(error.code.status, JsonForms.formatError(JsonForms.getName(error.code), message));
   }

@@ -261,6 +261,8 @@ public final class JsonForms {
       return;
     }
     json.writeBooleanField("eligible", node.isEligible());
+    json.writeStringField("subject", reply.getSubject());
+    json.writeNumberField("secret_number", reply.getSecretNumber());
     json.writeNumberField("uptime_ms", reply.getUptimeMillis());
     json.writeNumberField("lock_count", reply.getLockCount());
   }

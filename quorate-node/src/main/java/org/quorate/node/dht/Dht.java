@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -21,6 +22,7 @@ import org.quorate.node.dht.PeerQueries.Response;
 import org.quorate.node.dht.RoutingTable.Entry;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.CoalescedTask;
@@ -96,7 +98,7 @@ public final class Dht implements PeerDirectory {
     table = new RoutingTable(environment, this.self.position());
     uptime = new Uptime(environment.scheduler(), genesis.getEligibilityMillis());
     queries = new PeerQueries(environment, table, this::getState, this::observeResponse);
-    census = new NetworkCensus(environment, table, queries, () -> getSelf().getEligible());
+    census = new NetworkCensus(environment, table, queries, this::isSelfEligible);
     probes = new ProbeService(environment, table);
     reachability =
         new Reachability(environment, self, table, probes, queries, this::handleReachabilityChange);
@@ -123,7 +125,7 @@ public final class Dht implements PeerDirectory {
             this::markAlone);
     routes = new RouteMap(environment, routeCache, ownsPosition);
     routeLookups = new SharedRouteLookups(environment, table, queries, this::createLookup, routes);
-    routeService = new RouteService(environment, clock, table, routes, routeLookups);
+    routeService = new RouteService(environment, clock, table, routes, routeLookups, census);
   }
 
   /** Joins the network and starts the periodic upkeep. Call it once. */
@@ -201,6 +203,13 @@ public final class Dht implements PeerDirectory {
   /** Tells a co-owner if the source address of its datagrams has changed. */
   public void observeCoOwner(Peer sender) {
     probes.observeSource(sender);
+  }
+
+  /** Returns the peers of the routing table, the closest to this node first. */
+  public List<Peer> listPeersByDistance() {
+    return Lists.transform(
+        table.findClosest(self.position(), countRoutingEntries(), entry -> true),
+        entry -> entry.contact().peer());
   }
 
   /** Returns the neighbors that have recently reported that peers cannot reach them. */
@@ -314,6 +323,10 @@ public final class Dht implements PeerDirectory {
     }
   }
 
+  private boolean isSelfEligible() {
+    return eligibility.getState().getInfo().getEligible();
+  }
+
   private NodeState getState() {
     return eligibility.getState().toBuilder().setInfo(getSelf()).build();
   }
@@ -358,6 +371,7 @@ public final class Dht implements PeerDirectory {
             .setSubtreeNodeCount(census.countSubtree(requester))
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
             .setIdFloorMillis(clock.getIdFloorMillis())
+            .setTimestampBoundMillis(clock.getTimestampBoundMillis())
             .setHorizonMillis(clock.getHorizonMillis());
     if (!sender.equals(requester.peer())) {
       reply.setObservedPeer(sender.encode());
@@ -396,6 +410,14 @@ public final class Dht implements PeerDirectory {
     return recentRoundTripMillis;
   }
 
+  /** Pings a random peer, whose answer updates {@link #getRecentRoundTripMillis}. */
+  public void sampleRoundTrip() {
+    long position = environment.random().nextLong() & (Shards.POSITION_LIMIT - 1);
+    for (Entry entry : table.findClosest(position, 1, Entry::isEligible)) {
+      queries.sendPing(entry.contact().peer());
+    }
+  }
+
   private void observeResponse(FindPeersRequest request, Response response, long roundTripMillis) {
     if (response.contact().position() == self.position()) {
       return;
@@ -415,6 +437,7 @@ public final class Dht implements PeerDirectory {
         .forEach(this::resampleClock);
     clock.raiseIdFloor(reply.getIdFloorMillis());
     clock.raiseHorizon(reply.getHorizonMillis());
+    clock.raiseTimestampBound(reply.getTimestampBoundMillis());
     if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
       census.recordReport(response.contact(), reply.getSubtreeNodeCount());
     }

@@ -39,8 +39,10 @@ final class Eligibility {
   }
 
   void setDraining(boolean value) {
-    draining = value;
-    updateState();
+    if (draining != value) {
+      draining = value;
+      updateState();
+    }
   }
 
   /** Makes a node with no peer to probe it eligible, until peers join and fail to reach it. */

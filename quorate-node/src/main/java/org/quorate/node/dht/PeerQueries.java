@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -12,8 +11,9 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.RetransmittedCall;
+import org.quorate.protocol.rpc.RetryPolicy;
 import org.quorate.protocol.runtime.Environment;
-import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.FindPeersReply;
 import org.quorate.protocol.wire.FindPeersRequest;
 import org.quorate.protocol.wire.Message;
@@ -32,9 +32,9 @@ final class PeerQueries {
   /** The low bits of a request ID number the transmission, so every reply yields a round trip. */
   private static final int TRANSMISSION_MASK = 7;
 
-  private static final int MAX_TRANSMISSION_COUNT = 4;
-  private static final long MIN_INTERVAL_MILLIS = 100;
-  private static final long MAX_INTERVAL_MILLIS = 750;
+  private static final int MAX_SEND_COUNT = 4;
+  private static final double TIMEOUT_ROUND_TRIP_COUNT = 3.5;
+
   private static final long MIN_TIMEOUT_MILLIS = 1_000;
 
   /** A validated reply and the contact that its sender advertises. */
@@ -59,7 +59,9 @@ final class PeerQueries {
   private final Supplier<NodeState> ownState;
   private final Observer observer;
   private final Map<Long, Query> queriesById = new HashMap<>();
-  private long smoothedRoundTripMillis = 400;
+
+  /** Its own estimate, because these replies wait for no sync and come from other peers. */
+  private final RetryPolicy policy;
 
   PeerQueries(
       Environment environment,
@@ -67,6 +69,7 @@ final class PeerQueries {
       Supplier<NodeState> ownState,
       Observer observer) {
     this.environment = environment;
+    this.policy = new RetryPolicy(environment);
     this.table = table;
     this.ownState = ownState;
     this.observer = observer;
@@ -82,7 +85,7 @@ final class PeerQueries {
     Query query = new Query(peer, request.setSender(ownState.get()).build(), listener);
     queriesById.put(query.id, query);
     environment.counters().increment("dht_queries");
-    query.transmitRequest();
+    query.start();
   }
 
   /**
@@ -93,7 +96,7 @@ final class PeerQueries {
   void handleReply(Contact sender, long requestId, FindPeersReply reply) {
     Query query = queriesById.get(requestId & ~TRANSMISSION_MASK);
     int transmissionIndex = (int) (requestId & TRANSMISSION_MASK) - 1;
-    if (query == null || transmissionIndex < 0 || transmissionIndex >= query.transmissionCount) {
+    if (query == null || transmissionIndex < 0 || transmissionIndex >= query.getSendCount()) {
       return;
     }
     ByteString expectedKey = query.peer.publicKey();
@@ -112,57 +115,75 @@ final class PeerQueries {
             ImmutableList.copyOf(Lists.transform(reply.getPeersList(), Contact::decode)));
     long roundTripMillis = environment.getMonotonicMillis() - query.sentAtMillis[transmissionIndex];
     observer.observeResponse(query.request, response, roundTripMillis);
-    smoothedRoundTripMillis += (roundTripMillis - smoothedRoundTripMillis) / 8;
-    queriesById.remove(query.id);
-    query.timer.cancel();
+    policy.getRoundTrip().addSample(roundTripMillis);
+    query.close();
     query.listener.handleResult(response);
   }
 
-  private final class Query {
+  private final class Query extends RetransmittedCall {
     final long id = environment.createId() & ~TRANSMISSION_MASK;
-    final long[] sentAtMillis = new long[MAX_TRANSMISSION_COUNT];
-    final long intervalMillis =
-        Longs.constrainToRange(
-                smoothedRoundTripMillis * 3 / 2, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS)
-            + environment.load().getDelayMillis();
+    final long[] sentAtMillis = new long[MAX_SEND_COUNT];
+    final long timeoutMillis =
+        Math.max(
+            MIN_TIMEOUT_MILLIS,
+            Math.round(TIMEOUT_ROUND_TRIP_COUNT * policy.computeDelayMillis(1)));
     final Peer peer;
     final FindPeersRequest request;
     final Listener listener;
-    int transmissionCount;
-    Timer timer = Timer.NONE;
 
     Query(Peer peer, FindPeersRequest request, Listener listener) {
+      super(environment.scheduler(), policy::computeDelayMillis);
       this.peer = peer;
       this.request = request;
       this.listener = listener;
     }
 
-    void transmitRequest() {
-      sentAtMillis[transmissionCount++] = environment.getMonotonicMillis();
+    @Override
+    protected void sendRequests() {
+      if (getSendCount() > MAX_SEND_COUNT) {
+        // The clock is truncated to milliseconds, so the last timer can precede the timeout.
+        return;
+      }
+      sentAtMillis[getSendCount() - 1] = environment.getMonotonicMillis();
       int replyBytes =
           BASE_REPLY_BYTES
               + request.getMaxPeerCount() * PEER_BYTES
               + (request.hasRouteTarget() ? ROUTE_BYTES : 0);
       Message message =
           Message.newBuilder()
-              .setRequestId(id | transmissionCount)
+              .setRequestId(id | getSendCount())
               .setFindPeersRequest(request)
               .build();
       environment.network().send(peer, message, Math.min(replyBytes, MAX_REPLY_BYTES));
-      if (transmissionCount < MAX_TRANSMISSION_COUNT) {
-        long delayMillis = transmissionCount == 1 ? intervalMillis : intervalMillis / 2;
-        timer = environment.scheduler().schedule(delayMillis, this::transmitRequest);
-      } else {
-        long delayMillis = Math.max(2 * intervalMillis, MIN_TIMEOUT_MILLIS - 2 * intervalMillis);
-        timer = environment.scheduler().schedule(delayMillis, this::failQuery);
-      }
-      if (transmissionCount == 2) {
+    }
+
+    @Override
+    protected void prepareRetransmission() {
+      if (getSendCount() == 1) {
         listener.handleDelay();
       }
     }
 
-    void failQuery() {
+    /** A lookup waits for its dead peers, so the few transmissions do not back off. */
+    @Override
+    protected long computeRetransmitMillis() {
+      return getSendCount() < MAX_SEND_COUNT
+          ? policy.computeDelayMillis(1) / Math.min(getSendCount(), 2)
+          : timeoutMillis;
+    }
+
+    @Override
+    protected long getRemainingMillis() {
+      return timeoutMillis - getElapsedMillis();
+    }
+
+    @Override
+    protected void releaseResources() {
       queriesById.remove(id);
+    }
+
+    @Override
+    protected void handleExpiry() {
       environment.counters().increment("dht_query_timeouts");
       // R11: this node's own queue may have dropped the reply.
       if (!environment.load().isOverloaded()) {

@@ -6,16 +6,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.RetransmittedCall;
+import org.quorate.protocol.rpc.RetryPolicy;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.FindPeersRequest;
@@ -40,10 +40,10 @@ final class Reachability {
   private static final int FIRST_ROUND_COUNT = 2;
 
   /** After this many rounds, a node that was never reached reports that. */
-  private static final int WARNING_ROUND_COUNT = 6;
+  private static final int WARNING_ROUND_COUNT = 5;
 
   /** Loss and partitions must not end reachability, so only rounds whose peer answered count. */
-  private static final int LAPSE_ROUND_COUNT = 8;
+  private static final int LAPSE_ROUND_COUNT = 7;
 
   private static final int REPORT_NEIGHBOR_COUNT = 3;
 
@@ -58,10 +58,9 @@ final class Reachability {
   private @Nullable Peer latestResponder;
   private boolean wasReached;
   private long token;
-  private Timer timer = Timer.NONE;
 
-  /** The rounds since the candidates last changed. */
-  private int roundIndex;
+  /** Stops the running check, or the wait for the next one. */
+  private Timer timer = Timer.NONE;
 
   // These two count the rounds since the last probe.
   private int failedRoundCount;
@@ -179,32 +178,47 @@ final class Reachability {
 
   private void startCheck() {
     if (latestResponder != null) {
-      roundIndex = 0;
       token++;
-      sendRound();
+      timer.cancel();
+      Check check = new Check();
+      timer = check::close;
+      check.start();
     }
   }
 
-  private void sendRound() {
-    Peer chosen = probes.choosePeer(self);
-    Peer helper = chosen != null ? chosen : requireNonNull(latestResponder);
-    for (Peer candidate : listCandidates(helper)) {
-      probes.sendRequest(
-          helper, ReachabilityRequest.newBuilder().setTarget(candidate.encode()).setToken(token));
+  /** The rounds since the candidates last changed. */
+  private final class Check extends RetransmittedCall {
+    private int answeredSendCount;
+
+    Check() {
+      super(
+          environment.scheduler(),
+          sendCount ->
+              RetryPolicy.computeBackoffMillis(sendCount, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS));
     }
-    AtomicBoolean hasAnswered = new AtomicBoolean();
-    if (roundIndex >= FIRST_ROUND_COUNT) {
-      queries.sendQuery(
-          helper, FindPeersRequest.newBuilder(), response -> hasAnswered.set(response != null));
+
+    @Override
+    protected void sendRequests() {
+      int sendCount = getSendCount();
+      Peer chosen = probes.choosePeer(self);
+      Peer helper = chosen != null ? chosen : requireNonNull(latestResponder);
+      for (Peer candidate : listCandidates(helper, sendCount - 1)) {
+        probes.sendRequest(
+            helper, ReachabilityRequest.newBuilder().setTarget(candidate.encode()).setToken(token));
+      }
+      if (sendCount > FIRST_ROUND_COUNT) {
+        queries.sendQuery(
+            helper,
+            FindPeersRequest.newBuilder(),
+            response ->
+                answeredSendCount = Math.max(answeredSendCount, response == null ? 0 : sendCount));
+      }
     }
-    int backoffExponent = Ints.constrainToRange(roundIndex++ - FIRST_ROUND_COUNT, 0, Byte.SIZE);
-    timer.cancel();
-    timer =
-        environment
-            .scheduler()
-            .schedule(
-                Math.min(MIN_RETRY_MILLIS << backoffExponent, MAX_RETRY_MILLIS),
-                () -> failRound(hasAnswered.get()));
+
+    @Override
+    protected void prepareRetransmission() {
+      failRound(answeredSendCount == getSendCount());
+    }
   }
 
   private void failRound(boolean hasAnswered) {
@@ -219,10 +233,9 @@ final class Reachability {
       Iterables.limit(table.getEntries(), REPORT_NEIGHBOR_COUNT)
           .forEach(entry -> queries.sendPing(entry.contact().peer()));
     }
-    sendRound();
   }
 
-  private Set<Peer> listCandidates(Peer helper) {
+  private Set<Peer> listCandidates(Peer helper, int roundIndex) {
     Peer configured = policy.configured();
     if (!policy.learnsAddress()) {
       return ImmutableSet.of(configured);

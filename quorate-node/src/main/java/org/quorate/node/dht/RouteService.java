@@ -39,13 +39,14 @@ final class RouteService {
       NetworkClock clock,
       RoutingTable table,
       RouteMap routes,
-      SharedRouteLookups routeLookups) {
+      SharedRouteLookups routeLookups,
+      NetworkCensus census) {
     this.environment = environment;
     this.clock = clock;
     this.table = table;
     this.routes = routes;
     this.routeLookups = routeLookups;
-    warmer = new RouteWarmer(environment, table, routes, routeLookups);
+    warmer = new RouteWarmer(environment, table, routes, routeLookups, census);
   }
 
   /**
@@ -74,14 +75,14 @@ final class RouteService {
     checkPosition(request.getListFrom());
     checkPosition(request.getListTo());
     request.getTargetsList().forEach(target -> checkPosition(target.getPosition()));
-    Responder responder = new Responder(client, requestId);
+    Responder responder = new Responder(client, requestId, request.getElapsedMillis());
     if (request.getTargetsCount() == 0 && !request.hasListFrom()) {
       responder.sendRoutes(ImmutableList.of());
       return;
     }
     if (request.hasListFrom()
         || Iterables.any(request.getTargetsList(), target -> target.getKnownEpoch() == 0)) {
-      warmer.recordRequest();
+      warmer.recordRequest(request.hasListFrom());
     }
     Set<Route> knownRoutes = new LinkedHashSet<>();
     for (RouteRequest.Target target : request.getTargetsList()) {
@@ -160,9 +161,11 @@ final class RouteService {
   private final class Responder {
     private final Peer client;
     private final long requestId;
+    private final long startMillis;
     private final Set<Route> sentRoutes = new HashSet<>();
 
-    Responder(Peer client, long requestId) {
+    Responder(Peer client, long requestId, int elapsedMillis) {
+      this.startMillis = environment.getMonotonicMillis() - elapsedMillis;
       this.client = client;
       this.requestId = requestId;
     }
@@ -182,6 +185,7 @@ final class RouteService {
       RouteUpdate.Builder update =
           RouteUpdate.newBuilder()
               .addAllRoutes(replyRoutes)
+              .setElapsedMillis((int) (environment.getMonotonicMillis() - startMillis))
               .setNetworkTimeMillis(clock.getMillis())
               .setIdFloorMillis(clock.getIdFloorMillis());
       environment

@@ -18,12 +18,17 @@ final class RouteWarmer {
   private static final int MIN_LOOKUPS_PER_STEP = 3;
   private static final int MAX_LOOKUPS_PER_STEP = 24;
   private static final int TARGET_STEPS_PER_SWEEP = 128;
-  private static final int LOOKUPS_PER_REQUEST = 512;
+  private static final int MAX_LOOKUP_BUDGET = 512;
+
+  /** About 1,800 nodes, where a few budgets cover the whole map. */
+  private static final int MAX_SMALL_DEPTH = 8;
+
   private static final int REGIONS_PER_STEP = 128;
 
   private final Environment environment;
   private final RoutingTable table;
   private final RouteMap routes;
+  private final NetworkCensus census;
   private final SharedRouteLookups routeLookups;
   private long requestedAtMillis;
   private int lookupBudget;
@@ -34,7 +39,9 @@ final class RouteWarmer {
       Environment environment,
       RoutingTable table,
       RouteMap routes,
-      SharedRouteLookups routeLookups) {
+      SharedRouteLookups routeLookups,
+      NetworkCensus census) {
+    this.census = census;
     this.table = table;
     this.environment = environment;
     this.routes = routes;
@@ -42,13 +49,23 @@ final class RouteWarmer {
   }
 
   /** Records a client's request, and starts sweeping if necessary. */
-  void recordRequest() {
+  void recordRequest(boolean isListing) {
     requestedAtMillis = environment.getMonotonicMillis();
-    lookupBudget = LOOKUPS_PER_REQUEST;
+    // Clients also ask the owners that they have used, so in a large network every node is asked.
+    lookupBudget =
+        isListing || isNetworkSmall()
+            ? MAX_LOOKUP_BUDGET
+            : Math.min(MAX_LOOKUP_BUDGET, lookupBudget + 1);
     if (!running) {
       running = true;
       environment.scheduler().schedule(STEP_INTERVAL_MILLIS, this::runStep);
     }
+  }
+
+  /** The census lags after a start, and the neighbors' density is noisy, so both have to agree. */
+  private boolean isNetworkSmall() {
+    return table.estimateDepth(Shards.OWNER_COUNT) <= MAX_SMALL_DEPTH
+        && census.getNodeCount() <= Shards.OWNER_COUNT << MAX_SMALL_DEPTH;
   }
 
   private void runStep() {

@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Timer;
 
@@ -23,20 +23,20 @@ import org.quorate.protocol.runtime.Timer;
  * <p>Jobs wait in one queue per shard, and the queues get equal parts of the window, so that the
  * backlog of an unavailable shard cannot starve the others.
  */
-final class JobWindow {
+public final class JobWindow {
   /** Restarting a call resets its backoff, so a job within its queue's part runs this long. */
-  private static final long MIN_FAIR_TURN_MILLIS = 10_000;
+  private static final long MIN_FAIR_SLICE_MILLIS = 10_000;
 
   /** What a job would replace may only be waiting in this many queues like this node's (R11). */
   private static final int HOP_COUNT = 3;
 
-  // The queues of jobs whose route is unknown. A first turn normally finds the route.
-  private static final long FIRST_TURN_QUEUE = -1;
+  // The queues of jobs whose route is unknown. A first time slice normally finds the route.
+  private static final long FIRST_SLICE_QUEUE = -1;
   private static final long UNROUTABLE_QUEUE = -2;
 
   private final PeerContext context;
   private final int maxRunningCount;
-  private final long turnMillis;
+  private final long timeSliceMillis;
   private final ListMultimap<Long, Job> waitingJobs =
       MultimapBuilder.linkedHashKeys().arrayListValues().build();
   private final Multiset<Long> runningQueues = HashMultiset.create();
@@ -45,14 +45,14 @@ final class JobWindow {
   /**
    * Creates an empty window.
    *
-   * @param turnMillis after this time a job yields to waiting ones and is started again later, so
-   *     that calls to an unavailable shard cannot fill the window for good
+   * @param timeSliceMillis after this time a job yields to waiting ones and is started again later,
+   *     so that calls to an unavailable shard cannot fill the window for good
    */
-  JobWindow(PeerContext context, int maxRunningCount, long turnMillis) {
+  public JobWindow(PeerContext context, int maxRunningCount, long timeSliceMillis) {
     this.context = context;
     this.dispatch = new CoalescedTask(context.environment().scheduler(), 0, this::dispatchJobs);
     this.maxRunningCount = maxRunningCount;
-    this.turnMillis = turnMillis;
+    this.timeSliceMillis = timeSliceMillis;
   }
 
   /**
@@ -62,10 +62,10 @@ final class JobWindow {
    * @param starter starts the call and returns a handle that stops it
    * @return a handle that ends the job; cancel it when the call has finished, too
    */
-  Timer submitJob(long position, Supplier<Timer> starter) {
+  public Timer submitJob(long position, Supplier<Timer> starter) {
     Job job = new Job(position, starter);
     long delayMillis = HOP_COUNT * context.environment().load().getDelayMillis();
-    job.turnTimer = context.schedule(delayMillis, job::enqueue);
+    job.sliceTimer = context.schedule(delayMillis, job::enqueue);
     return job;
   }
 
@@ -77,7 +77,10 @@ final class JobWindow {
     dispatch.scheduleIf(!waitingJobs.isEmpty() && hasRoom());
   }
 
-  /** Co-owners have the same backlog, so in arrival order they would all contend for one job. */
+  /**
+   * Starts one of the oldest jobs, as those are nearest to the deadline of promise 4. Co-owners
+   * have the same backlog, so in strict order they would all contend for one job.
+   */
   private void dispatchJobs() {
     while (!waitingJobs.isEmpty() && hasRoom()) {
       Random random = context.environment().random();
@@ -85,9 +88,7 @@ final class JobWindow {
       Collections.shuffle(queues, random);
       long queue = Collections.min(queues, Comparator.comparingInt(runningQueues::count));
       List<Job> jobs = waitingJobs.get(queue);
-      int lastIndex = jobs.size() - 1;
-      Collections.swap(jobs, random.nextInt(lastIndex + 1), lastIndex);
-      Job job = jobs.remove(lastIndex);
+      Job job = jobs.remove(random.nextInt(Math.min(jobs.size(), maxRunningCount)));
       // The route may have become known, or the shard may have split, while the job waited.
       long currentQueue = job.findQueue(queue);
       if (currentQueue == queue) {
@@ -104,7 +105,7 @@ final class JobWindow {
     private long startMillis;
     private long runningQueue;
     private Timer call = Timer.NONE;
-    private Timer turnTimer = Timer.NONE;
+    private Timer sliceTimer = Timer.NONE;
     private boolean isRunning;
     private boolean isCancelled;
 
@@ -116,12 +117,12 @@ final class JobWindow {
     @Override
     public void cancel() {
       isCancelled = true;
-      turnTimer.cancel();
+      sliceTimer.cancel();
       stopCall();
     }
 
     void enqueue() {
-      waitingJobs.put(findQueue(FIRST_TURN_QUEUE), this);
+      waitingJobs.put(findQueue(FIRST_SLICE_QUEUE), this);
       scheduleDispatch();
     }
 
@@ -138,23 +139,23 @@ final class JobWindow {
       startMillis = context.getMonotonicMillis();
       runningQueue = queue;
       runningQueues.add(queue);
-      turnTimer = context.schedule(turnMillis, this::endTurn);
+      sliceTimer = context.schedule(timeSliceMillis, this::endTimeSlice);
       call = starter.get();
       if (isCancelled) {
         call.cancel();
       }
     }
 
-    private void endTurn() {
+    private void endTimeSlice() {
       long queue = findQueue(UNROUTABLE_QUEUE);
       int runningCount = runningQueues.count(runningQueue);
       boolean shouldYield =
           queue != runningQueue
-              || context.getMonotonicMillis() - startMillis >= MIN_FAIR_TURN_MILLIS
+              || context.getMonotonicMillis() - startMillis >= MIN_FAIR_SLICE_MILLIS
               || Iterables.any(
                   waitingJobs.keySet(), other -> runningQueues.count(other) < runningCount);
       if (waitingJobs.isEmpty() || !shouldYield) {
-        turnTimer = context.schedule(turnMillis, this::endTurn);
+        sliceTimer = context.schedule(timeSliceMillis, this::endTimeSlice);
       } else {
         context.countEvent("background_calls_preempted");
         waitingJobs.put(queue, this);
@@ -166,7 +167,7 @@ final class JobWindow {
       if (isRunning) {
         isRunning = false;
         runningQueues.remove(runningQueue);
-        turnTimer.cancel();
+        sliceTimer.cancel();
         call.cancel();
         scheduleDispatch();
       }

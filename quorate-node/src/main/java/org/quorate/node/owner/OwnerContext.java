@@ -14,7 +14,7 @@ import org.quorate.node.state.RowStore;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
@@ -37,7 +37,10 @@ public record OwnerContext(
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
 
   /** The recovery delay of an attempt whose own is not known. */
-  static final int DEFAULT_RECOVERY_DELAY_MILLIS = 1_000;
+  public static final int DEFAULT_RECOVERY_DELAY_MILLIS = 1_000;
+
+  /** After this time a member's attempt is recovered, whatever its coordinator sends. */
+  public static final long MAX_MEMBER_ATTEMPT_MILLIS = 20_000;
 
   /** Creates a context that has seen no decision. */
   public OwnerContext(
@@ -51,12 +54,12 @@ public record OwnerContext(
   }
 
   /** Runs {@code task} once the messages that arrive within {@code delayMillis} are handled. */
-  Timer scheduleAfterBacklog(long delayMillis, Runnable task) {
+  public Timer scheduleAfterBacklog(long delayMillis, Runnable task) {
     return peer.schedule(delayMillis + peer.environment().load().getDelayMillis(), task);
   }
 
   /** Limits the recovery delay that a coordinator asks for. */
-  static int clampRecoveryDelay(int requestedMillis) {
+  public static int clampRecoveryDelay(int requestedMillis) {
     return Ints.constrainToRange(
         requestedMillis, MIN_RECOVERY_DELAY_MILLIS, MAX_RECOVERY_DELAY_MILLIS);
   }
@@ -66,13 +69,13 @@ public record OwnerContext(
    *
    * @throws IllegalArgumentException if {@code transactionId} is malformed
    */
-  static ByteString toReceiptKey(ByteString transactionId) {
+  public static ByteString toReceiptKey(ByteString transactionId) {
     TransactionId.fromByteArray(transactionId.toByteArray());
     return Keys.getReceiptKey(transactionId);
   }
 
   /** Returns the outcome of an attempt if the receipt's {@code row} or {@code role} shows it. */
-  @Nullable AttemptOutcome findOutcome(Role role, LiveRow row, long attemptId) {
+  public @Nullable AttemptOutcome findOutcome(Role role, LiveRow row, long attemptId) {
     ByteString transactionId = Keys.getTransactionId(row.getKey());
     Record receipt = row.getRecord();
     Register register = row.getRegister(attemptId);

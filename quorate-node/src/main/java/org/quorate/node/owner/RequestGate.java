@@ -14,8 +14,8 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
@@ -58,14 +58,15 @@ public final class RequestGate {
   }
 
   /** Like the other overload; this node does not answer for an outcome that it has yet to copy. */
-  @Nullable Role admitRequest(
+  public @Nullable Role admitRequest(
       Peer sender, Message message, ByteString key, long position, long senderEpoch) {
     Role role = admitRequest(sender, message, position, senderEpoch);
     return role == null || role.lacksKey(key) ? null : role;
   }
 
   /** Returns the role in which this node answers for {@code position}, or null if there is none. */
-  @Nullable Role admitRequest(Peer sender, Message message, long position, long senderEpoch) {
+  public @Nullable Role admitRequest(
+      Peer sender, Message message, long position, long senderEpoch) {
     Role role = roles.findActiveRole(position);
     if (role != null && isClosed(role, sender, message, position)) {
       return null;
@@ -94,7 +95,7 @@ public final class RequestGate {
     if (!configuration.getAwaitsImport()) {
       return configuration.getAwaitsOwners();
     }
-    if (message.getIsImport()
+    if ((message.getIsImport() && !sender.principal().isMember())
         || Iterables.any(role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()))) {
       return false;
     }
@@ -146,7 +147,12 @@ public final class RequestGate {
     for (Deferred request : requests) {
       if (context.getMonotonicMillis() - request.arrivalMillis() <= MAX_DEFERRAL_MILLIS) {
         context.countEvent("requests_replayed");
-        dispatcher.handleMessage(request.sender(), request.message());
+        try {
+          dispatcher.handleMessage(request.sender(), request.message());
+        } catch (IllegalArgumentException exception) {
+          // A later key of a deferred request may be malformed. Its first pass has reported that.
+          context.countEvent("malformed_messages");
+        }
       }
     }
   }

@@ -1,4 +1,4 @@
-/** The record owner and the decision owner. */
+/** What the record owner and the decision owner share. */
 @NullMarked
 package org.quorate.node.owner;
 

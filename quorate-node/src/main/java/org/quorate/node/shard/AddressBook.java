@@ -34,11 +34,11 @@ public final class AddressBook extends ForwardingNetwork {
   }
 
   /** Returns {@code named} with its latest known address. */
-  Peer resolveAddress(Peer named) {
+  public Peer resolveAddress(Peer named) {
     return named.publicKey().equals(self.publicKey()) ? self : forwardPeer(named);
   }
 
-  void recordAddress(Peer named, Peer current) {
+  public void recordAddress(Peer named, Peer current) {
     if (named.isIdenticalTo(current)) {
       currentByNamed.remove(named);
     } else {

@@ -42,11 +42,11 @@ public final class Availability {
   }
 
   /** Stops offering to own more shards for a while, because one did not fit the disk limit. */
-  void declineShards() {
+  public void declineShards() {
     declinedMillis = scheduler.getMonotonicMillis();
   }
 
-  boolean isQuitting() {
+  public boolean isQuitting() {
     return drainModes.size() == 1 && drainModes.contains(DrainMode.QUIT);
   }
 
@@ -65,7 +65,7 @@ public final class Availability {
   }
 
   /** Returns whether the disk is stalled, or has been and has not kept up since. */
-  boolean isDiskFailing() {
+  public boolean isDiskFailing() {
     return isDiskStalled() || scheduler.getMonotonicMillis() - slowSyncMillis < RECOVERY_MILLIS;
   }
 
@@ -106,7 +106,7 @@ public final class Availability {
         || nowMillis < cooldownEndMillis;
   }
 
-  boolean isLeaving() {
+  public boolean isLeaving() {
     return drainModes.contains(DrainMode.LEAVE);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.node.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -13,10 +14,10 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
 
 /** Checks, look-ups and derived fields of configurations. */
-final class Configurations {
+public final class Configurations {
   private Configurations() {}
 
-  static RoleId getRoleId(Configuration configuration) {
+  public static RoleId getRoleId(Configuration configuration) {
     return Branches.getRoleId(configuration.getRoute());
   }
 
@@ -24,7 +25,7 @@ final class Configurations {
    * Returns whether {@code route} may date from a network with few other nodes than its owners, in
    * which case restored owners know nobody who could contradict them (R7).
    */
-  static boolean isSmall(Route route) {
+  public static boolean isSmall(Route route) {
     return route.getShard() == Shards.ROOT || route.getOwnersCount() < Shards.OWNER_COUNT;
   }
 
@@ -33,7 +34,7 @@ final class Configurations {
    *
    * @param isResumed whether a resumed owner is among those that promised the ballot
    */
-  static Successors completeSuccessors(
+  public static Successors completeSuccessors(
       Configuration predecessor, Successors planned, boolean isResumed, long clockMillis) {
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration configuration : planned.getConfigurationsList()) {
@@ -53,7 +54,7 @@ final class Configurations {
   }
 
   /** Returns the index of {@code peer}'s key among {@code owners}, or -1. */
-  static int findOwnerIndex(List<Peer> owners, Peer peer) {
+  public static int findOwnerIndex(List<Peer> owners, Peer peer) {
     for (int index = 0; index < owners.size(); index++) {
       if (owners.get(index).publicKey().equals(peer.publicKey())) {
         return index;
@@ -67,7 +68,7 @@ final class Configurations {
    *
    * @throws IllegalArgumentException if it is malformed
    */
-  static List<Peer> decodeOwners(Configuration configuration) {
+  public static List<Peer> decodeOwners(Configuration configuration) {
     List<Peer> owners = ShardRoute.decode(configuration.getRoute()).owners();
     checkArgument(
         configuration.getIncarnationsCount() == owners.size(),
@@ -82,7 +83,7 @@ final class Configurations {
    *
    * @throws IllegalArgumentException if they do not
    */
-  static void checkSuccessors(Configuration predecessor, Successors successors) {
+  public static void checkSuccessors(Configuration predecessor, Successors successors) {
     int count = successors.getConfigurationsCount();
     checkArgument(count == 1 || count == 2, "invalid successor count %s", count);
     for (int index = 0; index < count; index++) {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.health.PeerHealth;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
@@ -23,72 +24,78 @@ import org.quorate.protocol.wire.WriteMark;
 /** This node's part in one configuration, and what it has heard from the other owners. */
 public final class Role {
   /** What this node knows of one owner in this configuration. */
-  static final class OwnerView {
-    RolePhase phase = RolePhase.ROLE_ABSENT;
-    long incarnation;
+  public static final class OwnerView {
+    public RolePhase phase = RolePhase.ROLE_ABSENT;
+    public long incarnation;
 
-    /** Shared by all roles, once the {@link FailureDetector} has seen this one. */
-    PeerHealth health = new PeerHealth(0);
+    /** Shared by all roles, once the {@code FailureDetector} has seen this one. */
+    public PeerHealth health = new PeerHealth(0);
 
     /** One bit for each owner that this owner suspects. */
-    int suspectedOwners;
+    public int suspectedOwners;
+
+    /** One bit for each owner that this owner doubts or suspects. */
+    public int doubtedOwners;
 
     /** True if the owner has more than its share, and would give up this shard. */
-    boolean isSurplus;
+    public boolean isSurplus;
 
     /** True while the owner has yet to copy old outcomes. */
-    boolean lacksOutcomes;
+    public boolean lacksOutcomes;
 
     /** When the owner last replied with its witnessed mark; negative infinity if never. */
-    long repliedMillis = Long.MIN_VALUE / 2;
+    public long repliedMillis = Long.MIN_VALUE / 2;
 
     /** Returns whether this node has given up on the owner; others may still reach it. */
-    boolean isFailed() {
+    public boolean isFailed() {
       return health.isSuspected();
     }
 
-    boolean isActivated() {
+    public boolean isActivated() {
       return phase == RolePhase.ROLE_ACTIVE || phase == RolePhase.ROLE_SEALED;
     }
   }
 
-  final RoleId id;
-  final ShardRoute route;
-  final List<OwnerView> views = new ArrayList<>();
-  final long createdMillis;
+  public final RoleId id;
+  public final ShardRoute route;
+  public final List<OwnerView> views = new ArrayList<>();
+  public final long createdMillis;
   private final Voter voter;
 
   /** The latest state written; it may not be durable yet. */
-  RoleState state;
+  public RoleState state;
 
-  WitnessedMarks witnessed;
+  public WitnessedMarks witnessed;
 
   /** R7: true if the configuration names this incarnation, or the role was resumed. */
-  boolean isActing;
+  public boolean isActing;
 
   /** True once the activation is durable. */
   boolean isActivated;
 
   /** The highest ballot that has beaten this node in an election of successors. */
-  long highestRejectedBallot;
+  public long highestRejectedBallot;
 
   /** True once a lookup for a later route of this suspended role has ended. */
-  boolean isRouteChecked;
+  public boolean isRouteChecked;
 
   /** When the latest such lookup started; negative infinity if none has. */
-  long routeLookupMillis = Long.MIN_VALUE / 2;
+  public long routeLookupMillis = Long.MIN_VALUE / 2;
 
   /** When a member last reported a route at least two epochs later; negative infinity if never. */
-  long reportedOutlivedMillis = Long.MIN_VALUE / 2;
+  public long reportedOutlivedMillis = Long.MIN_VALUE / 2;
 
   /** True once an operator has asked to open this configuration, which awaits an import. */
-  boolean isOpenRequested;
+  public boolean isOpenRequested;
 
   /** When this role was last fenced, or last served a revival. */
-  long fencedMillis;
+  public long fencedMillis;
 
   /** The deferred outcomes of {@link #state}; null once their copy is durable. */
-  @Nullable Region missingOutcomes;
+  public @Nullable Region missingOutcomes;
+
+  /** When another owner last asked this node to stage a successor; negative infinity if never. */
+  public long stagedMillis = Long.MIN_VALUE / 2;
 
   private long requestCount;
 
@@ -174,8 +181,8 @@ public final class Role {
     return isActing && isActivated && !state.getRetired();
   }
 
-  /** Like {@link #holdsState}, with the old outcomes too, as a source of a copy needs them. */
-  boolean holdsWholeState() {
+  /** Like {@link #holdsState}, with the old outcomes too. */
+  public boolean holdsWholeState() {
     return holdsState() && missingOutcomes == null;
   }
 
@@ -194,12 +201,17 @@ public final class Role {
     return Keys.getCreationMillis(transactionId) < getConfiguration().getDeleteWatermarkMillis();
   }
 
+  /** Returns the last period that has deleted decision records (R10). */
+  public int getExpiringPeriod() {
+    return Region.computePeriod(getConfiguration().getDeleteWatermarkMillis());
+  }
+
   /** Counts one request towards the shard's load. */
   public void countRequest() {
     requestCount++;
   }
 
-  long getRequestCount() {
+  public long getRequestCount() {
     return requestCount;
   }
 
@@ -215,13 +227,21 @@ public final class Role {
     return count;
   }
 
+  /** Like {@link #countActivatedOwners}, without those that lack the old outcomes. */
+  public int countWholeOwners() {
+    return (holdsWholeState() ? 1 : 0)
+        + Iterables.size(
+            Iterables.filter(
+                views, view -> view.isActivated() && !view.isFailed() && !view.lacksOutcomes));
+  }
+
   /** Returns whether a revival forbids acting. A sealed role may still serve its successors. */
-  boolean isFenced() {
+  public boolean isFenced() {
     return state.getFencesCount() > 0 && !(state.getActivated() && state.hasSuccessors());
   }
 
   /** Returns whether this role's rows of {@code shard} belong to {@code generation}. */
-  boolean includesGeneration(long generation, long shard) {
+  public boolean includesGeneration(long generation, long shard) {
     return Epochs.getGeneration(id.getEpoch()) == generation
         || Iterables.any(
             state.getFencesList(),
@@ -232,7 +252,7 @@ public final class Role {
   }
 
   /** Returns the change that sealed this role, or null. */
-  @Nullable Handoff getSealingHandoff() {
+  public @Nullable Handoff getSealingHandoff() {
     return state.hasSuccessors()
         ? Handoff.newBuilder()
             .setPredecessor(getConfiguration())

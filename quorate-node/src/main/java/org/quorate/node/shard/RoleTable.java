@@ -12,13 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.restart.ForkGuard;
+import org.quorate.node.shard.restart.RevivalFences;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Handoff;
@@ -41,7 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class RoleTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleTable.class);
 
-  static final long FIRST_EPOCH = 1;
+  public static final long FIRST_EPOCH = 1;
 
   /** A role with more lost regions counts its whole shard as lost. */
   private static final int MAX_LOST_REGION_COUNT = 256;
@@ -133,16 +136,16 @@ public final class RoleTable {
     return self;
   }
 
-  RevivalFences getFences() {
+  public RevivalFences getFences() {
     return fences;
   }
 
-  ForkGuard getForks() {
+  public ForkGuard getForks() {
     return forks;
   }
 
   /** Returns the states of the roles and of the forwarding pointers. */
-  List<RoleState> listStates() {
+  public List<RoleState> listStates() {
     return ImmutableList.copyOf(
         Iterables.concat(Iterables.transform(roles, role -> role.state), pointersByShard.values()));
   }
@@ -186,13 +189,13 @@ public final class RoleTable {
     return null;
   }
 
-  List<Role> findOverlappingRoles(long shard) {
+  public List<Role> findOverlappingRoles(long shard) {
     return ImmutableList.copyOf(
         Iterables.filter(roles, role -> Shards.overlaps(role.getShard(), shard)));
   }
 
   /** Returns the epoch of the best known route of {@code position}, or 0. */
-  long getKnownEpoch(long position) {
+  public long getKnownEpoch(long position) {
     ShardRoute route = context.routes().findRoute(position);
     return route == null ? 0 : route.getEpoch();
   }
@@ -201,7 +204,7 @@ public final class RoleTable {
    * Creates the only role of a revived configuration. Its route outranks all earlier ones, so it
    * becomes known only once the role and the merged rows are durable.
    */
-  void createRevivedRole(Configuration configuration, Runnable onActive) {
+  public void createRevivedRole(Configuration configuration, Runnable onActive) {
     RoleState state =
         RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build();
     writeState(store, state);
@@ -213,7 +216,7 @@ public final class RoleTable {
         });
   }
 
-  RolePhase getPhase(RoleId id) {
+  public RolePhase getPhase(RoleId id) {
     Role role = findRole(id);
     if (role != null) {
       return role.getPhase();
@@ -222,7 +225,7 @@ public final class RoleTable {
   }
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */
-  @Nullable Handoff findSealingHandoff(RoleId id) {
+  public @Nullable Handoff findSealingHandoff(RoleId id) {
     Role role = findRole(id);
     if (role != null) {
       return role.getSealingHandoff();
@@ -279,7 +282,7 @@ public final class RoleTable {
   }
 
   /** Makes a joining role active, once what it has merged is durable. */
-  void activateRole(Role role, @Nullable Region deferredOutcomes) {
+  public void activateRole(Role role, @Nullable Region deferredOutcomes) {
     RoleState.Builder state = role.state.toBuilder().setActivated(true);
     role.missingOutcomes = deferredOutcomes;
     updateState(
@@ -290,14 +293,18 @@ public final class RoleTable {
           role.isActivated = true;
           if (!role.state.getRetired()) {
             context.countEvent("roles_activated");
-            LOGGER.info("Active in {} with {} owners", role, role.getOwners().size());
+            LOGGER.info(
+                "Active in {} with {} owners{}",
+                role,
+                role.getOwners().size(),
+                deferredOutcomes == null ? "" : ", without its old outcomes");
             notifyListeners(role);
           }
         });
   }
 
   /** Lets {@code role} vote on its deferred outcomes, once their copy is durable. */
-  void finishBackfill(Role role) {
+  public void finishBackfill(Role role) {
     updateState(role, role.state.toBuilder().clearDeferredOutcomes());
     store.sync(
         () -> {
@@ -307,13 +314,13 @@ public final class RoleTable {
         });
   }
 
-  void setActing(Role role, boolean isActing) {
+  public void setActing(Role role, boolean isActing) {
     role.isActing = isActing;
     notifyListeners(role);
   }
 
   /** Gives up a role whose state no successor needs any more. */
-  void retireRole(Role role) {
+  public void retireRole(Role role) {
     if (role.state.getRetired()) {
       return;
     }
@@ -335,7 +342,7 @@ public final class RoleTable {
   }
 
   /** Deletes a role or a pointer of a fork, whose epoch the chosen chain may still use. */
-  void deleteState(RoleState state) {
+  public void deleteState(RoleState state) {
     RoleId id = Configurations.getRoleId(state.getConfiguration());
     store.delete(createKey(NodeStore.Table.ROLES, id));
     Role role = findRole(id);
@@ -353,13 +360,13 @@ public final class RoleTable {
     store.delete(createKey(NodeStore.Table.WITNESSES, role.id));
   }
 
-  void updateState(Role role, RoleState.Builder state) {
+  public void updateState(Role role, RoleState.Builder state) {
     role.state = state.build();
     writeState(store, role.state);
   }
 
   /** Records how far an owner's writes have come. It becomes durable with no sync of its own. */
-  void recordWitnessedMark(Role role, int ownerIndex, WriteMark mark) {
+  public void recordWitnessedMark(Role role, int ownerIndex, WriteMark mark) {
     WriteMark known = role.witnessed.getMarks(ownerIndex);
     if (mark.getSequence() >= known.getSequence() && !mark.equals(known)) {
       role.witnessed = role.witnessed.toBuilder().setMarks(ownerIndex, mark).build();

@@ -4,12 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
@@ -29,12 +30,12 @@ public record ShardContext(
     BackgroundBudget budget) {
 
   /** Asks the DHT whether a silent {@code owner} has moved. */
-  void lookUpAddress(Peer owner) {
+  public void lookUpAddress(Peer owner) {
     directory.findPeer(owner, current -> addresses.recordAddress(owner, current));
   }
 
   /** Sends {@code request} to {@code owner} until it is answered. */
-  Timer call(
+  public Timer call(
       Peer owner,
       Message.Builder request,
       long timeoutMillis,
@@ -42,11 +43,11 @@ public record ShardContext(
     return peer.requester().call(owner, request, timeoutMillis, callback);
   }
 
-  boolean isSelf(Peer other) {
+  public boolean isSelf(Peer other) {
     return other.publicKey().equals(roles.getSelf().publicKey());
   }
 
-  long getMonotonicMillis() {
+  public long getMonotonicMillis() {
     return peer.getMonotonicMillis();
   }
 

@@ -8,6 +8,21 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.node.shard.copy.CopyManager;
+import org.quorate.node.shard.copy.CopyServer;
+import org.quorate.node.shard.copy.Reconciler;
+import org.quorate.node.shard.handoff.Capacity;
+import org.quorate.node.shard.handoff.HandoffDriver;
+import org.quorate.node.shard.handoff.HandoffPlanner;
+import org.quorate.node.shard.handoff.SuccessorAcceptor;
+import org.quorate.node.shard.health.FailureDetector;
+import org.quorate.node.shard.health.HeartbeatService;
+import org.quorate.node.shard.restart.EpochProber;
+import org.quorate.node.shard.restart.RevivalService;
+import org.quorate.node.shard.restart.RoleResumer;
+import org.quorate.node.shard.retention.RetentionClock;
+import org.quorate.node.shard.retention.RetentionSweep;
+import org.quorate.node.shard.retention.RowCollector;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -51,7 +66,7 @@ public final class ShardManager {
     retention = new RetentionClock(context);
     acceptor = new SuccessorAcceptor(context, retention);
     copyServer = new CopyServer(context);
-    copies = new CopyManager(context, this::handleCopyDropped);
+    copies = new CopyManager(context, this::handleCopyDropped, this::handleCopyAbandoned);
     collector = new RowCollector(context, copies::getShards);
     revivals = new RevivalService(context, copies);
     context.roles().addListener(this::handleRoleChange);
@@ -94,7 +109,10 @@ public final class ShardManager {
         .put(
             Message.BodyCase.ROUTE_REQUEST,
             (sender, message) -> {
-              message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);
+              // A member could otherwise keep a shard from resuming, by naming any epoch.
+              if (!sender.principal().isMember()) {
+                message.getRouteRequest().getTargetsList().forEach(resumer::recordReportedEpoch);
+              }
             })
         .buildOrThrow();
   }
@@ -130,6 +148,10 @@ public final class ShardManager {
           .resolveRoute(Shards.getStart(route.getShard()), route.getEpoch(), () -> {});
     }
     heartbeats.handleReplacingRoute(route);
+  }
+
+  private void handleCopyAbandoned() {
+    collector.requestCollection();
   }
 
   private void handleCopyDropped(long shard) {

@@ -15,11 +15,17 @@ public final class ChangeLog {
   private static final long[] NO_POSITIONS = {};
   private static final int[] NO_PERIODS = {};
 
+  /** Selects the rows that this node serves to copies. */
+  public interface Filter {
+    boolean containsRow(int period, long position);
+  }
+
   private final Environment environment;
   private final long logId;
   private long[] positions = NO_POSITIONS;
   private int[] periods = NO_PERIODS;
   private int entryCount;
+  private Filter filter = (period, position) -> true;
 
   /** The sequence number of {@code positions[0]}. */
   private long firstSequence;
@@ -29,6 +35,11 @@ public final class ChangeLog {
   ChangeLog(Environment environment) {
     this.environment = environment;
     this.logId = environment.createId();
+  }
+
+  /** Logs only the rows of {@code filter}, so that incoming copies do not fill the log. */
+  public void setFilter(Filter filter) {
+    this.filter = filter;
   }
 
   /** Returns the current end of the log, and keeps the log going for a while. */
@@ -63,6 +74,9 @@ public final class ChangeLog {
       entryCount = 0;
       positions = NO_POSITIONS;
       periods = NO_PERIODS;
+      return;
+    }
+    if (!filter.containsRow(period, position)) {
       return;
     }
     if (entryCount == MAX_ENTRY_COUNT) {

@@ -16,7 +16,6 @@ import org.quorate.protocol.Shards;
  * updates it, so two owners find their differences without reading the rows that are equal.
  */
 final class DigestTree {
-  private static final int MAX_LEAF_BYTES = 16 * 1024;
 
   /** Reads the rows that the tree has counted. */
   interface RowSource {
@@ -35,7 +34,7 @@ final class DigestTree {
     /** Returns whether this node exceeds the size of a leaf divided by {@code divisor}. */
     boolean exceedsLeafSize(int divisor) {
       return rowCount > RecordTable.MAX_LEAF_ROW_COUNT / divisor
-          || (rowCount > 1 && byteCount > MAX_LEAF_BYTES / divisor);
+          || (rowCount > 1 && byteCount > RecordTable.MAX_LEAF_BYTES / divisor);
     }
   }
 
@@ -60,6 +59,11 @@ final class DigestTree {
   /** Adds {@code change} at {@code position}. The source has the changed row already. */
   void applyChange(long position, RowTotals change) {
     root = updateNode(root, Shards.ROOT, position, change);
+  }
+
+  /** Reads the rows in [{@code start}, {@code end}) anew, after the source has replaced them. */
+  void reloadRows(long start, long end) {
+    root = reloadNode(root, Shards.ROOT, start, end);
   }
 
   /** Adds the rows in [{@code start}, {@code end}) to {@code totals}. Reads at most two leaves. */
@@ -137,6 +141,31 @@ final class DigestTree {
     return node;
   }
 
+  private @Nullable Node reloadNode(@Nullable Node node, long prefix, long start, long end) {
+    if (Shards.getStart(prefix) >= end || Shards.getEnd(prefix) <= start) {
+      return node;
+    }
+    boolean isCovered = start <= Shards.getStart(prefix) && Shards.getEnd(prefix) <= end;
+    return node == null || node.isLeaf() || isCovered
+        ? splitLeaf(prefix)
+        : joinNodes(
+            reloadNode(node.lower, 2 * prefix, start, end),
+            reloadNode(node.upper, 2 * prefix + 1, start, end));
+  }
+
+  private static @Nullable Node joinNodes(@Nullable Node lower, @Nullable Node upper) {
+    Node node = new Node();
+    node.lower = lower;
+    node.upper = upper;
+    if (lower != null) {
+      node.addTotals(lower);
+    }
+    if (upper != null) {
+      node.addTotals(upper);
+    }
+    return node.rowCount == 0 ? null : node;
+  }
+
   private @Nullable Node splitLeaf(long prefix) {
     Deque<StoredRecord> rows = new ArrayDeque<>();
     source.scanRows(Shards.getStart(prefix), Shards.getEnd(prefix), rows::add);
@@ -156,15 +185,9 @@ final class DigestTree {
       }
       return rowCount == 0 ? null : node;
     }
-    node.lower = buildNode(2 * prefix, readRows, unreadRows);
-    node.upper = buildNode(2 * prefix + 1, readRows, unreadRows);
-    if (node.lower != null) {
-      node.addTotals(node.lower);
-    }
-    if (node.upper != null) {
-      node.addTotals(node.upper);
-    }
-    return node;
+    return joinNodes(
+        buildNode(2 * prefix, readRows, unreadRows),
+        buildNode(2 * prefix + 1, readRows, unreadRows));
   }
 
   /** Returns the size, without a digest, of the rows below {@code end}, up to just over a leaf. */

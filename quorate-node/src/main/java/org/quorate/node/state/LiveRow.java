@@ -22,6 +22,7 @@ public final class LiveRow {
   final Map<Long, Register> registers = new LinkedHashMap<>(2);
   Record record;
   boolean isRecentlyUsed;
+  boolean isEvictionCandidate;
 
   LiveRow(
       ByteString key, long position, ByteString storageKey, Record record, Map<Long, Lock> locks) {
@@ -51,6 +52,16 @@ public final class LiveRow {
 
   public @Nullable Lock getLock(long attemptId) {
     return locks.get(attemptId);
+  }
+
+  /** Returns whether an attempt other than {@code attemptId} has a lock. */
+  public boolean hasOtherLock(long attemptId) {
+    return locks.size() > 1 || (locks.size() == 1 && !locks.containsKey(attemptId));
+  }
+
+  /** Returns the promised ballot in the register of {@code attemptId}, or 0. */
+  public long getPromisedBallot(long attemptId) {
+    return registers.getOrDefault(attemptId, Register.getDefaultInstance()).getPromisedBallot();
   }
 
   /** Returns a view of the registers. */

@@ -15,7 +15,9 @@ import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.StoredRows;
 
 /**
  * The tables of a node's store, and its write sequence number (R7).
@@ -176,6 +178,14 @@ public final class NodeStore {
 
   public void delete(ByteString key) {
     storage.delete(key);
+  }
+
+  void replaceRange(KeyRange range, StoredRows rows) {
+    storage.replaceRange(range, rows);
+  }
+
+  void preloadRanges(List<KeyRange> ranges, long maxBytes, Runnable callback) {
+    storage.preloadRanges(ranges, maxBytes, callback);
   }
 
   /** Raises the write sequence number, and runs {@code callback} once all writes are durable. */

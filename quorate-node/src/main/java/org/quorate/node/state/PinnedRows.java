@@ -122,6 +122,12 @@ public final class PinnedRows {
     sweep.scheduleIf(leasesByPinId.remove(pinId) != null);
   }
 
+  /** Runs {@code task} once a worker has read the records for {@link #readPage}. */
+  public void preloadPage(long start, long end, Runnable task) {
+    Region region = new Region(Region.RECORD_PERIOD, Region.RECORD_PERIOD + 1, start, end);
+    rows.getTable().preloadRegions(ImmutableList.of(region), MAX_PAGE_BYTES, task);
+  }
+
   /** Returns the first rows of [{@code start}, {@code end}) as of {@code pin}, by position. */
   public Page readPage(Pin pin, long start, long end) {
     // Keys are those of the record table, so that all owners order a page alike.
@@ -155,7 +161,7 @@ public final class PinnedRows {
     if (Keys.isReceiptKey(record.getKey())) {
       return;
     }
-    ages.recordChange(position);
+    ages.recordChange(position, record, locks, next == null ? Record.getDefaultInstance() : next);
     long nextTimestamp = next == null ? Long.MAX_VALUE : next.getTimestamp();
     if (next != null && nextTimestamp > highestRecordTimestamp) {
       highestRecordTimestamp = nextTimestamp;

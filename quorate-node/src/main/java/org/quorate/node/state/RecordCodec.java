@@ -1,6 +1,7 @@
 package org.quorate.node.state;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -118,10 +119,28 @@ public final class RecordCodec {
             computeOutcomeNumber(period, position), ByteString.EMPTY);
   }
 
+  static boolean isOutcomeKey(ByteString storageKey) {
+    return NodeStore.Table.OUTCOMES.containsKey(storageKey)
+        && storageKey.size() > Long.BYTES + PACKED_ID_BYTES;
+  }
+
   static int decodePeriod(ByteString storageKey) {
     return NodeStore.Table.OUTCOMES.containsKey(storageKey)
         ? (int) (NodeStore.getKeyNumber(storageKey) >>> Shards.MAX_DEPTH)
         : Region.RECORD_PERIOD;
+  }
+
+  /** Returns the time in the transaction ID of the outcome {@code storageKey}. */
+  static long decodeIdMillis(ByteString storageKey) {
+    int offset = 1 + Long.BYTES;
+    int firstBits =
+        Ints.fromBytes(
+            storageKey.byteAt(offset),
+            storageKey.byteAt(offset + 1),
+            storageKey.byteAt(offset + 2),
+            storageKey.byteAt(offset + 3));
+    return (decodePeriod(storageKey) - 1L) << Region.PERIOD_SHIFT
+        | firstBits >>> (Integer.SIZE - Region.PERIOD_SHIFT);
   }
 
   static long decodePosition(ByteString storageKey) {
@@ -142,7 +161,7 @@ public final class RecordCodec {
     long lastBits = suffix.getLong();
     long highBits = firstBits << 2 | lastBits >>> 62;
     long form = suffix.hasRemaining() ? suffix.get() : USUAL_ID_FORM;
-    long millis = (decodePeriod(storageKey) - 1L) << Region.PERIOD_SHIFT | highBits >>> 12;
+    long millis = decodeIdMillis(storageKey);
     ByteBuffer id =
         ByteBuffer.allocate(Keys.TRANSACTION_ID_BYTES)
             .putLong(millis << 16 | form >>> 2 << 12 | (highBits & 0xfff))

@@ -16,7 +16,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.StoredRows;
 
 /**
  * The committed records and outcomes in the store, and their digests. Only {@link RowStore} writes.
@@ -25,11 +27,16 @@ public final class RecordTable {
   /** The most rows in a region that {@link #splitRegion} does not divide. */
   public static final int MAX_LEAF_ROW_COUNT = 256;
 
+  /** The most bytes in such a region, unless it has only one row. */
+  public static final int MAX_LEAF_BYTES = 16 * 1024;
+
   private static final int SPLIT_PART_COUNT = 16;
   private static final int LOAD_PAGE_BYTES = 256 * 1024;
 
   private final NodeStore store;
   private final NavigableMap<Integer, DigestTree> treesByPeriod = new TreeMap<>();
+
+  private final OutcomeFilter outcomeFilter = new OutcomeFilter();
 
   RecordTable(NodeStore store) {
     this.store = store;
@@ -45,6 +52,7 @@ public final class RecordTable {
       tree.loadRows(Iterators.concat(new PageIterator(period)));
       if (!tree.isEmpty()) {
         treesByPeriod.put(period, tree);
+        outcomeFilter.addPeriod(period);
       }
     }
   }
@@ -92,9 +100,10 @@ public final class RecordTable {
    */
   public long scanPage(Region region, BooleanSupplier isFull, Consumer<StoredRecord> visitor) {
     PageBoundary boundary = new PageBoundary(region.end(), isFull);
+    KeyRange range = createKeyRange(region);
     store.scanKeys(
-        RecordCodec.createBoundKey(region.startPeriod(), region.start()),
-        RecordCodec.createBoundKey(region.startPeriod(), region.end()),
+        range.start(),
+        range.end(),
         (key, value) -> {
           StoredRecord row = new StoredRecord(key, value);
           boolean isAdmitted = boundary.admitRow(row.getPosition());
@@ -106,9 +115,36 @@ public final class RecordTable {
     return boundary.getEnd();
   }
 
+  /**
+   * Runs {@code task} once a worker has read about the first {@code maxBytes} of {@code regions}.
+   */
+  public void preloadRegions(Iterable<Region> regions, long maxBytes, Runnable task) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (Region region : regions) {
+      listPeriods(region).forEach(period -> ranges.add(createKeyRange(period)));
+    }
+    store.preloadRanges(ranges, maxBytes, task);
+  }
+
+  /** Deletes the first period of {@code region}, and reads at most the leaves at its edges. */
+  void deletePeriod(Region region) {
+    replacePeriod(region, StoredRows.getDefaultInstance());
+  }
+
+  /** Makes {@code rows} the only ones in the first period of {@code region}. */
+  void replacePeriod(Region region, StoredRows rows) {
+    store.replaceRange(createKeyRange(region), rows);
+    outcomeFilter.addPeriod(region.startPeriod());
+    DigestTree tree = treesByPeriod.computeIfAbsent(region.startPeriod(), this::createTree);
+    tree.reloadRows(region.start(), region.end());
+    if (tree.isEmpty()) {
+      treesByPeriod.remove(region.startPeriod());
+    }
+  }
+
   /** Returns the record under {@code storageKey}; the default instance if there is none. */
   Record readRecord(ByteString storageKey) {
-    ByteString value = store.getValue(storageKey);
+    ByteString value = readValue(storageKey);
     return value == null
         ? Record.getDefaultInstance()
         : RecordCodec.decodeRecord(storageKey, value);
@@ -117,7 +153,7 @@ public final class RecordTable {
   /** Stores {@code record} under {@code storageKey}, or deletes the row if it is null. */
   void writeRecord(ByteString storageKey, @Nullable Record record) {
     RowTotals change = new RowTotals();
-    ByteString previous = store.getValue(storageKey);
+    ByteString previous = readValue(storageKey);
     if (previous != null) {
       change.addRow(new StoredRecord(storageKey, previous), -1);
     }
@@ -125,7 +161,9 @@ public final class RecordTable {
       store.delete(storageKey);
     } else {
       ByteString value = RecordCodec.encodeValue(record);
+
       store.putValue(storageKey, value);
+      outcomeFilter.addKey(storageKey);
       change.addRow(new StoredRecord(storageKey, value), 1);
     }
     int period = RecordCodec.decodePeriod(storageKey);
@@ -134,6 +172,16 @@ public final class RecordTable {
     if (tree.isEmpty()) {
       treesByPeriod.remove(period);
     }
+  }
+
+  private @Nullable ByteString readValue(ByteString storageKey) {
+    return outcomeFilter.mayContainKey(storageKey) ? store.getValue(storageKey) : null;
+  }
+
+  private static KeyRange createKeyRange(Region region) {
+    return new KeyRange(
+        RecordCodec.createBoundKey(region.startPeriod(), region.start()),
+        RecordCodec.createBoundKey(region.startPeriod(), region.end()));
   }
 
   private SortedMap<Integer, DigestTree> getTrees(Region region) {

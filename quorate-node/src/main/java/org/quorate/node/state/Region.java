@@ -2,11 +2,8 @@ package org.quorate.node.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.RowRegion;
 
@@ -73,15 +70,6 @@ public record Region(int startPeriod, int endPeriod, long start, long end) {
     return new Region(newStartPeriod, newEndPeriod, start, end);
   }
 
-  /** Returns the parts of this region outside the periods of {@code omitted}, if there is one. */
-  public List<Region> omitPeriods(@Nullable Region omitted) {
-    return omitted == null
-        ? ImmutableList.of(this)
-        : ImmutableList.of(
-            withPeriods(startPeriod, omitted.startPeriod),
-            withPeriods(omitted.endPeriod, endPeriod));
-  }
-
   /** Returns the same positions in one period. */
   public Region withPeriod(int period) {
     return withPeriods(period, period + 1);
@@ -94,7 +82,11 @@ public record Region(int startPeriod, int endPeriod, long start, long end) {
 
   /** Returns whether the period of the record or receipt {@code key} is one of this region's. */
   public boolean hasPeriodOf(ByteString key) {
-    int period = RecordCodec.getPeriod(key);
+    return hasPeriod(RecordCodec.getPeriod(key));
+  }
+
+  /** Returns whether {@code period} is one of this region's. */
+  public boolean hasPeriod(int period) {
     return startPeriod <= period && period < endPeriod;
   }
 

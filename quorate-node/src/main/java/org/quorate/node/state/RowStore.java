@@ -1,16 +1,18 @@
 package org.quorate.node.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
@@ -31,10 +33,9 @@ import org.quorate.protocol.wire.Row;
  * <p>Invariant: a record's version never decreases, and every copy from a peer is a merge (R5).
  */
 public final class RowStore {
-  private static final long EVICTION_INTERVAL_MILLIS = 1_000;
+  private static final long EVICTION_INTERVAL_MILLIS = 100;
   private static final long MAX_LOADED_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 400;
-  private static final long MAX_LOCK_BYTES = HeapLimits.scaleBytes(24 << 20);
 
   private final Environment environment;
   private final NodeStore store;
@@ -46,6 +47,12 @@ public final class RowStore {
   // The rows of rowsByKey, by storage key: those named by a hashed key, and all others.
   private final Map<ByteString, LiveRow> hashedRows = new HashMap<>();
   private final Map<ByteString, LiveRow> textRows = new HashMap<>();
+
+  /** Includes every row of rowsByKey that has neither locks nor registers. */
+  private final List<LiveRow> evictionCandidates = new ArrayList<>();
+
+  /** A lock keeps its record in memory, and its commit writes even an unchanged value again. */
+  private final Map<ByteString, Integer> lockedValueBytesByKey = new HashMap<>();
 
   private Consumer<LiveRow> listener = row -> {};
   private Timer evictionTimer = Timer.NONE;
@@ -89,9 +96,9 @@ public final class RowStore {
     return changeLog;
   }
 
-  /** Returns whether locks fill the memory that is set aside for them. */
-  public boolean isFullOfLocks() {
-    return lockBytes > MAX_LOCK_BYTES;
+  /** Returns the memory that all locks, and the large values under them, use. */
+  public long getLockBytes() {
+    return lockBytes;
   }
 
   /** Returns the position of {@code key}, without reading the store. */
@@ -107,10 +114,17 @@ public final class RowStore {
       row = loadRow(key);
       rowsByKey.put(key, row);
       getRowsOfSameForm(key).put(row.storageKey, row);
+      addEvictionCandidate(row);
       countLoadedBytes(row.record);
     }
     row.isRecentlyUsed = true;
     return row;
+  }
+
+  /** Returns the row of {@code key} if it has locks or registers, without reading the store. */
+  public @Nullable LiveRow findPendingRow(ByteString key) {
+    LiveRow row = rowsByKey.get(key);
+    return row != null && row.isPending() ? row : null;
   }
 
   /** Returns the rows in [{@code start}, {@code end}) that have locks or registers. */
@@ -135,6 +149,10 @@ public final class RowStore {
   }
 
   public void putLock(LiveRow row, Lock lock) {
+    if (row.locks.isEmpty() && row.record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+      lockedValueBytesByKey.put(row.storageKey, row.record.getValue().size());
+      lockBytes += row.record.getValue().size();
+    }
     Lock previous = row.locks.put(lock.getAttemptId(), lock);
     lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
     store.putTransientMessage(
@@ -146,10 +164,12 @@ public final class RowStore {
   public void removeLock(LiveRow row, long attemptId) {
     Lock lock = row.locks.remove(attemptId);
     if (lock != null) {
-      lockBytes -= getLockBytes(lock);
+      Integer valueBytes =
+          row.locks.isEmpty() ? lockedValueBytesByKey.remove(row.storageKey) : null;
+      lockBytes -= getLockBytes(lock) + (valueBytes == null ? 0 : valueBytes);
       store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
       updateTwin(row);
-      scheduleEviction();
+      addEvictionCandidate(row);
     }
   }
 
@@ -168,7 +188,7 @@ public final class RowStore {
    * @return whether the record was newer
    */
   public boolean installRecord(LiveRow row, Record record) {
-    if (record.getVersion() <= row.record.getVersion()) {
+    if (!Records.isNewer(record, row.record)) {
       return false;
     }
     ByteString key = selectStoredKey(row, record);
@@ -203,6 +223,28 @@ public final class RowStore {
     return isNewer;
   }
 
+  /** Merges the rows of one of {@link OutcomeBlocks}, and returns how many were new. */
+  public int mergeOutcomes(List<StoredRecord> block) {
+    int period = block.get(0).getPeriod();
+    Region region =
+        new Region(
+            period,
+            period + 1,
+            block.get(0).getPosition(),
+            block.get(block.size() - 1).getPosition() + 1);
+    if (table.sumRegion(region).getRowCount() == 0
+        && !Iterables.any(block, row -> textRows.containsKey(row.storageKey()))) {
+      table.replacePeriod(region, OutcomeBlocks.encodeBlock(block));
+      block.forEach(row -> changeLog.addChange(period, row.getPosition()));
+      return block.size();
+    }
+    int newCount = 0;
+    for (StoredRecord row : block) {
+      newCount += mergeRecord(row.parseRecord()) ? 1 : 0;
+    }
+    return newCount;
+  }
+
   /** Merges a peer's row: the highest version, the union of locks, and the highest ballots. */
   public void mergeRow(Row source) {
     mergeRecord(source.getRecord());
@@ -234,13 +276,28 @@ public final class RowStore {
     updateTwin(row);
   }
 
+  /** Deletes the outcomes of {@code period}, a region of one period, without reading them. */
+  public void deleteOutcomes(Region period) {
+    checkState(period.startPeriod() != Region.RECORD_PERIOD, "an export may have pinned records");
+    table.deletePeriod(period);
+    for (LiveRow row : rowsByKey.values()) {
+      if (row.position >= period.start()
+          && row.position < period.end()
+          && period.hasPeriodOf(row.key)) {
+        deleteRow(row.key);
+      }
+    }
+  }
+
   private void mergeLock(LiveRow row, Lock source) {
     Lock local = row.getLock(source.getAttemptId());
+    // A shared lock replaces its attempt's skipped read lock, whose grant is no vote.
     Lock merged =
-        local == null
+        local == null || (!local.hasChange() && Records.isShared(source.getChange()))
             ? source
             : local.toBuilder()
                 .setMaxTimestamp(Math.max(local.getMaxTimestamp(), source.getMaxTimestamp()))
+                .setProvisional(local.getProvisional() && source.getProvisional())
                 .setCommitTimestamp(
                     Math.max(local.getCommitTimestamp(), source.getCommitTimestamp()))
                 .build();
@@ -282,6 +339,7 @@ public final class RowStore {
   private void removeRegisters(LiveRow row) {
     for (long attemptId : row.registers.keySet()) {
       store.delete(NodeStore.Table.REGISTERS.createKey(attemptId, row.key));
+      addEvictionCandidate(row);
     }
     row.registers.clear();
   }
@@ -316,6 +374,7 @@ public final class RowStore {
     LiveRow twin = findTwin(row.key, row.storageKey);
     if (twin != null) {
       twin.record = replaceKey(row.record, twin.key);
+      addEvictionCandidate(twin);
       environment.scheduler().schedule(0, () -> listener.accept(getRow(twin.key)));
     }
   }
@@ -365,6 +424,14 @@ public final class RowStore {
     }
   }
 
+  private void addEvictionCandidate(LiveRow row) {
+    if (!row.isEvictionCandidate) {
+      row.isEvictionCandidate = true;
+      evictionCandidates.add(row);
+      scheduleEviction();
+    }
+  }
+
   private void scheduleEviction() {
     if (!isEvictionScheduled) {
       isEvictionScheduled = true;
@@ -376,18 +443,16 @@ public final class RowStore {
   private void evictRows() {
     isEvictionScheduled = false;
     loadedBytes = 0;
-    for (Iterator<LiveRow> rows = rowsByKey.values().iterator(); rows.hasNext(); ) {
-      LiveRow row = rows.next();
-      if (row.isPending()) {
-        continue;
-      }
-      if (row.isRecentlyUsed) {
-        row.isRecentlyUsed = false;
-        scheduleEviction();
-      } else {
-        rows.remove();
-        getRowsOfSameForm(row.key).remove(row.storageKey);
-      }
-    }
+    evictionCandidates.removeIf(
+        row -> {
+          row.isEvictionCandidate = row.isRecentlyUsed && !row.isPending();
+          if (row.isEvictionCandidate) {
+            row.isRecentlyUsed = false;
+            scheduleEviction();
+          } else if (!row.isPending() && rowsByKey.remove(row.key, row)) {
+            getRowsOfSameForm(row.key).remove(row.storageKey);
+          }
+          return !row.isEvictionCandidate;
+        });
   }
 }

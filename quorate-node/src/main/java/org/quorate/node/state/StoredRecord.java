@@ -12,6 +12,10 @@ public record StoredRecord(ByteString storageKey, ByteString storageValue) {
     return RecordCodec.decodePosition(storageKey);
   }
 
+  public int getPeriod() {
+    return RecordCodec.decodePeriod(storageKey);
+  }
+
   public int getByteCount() {
     return storageKey.size() + storageValue.size();
   }

@@ -24,6 +24,7 @@ final class BatchCodec {
   private static final int DELETION = 0;
   private static final int PUT = 1;
   private static final int INSERTION = 2;
+  private static final int RANGE_REPLACEMENT = 3;
 
   private BatchCodec() {}
 
@@ -31,6 +32,8 @@ final class BatchCodec {
     int length = 0;
     for (Entry entry : entries) {
       ByteString value = entry.value();
+      ByteString rangeEnd = entry.rangeEnd();
+      length += rangeEnd == null ? 0 : CodedOutputStream.computeBytesSizeNoTag(rangeEnd);
       length += CodedOutputStream.computeBytesSizeNoTag(entry.key()) + 1;
       length += value == null ? 0 : CodedOutputStream.computeBytesSizeNoTag(value);
     }
@@ -38,10 +41,14 @@ final class BatchCodec {
     CodedOutputStream output = CodedOutputStream.newInstance(batch.array(), HEADER_BYTES, length);
     for (Entry entry : entries) {
       ByteString value = entry.value();
+      ByteString rangeEnd = entry.rangeEnd();
       output.writeBytesNoTag(entry.key());
-      output.writeUInt32NoTag(value == null ? DELETION : entry.isInsertion() ? INSERTION : PUT);
+      output.writeUInt32NoTag(getKind(entry));
       if (value != null) {
         output.writeBytesNoTag(value);
+      }
+      if (rangeEnd != null) {
+        output.writeBytesNoTag(rangeEnd);
       }
     }
     batch.putInt(length).putLong(sequence).putInt(computeChecksum(batch, HEADER_BYTES, length));
@@ -78,8 +85,21 @@ final class BatchCodec {
     while (!input.isAtEnd()) {
       ByteString key = input.readBytes();
       int kind = input.readUInt32();
-      sink.addEntry(new Entry(key, kind == DELETION ? null : input.readBytes(), kind == INSERTION));
+      ByteString value = kind == DELETION ? null : input.readBytes();
+      sink.addEntry(
+          new Entry(
+              key, value, kind == INSERTION, kind == RANGE_REPLACEMENT ? input.readBytes() : null));
     }
+  }
+
+  private static int getKind(Entry entry) {
+    if (entry.value() == null) {
+      return DELETION;
+    }
+    if (entry.rangeEnd() != null) {
+      return RANGE_REPLACEMENT;
+    }
+    return entry.isInsertion() ? INSERTION : PUT;
   }
 
   private static int computeChecksum(ByteBuffer buffer, int offset, int length) {

@@ -1,17 +1,19 @@
 package org.quorate.node.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import org.quorate.node.storage.BlockIndex.Block;
 import org.quorate.node.storage.BlockPage.Cell;
+import org.quorate.protocol.runtime.KeyRange;
 
 /** One checkpoint's changes to the blocks: merges entries into them, and repacks sparse ones. */
 final class BlockRewrite {
@@ -27,18 +29,25 @@ final class BlockRewrite {
 
   private final PageAllocator allocator;
   private final BlockIndex previous;
-  private final Deque<Entry> entries;
+  private final PeekingIterator<Entry> entries;
+  private final ReplacedRanges replacedRanges;
 
-  /** Prepares to apply {@code entries}, whose keys ascend, to the blocks of {@code previous}. */
-  BlockRewrite(PageAllocator allocator, BlockIndex previous, List<Entry> entries) {
+  /** Prepares to apply {@code overlay} to the blocks of {@code previous}. */
+  BlockRewrite(PageAllocator allocator, BlockIndex previous, Overlay overlay) {
     this.allocator = allocator;
     this.previous = previous;
-    this.entries = new ArrayDeque<>(entries);
+    this.entries = overlay.sortEntries();
+    this.replacedRanges = overlay.getReplacedRanges();
   }
 
   BlockIndex rewriteBlocks() throws IOException {
     int generation = previous.generation + 1;
     BitSet repackedIndexes = selectSparseBlocks();
+    for (KeyRange range : replacedRanges.listRanges()) {
+      repackedIndexes.set(
+          Math.max(0, previous.findBlockIndex(range.start().toByteArray())),
+          previous.findBlockIndex(range.end().toByteArray()) + 1);
+    }
     List<Block> blocks = new ArrayList<>(previous.blocks.size());
     // Adjacent rewritten blocks share a packer, so that their free space is combined.
     BlockPacker packer =
@@ -70,14 +79,17 @@ final class BlockRewrite {
   }
 
   private int findNextChangedIndex() {
-    return entries.isEmpty() ? -1 : previous.findBlockIndex(entries.element().key().toByteArray());
+    return !entries.hasNext()
+        ? -1
+        : previous.findBlockIndex(requireNonNull(entries.peek()).key().toByteArray());
   }
 
   private void mergeBlock(BlockPage page, BlockPacker packer) throws IOException {
     for (Cell cell = page.readCell(page.lowKey); cell != null; cell = page.readCell(page.lowKey)) {
       ByteString key = UnsafeByteOperations.unsafeWrap(cell.key());
       addEntriesBelow(key, packer);
-      if (entries.isEmpty() || !entries.element().key().equals(key)) {
+      if ((!entries.hasNext() || !requireNonNull(entries.peek()).key().equals(key))
+          && !replacedRanges.containsKey(key)) {
         packer.addCell(cell);
       } else if (cell.hasOverflow()) {
         freeOverflowPages(cell);
@@ -87,8 +99,9 @@ final class BlockRewrite {
   }
 
   private void addEntriesBelow(ByteString endKey, BlockPacker packer) throws IOException {
-    while (!entries.isEmpty() && Overlay.compareKeys(entries.element().key(), endKey) < 0) {
-      Entry entry = entries.remove();
+    while (entries.hasNext()
+        && Overlay.compareKeys(requireNonNull(entries.peek()).key(), endKey) < 0) {
+      Entry entry = requireNonNull(entries.next());
       ByteString value = entry.value();
       if (value != null) {
         boolean isInline = BlockPage.isInline(entry.key().size(), value.size());

@@ -8,8 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null if the key is deleted or absent
  * @param isInsertion whether the key was absent before this write
+ * @param rangeEnd if not null, this write replaces all entries from {@code key} up to this one by
+ *     the StoredRows in {@code value}
  */
-record Entry(ByteString key, @Nullable ByteString value, boolean isInsertion) {
+record Entry(
+    ByteString key,
+    @Nullable ByteString value,
+    boolean isInsertion,
+    @Nullable ByteString rangeEnd) {
+  Entry(ByteString key, @Nullable ByteString value, boolean isInsertion) {
+    this(key, value, isInsertion, /* rangeEnd= */ null);
+  }
+
   Entry(ByteString key, @Nullable ByteString value) {
     this(key, value, /* isInsertion= */ false);
   }

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.storage.SqliteEngine.Connection;
 
@@ -23,6 +24,7 @@ final class PageTable {
   private static final int CHECKSUMS_PER_ROW = 1000;
 
   private final Connection connection;
+  private @Nullable Map<Integer, byte[]> cache;
 
   PageTable(Connection connection) {
     this.connection = connection;
@@ -45,9 +47,21 @@ final class PageTable {
     connection.execute("CREATE TABLE checksums (id INTEGER PRIMARY KEY, data BLOB)");
   }
 
+  /** Makes {@link #readVerifiedPage} use and fill {@code pagesById}; null ends that. */
+  void setCache(@Nullable Map<Integer, byte[]> pagesById) {
+    cache = pagesById;
+  }
+
   /** Returns the page, or null if it is unreadable or differs from {@code checksums}. */
   byte @Nullable [] readVerifiedPage(int pageId, int[] checksums) throws IOException {
-    byte[] page = readPage(pageId);
+    byte[] page = cache == null ? null : cache.get(pageId);
+    if (page != null && computeChecksum(pageId, page) == checksums[pageId]) {
+      return page;
+    }
+    page = readPage(pageId);
+    if (cache != null) {
+      cache.put(pageId, page);
+    }
     return computeChecksum(pageId, page) == checksums[pageId] ? page : null;
   }
 

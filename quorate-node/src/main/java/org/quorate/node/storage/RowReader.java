@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,11 @@ final class RowReader {
   private byte @Nullable [] lastContent;
 
   /** Creates a reader; {@code latestIndex} changes before a checkpoint commits. */
-  RowReader(Connection connection, Path file, Supplier<BlockIndex> latestIndex) throws IOException {
+  RowReader(Connection connection, Path file, Supplier<BlockIndex> latestIndex) {
     this.pages = new PageTable(connection);
     this.file = file;
     this.latestIndex = latestIndex;
     index = latestIndex.get();
-    Database.configureConnection(connection, /* cacheKibibytes= */ 2048);
   }
 
   /** Returns the value of {@code cell}, or null if one of its pages fails its checksum. */
@@ -63,6 +63,17 @@ final class RowReader {
   /** Switches to the index of a checkpoint that has committed. */
   void adoptLatestIndex() {
     index = latestIndex.get();
+  }
+
+  /** Runs {@code task}, whose reads use and fill {@code pagesById}. */
+  void runWithCache(Map<Integer, byte[]> pagesById, Runnable task) {
+    lastBlock = null;
+    pages.setCache(pagesById);
+    try {
+      task.run();
+    } finally {
+      pages.setCache(null);
+    }
   }
 
   /** Returns the entry of {@code key}, whose value is null if there is no such row. */

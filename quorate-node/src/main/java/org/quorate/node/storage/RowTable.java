@@ -86,14 +86,14 @@ final class RowTable implements Closeable {
   }
 
   /**
-   * Atomically applies {@code entries}, whose keys ascend and which bring the rows up to batch
-   * {@code sequence}. Safe to retry after a failure.
+   * Atomically applies {@code overlay}, which brings the rows up to batch {@code sequence}. Safe to
+   * retry after a failure.
    */
-  void writeEntries(List<Entry> entries, long sequence) throws IOException {
+  void writeEntries(Overlay overlay, long sequence) throws IOException {
     connection.runTransaction(
         () -> {
           PageAllocator allocator = new PageAllocator(pages, file, index.checksums);
-          latestIndex = new BlockRewrite(allocator, index, entries).rewriteBlocks();
+          latestIndex = new BlockRewrite(allocator, index, overlay).rewriteBlocks();
           writeCheckpoint(sequence, latestIndex);
         });
     index = latestIndex;

@@ -127,11 +127,11 @@ final class RowTableOpener {
               entry -> {
                 chunk[0].putEntry(new Entry(entry.key(), entry.value()));
                 if (chunk[0].getHeapBytes() >= REBUILD_CHUNK_BYTES) {
-                  rebuilt.writeEntries(chunk[0].sortEntries(), /* sequence= */ 0);
+                  rebuilt.writeEntries(chunk[0], /* sequence= */ 0);
                   chunk[0] = new Overlay();
                 }
               });
-      rebuilt.writeEntries(chunk[0].sortEntries(), sequence);
+      rebuilt.writeEntries(chunk[0], sequence);
       rebuilt.flushWriteAheadLog();
       if (!rebuilt.loadIndex(rebuilt.readCheckpoint())) {
         throw new IOException(rebuiltFile + " differs from what was written; the disk is failing");

@@ -17,9 +17,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.files.DurableFiles;
+import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.StoredRows;
 
 /**
  * A write-back store on SQLite. Every method is called on the event loop, and none waits for a
@@ -64,8 +66,6 @@ public final class SqliteStorage implements Storage, Closeable {
 
   private static final int SCRUB_PAGE_COUNT = 256;
 
-  private static final int LOW_LOAD_DIVISOR = 8;
-
   private final Closer resources;
   private final StoreOptions options;
   private final Scheduler scheduler;
@@ -76,6 +76,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private final SequenceFile sequenceFile;
   private final DiskWorker logWorker;
   private final DiskWorker checkpointWorker;
+  private final PagePreloader preloader;
   private final boolean rolledBack;
 
   /** Invariant: a cached entry is the current state of its key. */
@@ -127,11 +128,7 @@ public final class SqliteStorage implements Storage, Closeable {
     Path rowsFile = directory.resolve(RowTableOpener.FILE_NAME);
     rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
     usedBytes = rowTable.getLatestIndex().countUsedBytes();
-    rowReader =
-        new RowReader(
-            resources.register(options.engine().openDatabase(rowsFile)),
-            rowsFile,
-            rowTable::getLatestIndex);
+    rowReader = openReader(rowsFile, /* cacheKibibytes= */ 512);
     rowsFileGuard = new OpenFileGuard(rowsFile);
     redoLog = resources.register(new RedoLog(directory, syncer));
     boolean isLogComplete =
@@ -147,6 +144,10 @@ public final class SqliteStorage implements Storage, Closeable {
     DurableFiles.syncFile(directory);
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop));
+    RowReader scanReader = openReader(rowsFile, /* cacheKibibytes= */ 128);
+    preloader =
+        new PagePreloader(
+            resources.register(new DiskWorker("quorate-scan", loop)), scanReader, rowReader);
   }
 
   /**
@@ -243,9 +244,8 @@ public final class SqliteStorage implements Storage, Closeable {
     overlay.scanMerged(
         start,
         end,
-        olderVisitor ->
-            frozen.scanMerged(
-                start, end, rowVisitor -> scanRows(start, end, rowVisitor), olderVisitor),
+        (range, olderVisitor) ->
+            frozen.scanMerged(range.start(), range.end(), this::scanRows, olderVisitor),
         entry -> {
           ByteString value = entry.value();
           return value == null || visitor.test(entry.key(), value);
@@ -265,6 +265,25 @@ public final class SqliteStorage implements Storage, Closeable {
   @Override
   public void delete(ByteString key) {
     writeEntry(new Entry(key, null));
+  }
+
+  @Override
+  public void replaceRange(KeyRange range, StoredRows rows) {
+    if (Overlay.compareKeys(range.start(), range.end()) < 0) {
+      writeEntry(
+          new Entry(range.start(), rows.toByteString(), /* isInsertion= */ false, range.end()));
+      cache
+          .keySet()
+          .removeIf(
+              key ->
+                  Overlay.compareKeys(key, range.start()) >= 0
+                      && Overlay.compareKeys(key, range.end()) < 0);
+    }
+  }
+
+  @Override
+  public void preloadRanges(List<KeyRange> ranges, long maxBytes, Runnable callback) {
+    preloader.preloadRanges(ranges, maxBytes, callback);
   }
 
   @Override
@@ -305,13 +324,20 @@ public final class SqliteStorage implements Storage, Closeable {
     return frozenOverlay != null;
   }
 
+  private RowReader openReader(Path rowsFile, int cacheKibibytes) throws IOException {
+    SqliteEngine.Connection connection =
+        resources.register(options.engine().openDatabase(rowsFile));
+    Database.configureConnection(connection, cacheKibibytes);
+    return new RowReader(connection, rowsFile, rowTable::getLatestIndex);
+  }
+
   private long getBacklogLimitBytes() {
     return Longs.constrainToRange(options.checkpointBytes(), MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES);
   }
 
-  private void scanRows(ByteString start, ByteString end, Predicate<Entry> visitor) {
+  private void scanRows(KeyRange range, Predicate<Entry> visitor) {
     try {
-      rowReader.scanEntries(start, end, visitor);
+      rowReader.scanEntries(range.start(), range.end(), visitor);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -337,8 +363,10 @@ public final class SqliteStorage implements Storage, Closeable {
     if (openBatch.entries.isEmpty() && openBatch.callbacks.isEmpty() && committingBatch == null) {
       scheduleCut(UNSYNCED_DELAY_MILLIS);
     }
-    if (cache.remove(entry.key()) != null) {
-      cacheEntry(entry);
+    if (entry.getPayloadBytes() <= MAX_CACHED_PAYLOAD_BYTES) {
+      cache.replace(entry.key(), entry);
+    } else {
+      cache.remove(entry.key());
     }
     overlay.putEntry(entry);
     openBatch.entries.add(entry);
@@ -452,10 +480,9 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   private Overlay freezeOverlay() {
-    // A small overlay shows a low load, under which a cache miss costs little.
-    if (!exceedsCheckpointSize(options.checkpointBytes() / LOW_LOAD_DIVISOR)) {
-      cache.keySet().removeIf(key -> cache.size() > MIN_CACHE_ENTRY_COUNT);
-    }
+    // The cache follows the load, because a miss costs little under a low one.
+    long maxEntryCount = Math.max(MIN_CACHE_ENTRY_COUNT, loggedBytes / BYTES_PER_CACHE_ENTRY);
+    cache.keySet().removeIf(key -> cache.size() > maxEntryCount);
     Overlay frozen = overlay;
     frozenOverlay = frozen;
     overlay = new Overlay();
@@ -470,7 +497,7 @@ public final class SqliteStorage implements Storage, Closeable {
     checkpointWorker.submitOperation(
         () -> {
           if (rowTable.readCheckpoint().sequence() < sequence) {
-            rowTable.writeEntries(frozen.sortEntries(), sequence);
+            rowTable.writeEntries(frozen, sequence);
           }
           rowTable.flushWriteAheadLog();
           redoLog.deleteFilesBefore(sequence + 1);

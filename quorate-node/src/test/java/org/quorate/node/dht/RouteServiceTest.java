@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -80,6 +81,32 @@ class RouteServiceTest {
 
     assertThat(requestRoutes(createRequest(routes), 2)).isEqualTo(routes);
     assertThat(client.unconsumedMessages).hasSize(1);
+  }
+
+  @Test
+  @Tag("slow")
+  void oneRequestStartsNoSweepInLargeNetwork() {
+    FakeOverlay large = FakeOverlay.createLocal(/* seed= */ 4);
+    large.startNetwork(1_200, 2_000);
+    large.runFor(10_000);
+    // A node estimates the network's size from the density of its neighbors.
+    FakeNode crowded =
+        Multimaps.index(large.liveNodes, node -> Shards.getShardAt(node.position, 9))
+            .asMap()
+            .values()
+            .stream()
+            .filter(nodes -> nodes.size() > Shards.OWNER_COUNT)
+            .findFirst()
+            .orElseThrow()
+            .iterator()
+            .next();
+
+    crowded.receiveMessage(
+        large.liveNodes.get(0).peer,
+        Message.newBuilder().setRouteRequest(createRequest(32, 0)).build());
+    large.runFor(3_000);
+
+    assertThat(large.sumCounter("dht_route_lookups")).isBetween(1L, 2L);
   }
 
   @Test

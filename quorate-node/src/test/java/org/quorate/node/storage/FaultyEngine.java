@@ -1,11 +1,13 @@
 package org.quorate.node.storage;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.quorate.node.storage.SqliteEngine.Connection;
-import org.quorate.protocol.coordinator.TransactionBody;
+import org.quorate.protocol.transaction.TransactionBody;
 
 /** Real SQLite and real syncs, with a full file or blocked syncs on demand. */
 public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
@@ -17,6 +19,9 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
 
   /** Runs when a checkpoint is in SQLite's WAL, and not yet in the database file. */
   volatile TransactionBody beforeWalFlush = () -> {};
+
+  /** The thread of each read of a page. */
+  final Multiset<Thread> pageReaders = ConcurrentHashMultiset.create();
 
   @Override
   public void syncData(FileChannel channel) throws IOException {
@@ -40,6 +45,9 @@ public final class FaultyEngine implements SqliteEngine, RedoLog.Syncer {
       public void query(String sql, RowVisitor visitor, Object... arguments) throws IOException {
         if (sql.startsWith("PRAGMA wal_checkpoint")) {
           beforeWalFlush.executeStatements();
+        }
+        if (sql.contains("FROM pages")) {
+          pageReaders.add(Thread.currentThread());
         }
         delegate.query(sql, visitor, arguments);
       }

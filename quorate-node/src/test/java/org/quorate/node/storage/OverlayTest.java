@@ -18,7 +18,7 @@ class OverlayTest {
     overlay.putEntry(new Entry(KEY, ByteString.EMPTY));
     overlay.putEntry(DELETION);
 
-    assertThat(overlay.sortEntries()).isEmpty();
+    assertThat(overlay.sortEntries()).toIterable().isEmpty();
     assertThat(overlay.getHeapBytes()).isZero();
   }
 
@@ -28,6 +28,6 @@ class OverlayTest {
     overlay.putEntry(INSERTION);
     overlay.putEntry(DELETION);
 
-    assertThat(overlay.sortEntries()).containsExactly(DELETION);
+    assertThat(overlay.sortEntries()).toIterable().containsExactly(DELETION);
   }
 }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.node.storage.SqliteEngine.Connection;
+import org.quorate.protocol.runtime.KeyRange;
+import org.quorate.protocol.wire.StoredRows;
 
 @Tag("slow")
 class SqliteStorageTest extends SqliteStorageContract {
@@ -64,6 +66,26 @@ class SqliteStorageTest extends SqliteStorageContract {
     crashAndReopen();
     assertThat(syncedIndexes).isSorted();
     assertThat(readAllEntries(getStorage())).isEqualTo(model);
+  }
+
+  @Test
+  void preloadedScanAndRangeDeleteReadNoPageOnEventLoop() {
+    writeAndWait(storage -> writeRandomEntries(random, 1000, storage, model));
+    waitUntil(() -> !getStorage().isCheckpointing());
+    crashAndReopen();
+    engine.pageReaders.clear();
+    KeyRange range = new KeyRange(ByteString.EMPTY, END_KEY);
+    Map<ByteString, ByteString> scanned = createModel();
+
+    getStorage()
+        .preloadRanges(
+            List.of(range), Long.MAX_VALUE, () -> scanned.putAll(readAllEntries(getStorage())));
+    waitUntil(() -> !scanned.isEmpty());
+    getStorage().replaceRange(range, StoredRows.getDefaultInstance());
+
+    assertThat(scanned).isEqualTo(model);
+    assertThat(readAllEntries(getStorage())).isEmpty();
+    assertThat(engine.pageReaders).isNotEmpty().doesNotContain(Thread.currentThread());
   }
 
   @Test

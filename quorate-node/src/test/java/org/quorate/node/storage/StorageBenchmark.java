@@ -157,7 +157,7 @@ final class StorageBenchmark {
         for (int index = startIndex; index < Math.min(rowCount, startIndex + 50_000); index++) {
           rows.putEntry(new Entry(createKey(1, index), createValue(0)));
         }
-        table.writeEntries(rows.sortEntries(), 0);
+        table.writeEntries(rows, 0);
       }
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,7 +15,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.StoredRows;
 
 /** The contract of {@link Storage}. A subclass runs it against one implementation. */
 public abstract class StorageContract {
@@ -137,6 +140,26 @@ public abstract class StorageContract {
   }
 
   @Test
+  public void preloadedScanSeesWritesThatFollowThePreload() {
+    Random random = new Random(5);
+    NavigableMap<ByteString, ByteString> model = createModel();
+    List<Boolean> matches = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      writeAndWait(
+          storage -> {
+            storage.preloadRanges(
+                List.of(new KeyRange(ByteString.EMPTY, END_KEY)),
+                random.nextInt(200_000),
+                () -> matches.add(readAllEntries(storage).equals(model)));
+            writeRandomEntries(random, 30, storage, model);
+          });
+    }
+    waitUntil(() -> matches.size() == 100);
+
+    assertThat(matches).containsOnly(true);
+  }
+
+  @Test
   public void crashKeepsTaskAlignedPrefixThatIncludesEverySyncedTask() {
     Random random = new Random(4);
     NavigableMap<ByteString, ByteString> model = createModel();
@@ -189,7 +212,31 @@ public abstract class StorageContract {
       Random random, int writeCount, Storage storage, Map<ByteString, ByteString> model) {
     for (int index = 0; index < writeCount; index++) {
       ByteString key = createKey(random);
-      if (random.nextInt(4) == 0) {
+      if (random.nextInt(40) == 0) {
+        ByteString end = key.substring(0, Math.min(3, key.size())).concat(createKey(random));
+        Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+        NavigableMap<ByteString, ByteString> rows = createModel();
+        for (int count = random.nextInt(20); count > 0; count--) {
+          rows.put(
+              key.substring(0, Math.min(3, key.size())).concat(createKey(random)),
+              createBytes(random, random.nextInt(40)));
+        }
+        rows.keySet()
+            .removeIf(other -> order.compare(other, key) < 0 || order.compare(other, end) >= 0);
+        storage.replaceRange(
+            new KeyRange(key, end),
+            StoredRows.newBuilder().addAllKeys(rows.keySet()).addAllValues(rows.values()).build());
+        model
+            .keySet()
+            .removeIf(other -> order.compare(other, key) >= 0 && order.compare(other, end) < 0);
+        model.putAll(rows);
+        if (!rows.isEmpty() && random.nextBoolean()) {
+          storage.delete(rows.lastKey());
+          model.remove(rows.lastKey());
+          storage.put(rows.firstKey(), key);
+          model.put(rows.firstKey(), key);
+        }
+      } else if (random.nextInt(4) == 0) {
         storage.delete(key);
         model.remove(key);
       } else {

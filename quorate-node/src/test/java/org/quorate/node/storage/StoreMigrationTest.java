@@ -21,10 +21,13 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 
 /** Opens stores of format 1. StoreFixtureTest does so for one that release 0.1.0 wrote. */
@@ -47,11 +50,24 @@ class StoreMigrationTest {
         List.of(
             NodeStore.createMetadataKey("lineage"),
             NodeStore.Table.WITNESSES.createKey(1, 2),
-            NodeStore.Table.ROLES.createKey(1, 2),
-            NodeStore.Table.REGISTERS.createKey(3, createOutcome(0).getKey()))) {
+            NodeStore.Table.ROLES.createKey(1, 2))) {
       oldRows.put(key, StorageContract.createBytes(random, 100));
       expected.put(key, oldRows.get(key));
     }
+    ByteString registerKey = NodeStore.Table.REGISTERS.createKey(3, createOutcome(0).getKey());
+    Register.Builder register = Register.newBuilder().setAttemptId(3).setPromisedBallot(4);
+    oldRows.put(
+        registerKey,
+        Row.newBuilder()
+            .addRegisters(register.setAccepted(Decision.getDefaultInstance()))
+            .build()
+            .toByteString());
+    expected.put(
+        registerKey,
+        Row.newBuilder()
+            .addRegisters(register.setAccepted(Records.ABANDON))
+            .build()
+            .toByteString());
     for (int index = 0; index < 300; index++) {
       Record record =
           Record.newBuilder()

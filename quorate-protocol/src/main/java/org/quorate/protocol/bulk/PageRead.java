@@ -20,10 +20,11 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.CommittedRead;
-import org.quorate.protocol.coordinator.OutcomeQuery;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.ProbedCall;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
@@ -61,13 +62,11 @@ final class PageRead {
   private final long end;
   private final long timeoutMillis;
 
-  /** When each owner last answered for any page of the export, which all its reads share. */
-  private final Map<Peer, Long> replyMillisByOwner;
-
   private final Listener listener;
   private final List<Timer> timers = new ArrayList<>();
   private final Set<Peer> askedOwners = new HashSet<>();
   private final Set<Peer> answeredOwners = new HashSet<>();
+  private final Set<Peer> silentOwners = new HashSet<>();
   private final List<ScanReply> replies = new ArrayList<>();
 
   // By hashed key, because one owner's tombstone may lack the text that another's row has.
@@ -77,6 +76,10 @@ final class PageRead {
   private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>();
   private long pageEnd;
   private int rescanCount;
+  private long highestReplyEpoch;
+
+  /** Set once a rescan is known to show the change of every honest commit. */
+  private boolean hasAllChanges;
 
   PageRead(
       PeerContext context,
@@ -84,7 +87,6 @@ final class PageRead {
       long start,
       long end,
       long timeoutMillis,
-      Map<Peer, Long> replyMillisByOwner,
       Listener listener) {
     this.context = context;
     this.pin = pin;
@@ -92,12 +94,10 @@ final class PageRead {
     this.end = end;
     this.pageEnd = end;
     this.timeoutMillis = timeoutMillis;
-    this.replyMillisByOwner = replyMillisByOwner;
     this.listener = listener;
   }
 
   void start() {
-    timers.add(context.schedule(timeoutMillis, this::checkTimeout));
     askNextOwner();
   }
 
@@ -106,26 +106,6 @@ final class PageRead {
     timers.forEach(Timer::cancel);
     timers.clear();
     queriesByAttempt.values().forEach(OutcomeQuery::close);
-  }
-
-  /** On a slow link a page queues behind others, so only the silence of its owners ends it. */
-  private void checkTimeout() {
-    long remainingMillis = 0;
-    for (Peer owner : Sets.difference(askedOwners, answeredOwners)) {
-      if (context.environment().network().isReceivingFrom(owner)) {
-        replyMillisByOwner.put(owner, context.getMonotonicMillis());
-      }
-      Long replyMillis = replyMillisByOwner.get(owner);
-      if (replyMillis != null) {
-        remainingMillis =
-            Math.max(remainingMillis, replyMillis + timeoutMillis - context.getMonotonicMillis());
-      }
-    }
-    if (remainingMillis > 0) {
-      timers.add(context.schedule(remainingMillis, this::checkTimeout));
-    } else {
-      fail("no majority of its owners answered within " + timeoutMillis + " ms");
-    }
   }
 
   private void askNextOwner() {
@@ -139,14 +119,15 @@ final class PageRead {
     if (!replies.isEmpty()) {
       request.setEnd(replies.get(0).getEnd()).setKnownDigest(replies.get(0).getDigest());
     }
+    // A request without a pin has a small reply.
+    ProbedCall.Probe probe =
+        new ProbedCall.Probe(
+            Message.newBuilder().setScanRequest(ScanRequest.getDefaultInstance()),
+            timeoutMillis,
+            Message::hasScanReply);
     timers.add(
-        context
-            .requester()
-            .call(
-                owner,
-                Message.newBuilder().setScanRequest(request),
-                /* timeoutMillis= */ Integer.MAX_VALUE,
-                reply -> handleReply(owner, reply)));
+        new ProbedCall(context, owner, probe, reply -> handleReply(owner, reply))
+            .start(Message.newBuilder().setScanRequest(request)));
     timers.add(
         context.schedule(
             Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS),
@@ -159,19 +140,19 @@ final class PageRead {
   }
 
   private void handleReply(Peer owner, @Nullable Message message) {
-    if (message == null || replies.size() == pin.getQuorumSize()) {
+    if (replies.size() == pin.getQuorumSize()) {
+      return;
+    }
+    if (message == null) {
+      silentOwners.add(owner);
+      replaceOwner("no majority of its owners answered within " + timeoutMillis + " ms");
       return;
     }
     answeredOwners.add(owner);
-    replyMillisByOwner.put(owner, context.getMonotonicMillis());
     ScanReply reply = message.getScanReply();
     if (reply.getPinLost() || reply.getEnd() <= start || reply.getEnd() > end) {
       pin.removeOwner(owner);
-      if (pin.getOwners().size() < pin.getQuorumSize()) {
-        fail("a majority of its owners has restarted or dropped the snapshot");
-      } else {
-        askNextOwner();
-      }
+      replaceOwner("a majority of its owners has restarted or dropped the snapshot");
       return;
     }
     replies.add(reply);
@@ -184,6 +165,15 @@ final class PageRead {
       for (int index = 1; index < pin.getQuorumSize(); index++) {
         askNextOwner();
       }
+    }
+  }
+
+  private void replaceOwner(String problem) {
+    if (Sets.difference(new HashSet<>(pin.getOwners()), silentOwners).size()
+        < pin.getQuorumSize()) {
+      fail(problem);
+    } else {
+      askNextOwner();
     }
   }
 
@@ -339,14 +329,44 @@ final class PageRead {
               (first, second) -> first.hasChange() ? first : second);
         }
       }
+      if (hasAllChanges) {
+        commitsByAttempt
+            .values()
+            .removeIf(lock -> !lock.hasChange() && Keys.isMemberId(lock.getTransactionId()));
+      }
       if (!Iterables.all(commitsByAttempt.values(), Lock::hasChange)) {
-        scanAgain();
+        if (rescanCount == 1 && !hasAllChanges) {
+          checkEpoch(entry.getKey());
+        } else {
+          scanAgain();
+        }
         return;
       }
       page.put(entry.getKey(), Records.foldUpdates(record, commitsByAttempt.values()));
     }
     page.values().removeIf(record -> record.getVersion() == 0);
     listener.handlePage(ImmutableList.copyOf(page.values()), pageEnd);
+  }
+
+  /**
+   * Every honest commit at or below the pin was decided before the rescan. If the pin's epoch is
+   * still current, a quorum of its owners had each change by then, so a missing one is forged.
+   */
+  private void checkEpoch(ByteString key) {
+    CommittedRead read =
+        CommittedRead.fetchRecord(
+            context.withEpochObserver(
+                (unused, epoch) -> highestReplyEpoch = Math.max(highestReplyEpoch, epoch)),
+            key,
+            record -> {
+              hasAllChanges = record != null && highestReplyEpoch == pin.getRequest().getEpoch();
+              if (hasAllChanges) {
+                finishPage();
+              } else {
+                scanAgain();
+              }
+            });
+    timers.add(read::close);
   }
 
   /** The scan saw only the read lock of a commit. Its change has reached a quorum since. */
@@ -359,6 +379,7 @@ final class PageRead {
     pin.demoteOwner(pin.getOwners().get(0));
     askedOwners.clear();
     answeredOwners.clear();
+    silentOwners.clear();
     replies.clear();
     recordsByKey.clear();
     locksByKey.clear();

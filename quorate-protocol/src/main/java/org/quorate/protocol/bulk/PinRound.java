@@ -10,9 +10,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 
@@ -27,7 +27,8 @@ final class PinRound {
     void handleLate(long latestTimestamp);
   }
 
-  private static final long ROUTE_TIMEOUT_MILLIS = 4_000;
+  static final long ROUTE_TIMEOUT_MILLIS = 4_000;
+  private static final int MAX_LISTED_COUNT = 4;
 
   private final ClientSession session;
   private final PeerContext context;
@@ -61,9 +62,18 @@ final class PinRound {
   }
 
   /** Returns the prefixes of a few ranges that have no majority yet. */
-  List<String> listUnpinnedPrefixes() {
-    return ImmutableList.copyOf(
-        Iterables.transform(Iterables.limit(unpinnedRanges, 4), Shards::formatPrefix));
+  String formatUnpinnedRanges() {
+    if (unpinnedRanges.contains(Shards.ROOT)) {
+      return "the root shard";
+    }
+    int omittedCount = unpinnedRanges.size() - MAX_LISTED_COUNT;
+    return "the shards "
+        + String.join(
+            ", ",
+            Iterables.transform(
+                Iterables.limit(unpinnedRanges, MAX_LISTED_COUNT),
+                range -> '"' + Shards.formatPrefix(range) + '"'))
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
   }
 
   /** Ends the round and releases its pins or barriers. */

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.PeerContext;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 
@@ -64,7 +64,9 @@ final class RangePin {
     for (Peer owner : owners) {
       context.send(
           owner,
-          Message.newBuilder().setPinRequest(request.toBuilder().setLeaseMillis(leaseMillis)));
+          Message.newBuilder()
+              .setPinRequest(
+                  request.toBuilder().setStep(PinRequest.Step.RENEW).setLeaseMillis(leaseMillis)));
     }
   }
 }

@@ -7,20 +7,20 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.Record;
 
@@ -42,8 +42,8 @@ public final class StoreExport {
     /** Every page has been consumed. Only a partial export has {@code missingShards}. */
     void handleCompletion(long timestamp, List<String> missingShards);
 
-    /** The pages so far are not the whole store. */
-    void handleFailure(String problem);
+    /** The pages so far are not the whole store. If it {@code wasPinned}, a retry may succeed. */
+    void handleFailure(String problem, boolean wasPinned);
   }
 
   private static final int MAX_PAGE_COUNT = 8;
@@ -65,7 +65,6 @@ public final class StoreExport {
 
   private final Deque<Slice> slices = new ArrayDeque<>();
   private final Set<PageRead> reads = new LinkedHashSet<>();
-  private final Map<Peer, Long> replyMillisByOwner = new HashMap<>();
 
   /** The round of each step that has started for the current timestamp, the pins first. */
   private final List<PinRound> rounds = new ArrayList<>();
@@ -112,8 +111,8 @@ public final class StoreExport {
   private void handlePinTimeout() {
     PinRound round = rounds.get(rounds.size() - 1);
     String problem =
-        "no quorum of the shards "
-            + round.listUnpinnedPrefixes()
+        "no quorum of "
+            + round.formatUnpinnedRanges()
             + " within the timeout of "
             + timeoutMillis
             + " ms";
@@ -232,7 +231,7 @@ public final class StoreExport {
 
   private void fail(String problem) {
     close();
-    listener.handleFailure(problem);
+    listener.handleFailure(problem, /* wasPinned= */ activeSliceCount > 0);
   }
 
   /** Reads the first page of a slice. */
@@ -243,14 +242,7 @@ public final class StoreExport {
     SliceReader(Slice slice) {
       this.slice = slice;
       this.read =
-          new PageRead(
-              context,
-              slice.pin(),
-              slice.start(),
-              slice.end(),
-              timeoutMillis,
-              replyMillisByOwner,
-              this);
+          new PageRead(context, slice.pin(), slice.start(), slice.end(), timeoutMillis, this);
     }
 
     void start() {
@@ -281,7 +273,24 @@ public final class StoreExport {
     @Override
     public void handleFailure(String problem) {
       reads.remove(read);
-      if (omitRanges(ImmutableSet.of(slice.pin().getRequest().getRange()), problem)) {
+      if (options.allowsPartial()) {
+        session.refreshRoute(
+            slice.start(),
+            PinRound.ROUTE_TIMEOUT_MILLIS,
+            route -> omitUnlessHandedOff(route, problem));
+      } else {
+        fail(problem);
+      }
+    }
+
+    /** A shard with a later epoch has probably lost only the snapshot, and not its quorum. */
+    private void omitUnlessHandedOff(@Nullable ShardRoute route, String problem) {
+      if (isClosed) {
+        return;
+      }
+      if (route != null && route.getEpoch() > slice.pin().getRequest().getEpoch()) {
+        fail(problem);
+      } else if (omitRanges(ImmutableSet.of(slice.pin().getRequest().getRange()), problem)) {
         slices.removeIf(other -> other.pin().equals(slice.pin()));
         continueAt(slice.end());
       }

@@ -1,5 +1,6 @@
 package org.quorate.protocol.runtime;
 
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 
@@ -22,8 +23,18 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public Principal getLocalPrincipal() {
+    return delegate.getLocalPrincipal();
+  }
+
+  @Override
   public long getQueueDelayMillis() {
     return delegate.getQueueDelayMillis();
+  }
+
+  @Override
+  public void prioritizeSender(Peer peer) {
+    delegate.prioritizeSender(peer);
   }
 
   @Override

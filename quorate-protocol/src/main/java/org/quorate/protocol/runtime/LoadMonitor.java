@@ -2,11 +2,12 @@ package org.quorate.protocol.runtime;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 
 /**
- * A peer's one overload signal: how long inbound work waits for it.
+ * A peer's one overload signal: how long inbound work waits for its loop, disk or memory.
  *
  * <p>R11: falling behind never adds work. A timeout that starts work first waits out {@link
  * #getDelayMillis}, and the work runs within {@link #scaleBudget}.
@@ -15,10 +16,16 @@ public final class LoadMonitor {
   /** Above this delay the peer is overloaded. */
   public static final long TARGET_DELAY_MILLIS = 80;
 
+  /** At this delay a node admits no new call. */
+  public static final long MAX_DELAY_MILLIS = 400;
+
   private static final long INTERVAL_MILLIS = 100;
 
-  /** Without a sample for this long, the peer was paused or the load has ended. */
-  private static final long MAX_SAMPLE_AGE_MILLIS = 500;
+  /** After this much idle time in one interval, the load has ended. */
+  private static final long MAX_IDLE_MILLIS = 500;
+
+  /** Work that starts in a brief lull runs on into the next backlog, so budgets recover slowly. */
+  private static final double BUDGET_RECOVERY_MILLIS = 2_000;
 
   private static final int MAX_SENDER_COUNT = 4_096;
 
@@ -27,9 +34,13 @@ public final class LoadMonitor {
   /** The longest delay of each sender in the current interval. Its turn ends with short ones. */
   private final Map<Peer, Long> delaysBySender = new LinkedHashMap<>();
 
+  private BooleanSupplier saturationCheck = () -> false;
+  private boolean wasSaturated;
   private long intervalStartMillis;
   private long delayMillis;
   private long maxDelayMillis;
+  private long recentDelayMillis;
+  private long intervalStartBusyMillis;
   private @Nullable Peer mostDelayedSender;
 
   /** Creates a monitor that reports no delay. */
@@ -37,9 +48,15 @@ public final class LoadMonitor {
     this.scheduler = scheduler;
   }
 
+  /** Sets the check for a full buffer, which counts as the delay at which nothing is admitted. */
+  public void setSaturationCheck(BooleanSupplier check) {
+    saturationCheck = check;
+  }
+
   /** Records that a message of {@code sender} has waited for {@code queueDelayMillis}. */
   public void addSample(Peer sender, long queueDelayMillis) {
     advanceInterval();
+    wasSaturated |= saturationCheck.getAsBoolean();
     if (delaysBySender.size() < MAX_SENDER_COUNT) {
       delaysBySender.merge(sender, queueDelayMillis, Math::max);
     }
@@ -58,7 +75,8 @@ public final class LoadMonitor {
 
   /** Returns {@code fullBudget}, or under overload a part of it that is at least 1. */
   public int scaleBudget(int fullBudget) {
-    long divisor = Math.max(getDelayMillis(), TARGET_DELAY_MILLIS);
+    advanceInterval();
+    long divisor = Math.max(recentDelayMillis, TARGET_DELAY_MILLIS);
     return (int) Math.max(1, fullBudget * TARGET_DELAY_MILLIS / divisor);
   }
 
@@ -78,17 +96,27 @@ public final class LoadMonitor {
   private void advanceInterval() {
     long nowMillis = scheduler.getMonotonicMillis();
     long elapsedMillis = nowMillis - intervalStartMillis;
-    // On a slow node, the turn of one sender can fill an interval.
     if (elapsedMillis < (delaysBySender.size() == 1 ? 3 : 1) * INTERVAL_MILLIS) {
       return;
     }
-    delayMillis = 0;
-    maxDelayMillis = 0;
-    if (elapsedMillis <= MAX_SAMPLE_AGE_MILLIS) {
-      delaysBySender.forEach(this::rankSender);
+    long idleMillis = elapsedMillis - (scheduler.getBusyMillis() - intervalStartBusyMillis);
+    // On a slow node, timers or one sender can fill an interval, while all others keep waiting.
+    if (delaysBySender.size() > 1 || idleMillis > elapsedMillis / 4) {
+      delayMillis = 0;
     }
+    maxDelayMillis = 0;
+    if (idleMillis <= MAX_IDLE_MILLIS) {
+      delaysBySender.forEach(this::rankSender);
+      delayMillis = Math.max(delayMillis, wasSaturated ? MAX_DELAY_MILLIS : 0);
+    }
+    wasSaturated = false;
     delaysBySender.clear();
     intervalStartMillis = nowMillis;
+    intervalStartBusyMillis = scheduler.getBusyMillis();
+    recentDelayMillis =
+        Math.max(
+            delayMillis,
+            (long) (recentDelayMillis * StrictMath.exp(-elapsedMillis / BUDGET_RECOVERY_MILLIS)));
   }
 
   /** The signal is the second longest delay, because one flooding sender delays only itself. */

@@ -5,6 +5,9 @@ import org.quorate.protocol.wire.Message;
 
 /** Receives messages on the event loop. */
 public interface MessageHandler {
-  /** Handles a message from {@code sender}, whose address is the datagram's source. */
+  /**
+   * Handles a message from {@code sender}, which has the datagram's source address and the
+   * authenticated {@link Peer#principal}.
+   */
   void handleMessage(Peer sender, Message message);
 }

@@ -1,5 +1,6 @@
 package org.quorate.protocol.runtime;
 
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
 
@@ -25,10 +26,18 @@ public interface Network {
   /** Sends a small message from a port that {@code peer} has never contacted. */
   void sendFromFreshPort(Peer peer, Message message);
 
+  /** Returns the principal that the receivers of this peer's messages see. */
+  default Principal getLocalPrincipal() {
+    return Principal.ADMINISTRATOR;
+  }
+
   /** Returns how long the message that is being handled has waited in the inbound queue. */
   default long getQueueDelayMillis() {
     return 0;
   }
+
+  /** Serves the datagrams of the co-owner {@code peer} before those of clients. */
+  default void prioritizeSender(Peer peer) {}
 
   /** Returns whether a multi-datagram message from {@code peer} is arriving. */
   default boolean isReceivingFrom(Peer peer) {

@@ -8,6 +8,11 @@ public interface Scheduler {
   /** Returns this device's clock, which may be wrong and may jump. */
   long getWallClockMillis();
 
+  /** Returns how long the loop has run tasks so far, or 0 if it does not measure that. */
+  default long getBusyMillis() {
+    return 0;
+  }
+
   /** Runs {@code task} on the loop after {@code delayMillis}; never before this call returns. */
   Timer schedule(long delayMillis, Runnable task);
 }

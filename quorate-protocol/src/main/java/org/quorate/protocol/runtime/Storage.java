@@ -1,8 +1,11 @@
 package org.quorate.protocol.runtime;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.wire.StoredRows;
 
 /**
  * An ordered, durable map of byte strings, used from one event loop.
@@ -42,6 +45,27 @@ public interface Storage {
 
   /** Removes {@code key}. */
   void delete(ByteString key);
+
+  /**
+   * Makes {@code rows}, whose keys ascend within {@code range}, the only entries of that range. A
+   * store on disk does not read the old ones.
+   */
+  default void replaceRange(KeyRange range, StoredRows rows) {
+    List<ByteString> keys = new ArrayList<>();
+    scan(range.start(), range.end(), (key, value) -> keys.add(key));
+    keys.forEach(this::delete);
+    for (int index = 0; index < rows.getKeysCount(); index++) {
+      put(rows.getKeys(index), rows.getValues(index));
+    }
+  }
+
+  /**
+   * Reads about the first {@code maxBytes} of {@code ranges} off the event loop, and then runs
+   * {@code callback}, whose reads of them do not wait for the disk. It may also run at once.
+   */
+  default void preloadRanges(List<KeyRange> ranges, long maxBytes, Runnable callback) {
+    callback.run();
+  }
 
   /**
    * Runs {@code callback} in a later task once all writes so far, and those in the rest of the

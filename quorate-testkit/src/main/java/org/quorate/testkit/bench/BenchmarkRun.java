@@ -26,6 +26,7 @@ import org.quorate.testkit.workload.Dataset;
 import org.quorate.testkit.workload.Interval;
 import org.quorate.testkit.workload.LoadGenerator;
 import org.quorate.testkit.workload.Measurements;
+import org.quorate.testkit.workload.OutageLog;
 import org.quorate.testkit.workload.Share;
 import org.quorate.testkit.workload.Workload;
 import org.slf4j.Logger;
@@ -69,7 +70,7 @@ public final class BenchmarkRun {
     Dataset dataset = new Dataset(settings.profile(), settings.guarded(), settings.runId());
     HistoryRecorder recorder = new HistoryRecorder(testbed::getMicros, history);
     recorder.declareLedgers(dataset.getLedgerPrefix());
-    workload = new Workload(settings.profile(), dataset, recorder);
+    workload = new Workload(settings.profile(), dataset, recorder, new OutageLog(settings.seed()));
     // The run ID is mixed in so that runs on one network never draw the same transaction IDs.
     seeds =
         new SplittableRandom(

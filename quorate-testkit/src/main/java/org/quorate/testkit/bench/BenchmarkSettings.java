@@ -2,7 +2,7 @@ package org.quorate.testkit.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.profile.Profile;
 
 /**
@@ -39,8 +39,8 @@ public record BenchmarkSettings(
   }
 
   /** Returns the delay and loss model of the run. */
-  public NetworkConditions createNetworkConditions() {
-    return new NetworkConditions(profile.network(), seed);
+  public LinkSampler createLinkSampler() {
+    return new LinkSampler(profile.network(), seed);
   }
 
   /** Returns a copy with {@code nodeCount} nodes and the same workload. */

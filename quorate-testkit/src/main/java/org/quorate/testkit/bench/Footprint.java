@@ -36,6 +36,8 @@ final class Footprint implements MessageObserver {
   static JsonNode measureIdleCluster(SimulatedCluster cluster, Duration duration) {
     Footprint footprint = new Footprint();
     footprint.addTraffic(cluster, duration);
+    // A few shards still move as news of spare room spreads, and a moving one lacks active owners.
+    cluster.waitUntilSettled();
     footprint.addState(cluster.getRunningNodes());
     footprint.addRouteMap(cluster.getShardMap());
     return footprint.root;

@@ -9,29 +9,29 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.quorate.protocol.Peer;
-import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.workload.PeerSample;
 
 /** Applies the delay and loss model, and a partition, to the datagrams that an endpoint sends. */
 public final class InjectedConditions implements org.quorate.transport.NetworkConditions {
   private static final long FILE_CHECK_MILLIS = 500;
 
-  private final NetworkConditions model;
+  private final LinkSampler model;
   private final Supplier<Optional<PeerSample>> partition;
 
   /** Creates conditions that apply while {@code partition} gives a side, even an empty one. */
-  InjectedConditions(NetworkConditions model, Supplier<Optional<PeerSample>> partition) {
+  InjectedConditions(LinkSampler model, Supplier<Optional<PeerSample>> partition) {
     this.model = model;
     this.partition = partition;
   }
 
   /** Returns conditions that always apply. */
-  public static InjectedConditions createPermanent(NetworkConditions model) {
+  public static InjectedConditions createPermanent(LinkSampler model) {
     return new InjectedConditions(model, () -> Optional.of(PeerSample.EMPTY));
   }
 
   /** Returns conditions that apply while {@code triggerFile} exists. It holds the partition. */
-  public static InjectedConditions createTriggered(NetworkConditions model, Path triggerFile) {
+  public static InjectedConditions createTriggered(LinkSampler model, Path triggerFile) {
     return new InjectedConditions(
         model,
         Suppliers.memoizeWithExpiration(
@@ -51,7 +51,7 @@ public final class InjectedConditions implements org.quorate.transport.NetworkCo
             remote.publicKey(),
             System.currentTimeMillis(),
             ThreadLocalRandom.current());
-    return delayMillis == NetworkConditions.LOST
+    return delayMillis == LinkSampler.LOST
             || side.get().separatesPeers(local.publicKey(), remote.publicKey())
         ? DROP
         : delayMillis;

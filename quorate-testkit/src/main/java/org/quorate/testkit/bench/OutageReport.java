@@ -7,6 +7,7 @@ import java.util.Locale;
 import org.quorate.testkit.profile.RepairProfile;
 import org.quorate.testkit.workload.Measurements;
 import org.quorate.testkit.workload.OutageLog;
+import org.quorate.testkit.workload.Workload;
 
 /** The fields of a {@link Report} about a profile's outages. */
 final class OutageReport {
@@ -41,6 +42,11 @@ final class OutageReport {
               .put("start_second", startSecond)
               .put("end_second", endMillis / 1e3)
               .put("repair_ms", measurements.getHistogram(name + ".repair").computeQuantile(1));
+      if (index == 0) {
+        long lastSecond = startSecond - Workload.TIMEOUT_MILLIS / 1_000;
+        LongRunReport.addBookings(
+            row.putObject("before"), measurements.sumTimeline(second -> second < lastSecond));
+      }
       LongRunReport.addBookings(
           row.putObject("with_quorum"), measurements.getHistogram("booking." + name));
       LongRunReport.addBookings(

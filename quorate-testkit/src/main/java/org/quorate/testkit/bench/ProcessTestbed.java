@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,7 +33,7 @@ import org.quorate.testkit.cluster.AddressRange;
 import org.quorate.testkit.cluster.ClusterLayout;
 import org.quorate.testkit.cluster.LocalCluster;
 import org.quorate.testkit.cluster.NodeLauncher;
-import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.workload.ClientHost;
 import org.quorate.testkit.workload.NodeControl;
 import org.quorate.testkit.workload.PeerSample;
@@ -73,7 +72,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
       @Nullable AddressRange clientHosts,
       BenchmarkSettings settings,
       int loopCount) {
-    NetworkConditions model = settings.createNetworkConditions();
+    LinkSampler model = settings.createLinkSampler();
     this.cluster = cluster;
     invitePeers = new BootstrapAddresses(invite.getBootstrapAddresses()).getPeers();
     InjectedConditions conditions = new InjectedConditions(model, () -> partition);
@@ -92,7 +91,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
           new SocketClientHost(
               loop,
               clientAddresses,
-              ByteString.copyFrom(invite.getSecret()),
+              invite,
               conditions,
               () ->
                   cluster == null
@@ -111,7 +110,7 @@ public final class ProcessTestbed implements Testbed, NodeControl, Closeable {
       BenchmarkSettings settings,
       int loopCount)
       throws IOException {
-    NetworkConditions model = settings.createNetworkConditions();
+    LinkSampler model = settings.createLinkSampler();
     Files.deleteIfExists(getTriggerFile(layout));
     List<String> arguments =
         List.of(

@@ -48,6 +48,12 @@ final class QuorumMonitor implements MessageObserver {
   QuorumMonitor(SimulatedCluster cluster) {
     this.cluster = cluster;
     cluster.getShardMap().getEntries().forEach(entry -> recordRoute(entry.getRoute()));
+    // A forwarding pointer can repeat a handoff of a shard that had split before the start.
+    for (long shard : List.copyOf(shards.keySet())) {
+      for (long ancestor = shard / 2; ancestor >= Shards.ROOT; ancestor /= 2) {
+        recordRoute(Route.newBuilder().setShard(ancestor).setEpoch(Long.MAX_VALUE).build());
+      }
+    }
   }
 
   @Override

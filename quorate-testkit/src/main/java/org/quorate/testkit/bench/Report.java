@@ -113,6 +113,8 @@ public final class Report {
       addQuantiles(
           target, "normal_link_booking", measurements.getHistogram(group + ".normal_link"));
     }
+    // The public API does not report attempts.
+    long attemptCount = measurements.getCount(group + ".attempts");
     addQuantiles(target, "commit", measurements.getHistogram(group + ".commit"));
     addQuantiles(target, "cold_booking", measurements.getHistogram(group + ".cold"));
     LatencyHistogram snapshots = measurements.getHistogram(group + ".snapshot");
@@ -120,7 +122,7 @@ public final class Report {
     addQuantiles(target, "snapshot", snapshots);
     target.put(
         "attempts_per_booking",
-        divide(measurements.getCount(group + ".attempts"), latency.getCount()));
+        attemptCount == 0 ? null : divide(attemptCount, latency.getCount()));
     target.put("epoch_spanning_commit_count", measurements.getCount(group + ".spanned_epochs"));
   }
 

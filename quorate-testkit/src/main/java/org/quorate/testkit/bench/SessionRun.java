@@ -28,9 +28,6 @@ public final class SessionRun {
   private static final Duration STEP = Duration.ofSeconds(1);
   private static final long HOUR_MILLIS = 3_600_000;
 
-  /** As long as {@code quorate node} waits for its handoffs on SIGTERM. */
-  private static final long QUIT_TIMEOUT_MILLIS = 5_000;
-
   private static final double ESTIMATED_NODE_COUNT = 40_000;
 
   private final BenchmarkSettings settings;
@@ -169,10 +166,7 @@ public final class SessionRun {
     if (draw < sessions.sleepFraction()) {
       takeOffline(node, SimulatedNode::startSleep);
     } else if (draw < sessions.sleepFraction() + sessions.quitFraction()) {
-      node.drain(/* leaving= */ false);
-      cluster
-          .getQueue()
-          .scheduleMillis(QUIT_TIMEOUT_MILLIS, () -> takeOffline(node, SimulatedNode::crash));
+      node.startQuit(() -> takeOffline(node, SimulatedNode::crash));
     } else {
       takeOffline(node, SimulatedNode::crash);
     }

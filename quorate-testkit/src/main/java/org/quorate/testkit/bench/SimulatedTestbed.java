@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Peer;
@@ -26,7 +27,7 @@ import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
-import org.quorate.testkit.profile.NetworkConditions;
+import org.quorate.testkit.profile.LinkSampler;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -59,7 +60,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   /** Large enough that no packet is dropped or queued, as on loopback. */
   private static final DatagramSettings UNLIMITED_LINK = new DatagramSettings(65_536, 1L << 40);
 
-  private final NetworkConditions model;
+  private final LinkSampler model;
   private final SimulatedCluster cluster;
   private final SimulatedProcess loop;
   private final Random random;
@@ -78,7 +79,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
    * @param usesDatagrams whether the production transport runs, which is slower and counts bytes
    */
   public SimulatedTestbed(BenchmarkSettings settings, Genesis genesis, boolean usesDatagrams) {
-    model = settings.createNetworkConditions();
+    model = settings.createLinkSampler();
     inviteNodeCount = settings.profile().clients().inviteNodeCount();
     cluster =
         new SimulatedCluster(
@@ -286,10 +287,11 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
   }
 
   @Override
-  public Socket openSocket(MessageHandler handler) {
+  public Socket openSocket(Principal principal, MessageHandler handler) {
     SimulatedHost host =
         cluster.getNetwork().addHost("client-" + clientCount++, Identity.generate(random));
     host.setOutboundOnly(true);
+    host.setPrincipal(principal);
     Counters counters = new Counters();
     SimulatedEndpoint endpoint = cluster.createEndpoint(host, loop, counters);
     endpoint.listen(handler);
@@ -347,7 +349,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
             cluster.getQueue().getMillis(),
             source);
     // A closed loop would never advance the simulated time over links without any delay.
-    return delayMillis == NetworkConditions.LOST
+    return delayMillis == LinkSampler.LOST
             || partition.separatesPeers(sender.getPublicKey(), recipient.getPublicKey())
         ? LinkModel.LOST
         : Math.max(MIN_DELAY_MICROS, delayMillis * EventQueue.MICROS_PER_MILLI);

@@ -45,6 +45,18 @@ public record NodeLauncher(
         wrapper);
   }
 
+  /**
+   * Returns a copy for {@code nodeCount} nodes on this machine. If they outnumber its cores, they
+   * do without the optimizing compiler and its warm-up, unless {@link #javaOptions} enable it.
+   */
+  public NodeLauncher withCompilerFor(int nodeCount) {
+    List<String> options = new ArrayList<>(javaOptions);
+    if (nodeCount > Runtime.getRuntime().availableProcessors()) {
+      options.add(0, "-XX:TieredStopAtLevel=1");
+    }
+    return new NodeLauncher(options, initArguments, nodeArguments, listenPortOffset, wrapper);
+  }
+
   ProcessBuilder createInitCommand(Path dataDirectory, String address, int nodeCount) {
     List<String> arguments = new ArrayList<>(initArguments);
     if (nodeCount < 3 && !arguments.contains("--single-node")) {

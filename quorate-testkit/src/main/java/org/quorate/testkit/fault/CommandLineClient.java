@@ -47,7 +47,7 @@ final class CommandLineClient {
     this.bank = bank;
     this.watcher = watcher;
     this.relay = relay;
-    this.invite = invite;
+    this.invite = JavaClients.issueWriterInvite(invite, "command-line");
     this.maxFreezeDuration = maxFreezeDuration;
   }
 
@@ -55,7 +55,7 @@ final class CommandLineClient {
   void runTransfer(Random random) throws IOException {
     RunLog.sleepMillis(random.nextInt(1_000, 3_000));
     Transfer transfer =
-        bank.createTransfer(JavaClients.createId(random), Transfer.Style.GUARDED, random);
+        bank.createTransfer(JavaClients.createId(invite, random), Transfer.Style.GUARDED, random);
     Bank.Call call = bank.startCall(CLIENT_NUMBER, transfer);
     CompletableFuture<Integer> intercepted = relay.interceptNextClient(random.nextInt(4, 20));
     Process process = startTransaction(transfer);

@@ -1,6 +1,5 @@
 package org.quorate.testkit.fault;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -10,19 +9,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.quorate.api.Invite;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Network;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.transport.BootstrapAddresses;
 import org.quorate.transport.EventLoop;
-import org.quorate.transport.Identity;
+import org.quorate.transport.Membership;
 import org.quorate.transport.UdpEndpoint;
 
 /**
@@ -38,9 +38,7 @@ final class DirectSession implements Network, AutoCloseable {
   DirectSession(Invite invite) throws IOException {
     Counters counters = new Counters();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    endpoint =
-        UdpEndpoint.open(
-            loop, address, Identity.generate(), ByteString.copyFrom(invite.getSecret()), counters);
+    endpoint = UdpEndpoint.open(loop, address, Membership.createClient(invite), counters);
     Environment environment = new Environment(loop, this, new SecureRandom(), counters);
     session =
         new ClientSession(
@@ -107,6 +105,11 @@ final class DirectSession implements Network, AutoCloseable {
   }
 
   @Override
+  public Principal getLocalPrincipal() {
+    return endpoint.getLocalPrincipal();
+  }
+
+  @Override
   public long getPendingBytes() {
     return endpoint.getPendingBytes();
   }
@@ -120,6 +123,8 @@ final class DirectSession implements Network, AutoCloseable {
   private static Peer shiftPort(Peer peer, int offset) {
     InetSocketAddress address = peer.address();
     return new Peer(
-        peer.publicKey(), new InetSocketAddress(address.getAddress(), address.getPort() + offset));
+            peer.publicKey(),
+            new InetSocketAddress(address.getAddress(), address.getPort() + offset))
+        .withPrincipal(peer.principal());
   }
 }

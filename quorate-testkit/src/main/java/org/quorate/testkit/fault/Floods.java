@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Change;
@@ -136,7 +137,9 @@ final class Floods {
     long nowMillis = System.currentTimeMillis();
     return message.setLockRequest(
         LockRequest.newBuilder()
-            .setTransactionId(ByteString.copyFrom(JavaClients.createId(random).toByteArray()))
+            .setTransactionId(
+                ByteString.copyFrom(
+                    TransactionId.create(System.currentTimeMillis(), random).toByteArray()))
             .setAttemptId(random.nextLong() | 1)
             .setPriority(nowMillis)
             .setTimestamp(1)

@@ -9,17 +9,34 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.quorate.api.Invite;
+import org.quorate.api.Permission;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
 
 /** The load through the public Java client. */
 final class JavaClients implements AutoCloseable {
-  static final int CLIENT_COUNT = 8;
+  static final int CLIENT_COUNT = 10;
+
+  /** Only the clients of one member can retry each other's IDs. */
+  private static final int CLIENTS_PER_MEMBER = 4;
+
+  /**
+   * The clients from this index on may not write accounts and ledgers, so nodes commit for them.
+   */
+  private static final int FIRST_RESTRICTED_INDEX = 8;
+
+  private static final List<Permission> RESTRICTED_PERMISSIONS =
+      Stream.of("read:*", "debit,credit:account/*", "append:ledger/*", "write:marker/*")
+          .map(Permission::parse)
+          .toList();
 
   private static final List<Transfer.Style> COMMON_STYLES =
       List.of(Transfer.Style.GUARDED, Transfer.Style.CHECKED, Transfer.Style.MIXED);
@@ -31,16 +48,22 @@ final class JavaClients implements AutoCloseable {
   private final RunLog log;
   private final Bank bank;
   private final SettlementWatcher watcher;
-  private final Invite invite;
+  private final Invite orphanInvite;
   private final List<QuorateClient> clients = new ArrayList<>();
 
   JavaClients(RunLog log, Bank bank, SettlementWatcher watcher, Invite invite) throws IOException {
     this.log = log;
     this.bank = bank;
     this.watcher = watcher;
-    this.invite = invite;
+    orphanInvite = issueWriterInvite(invite, "orphans");
     for (int index = 0; index < CLIENT_COUNT; index++) {
-      clients.add(QuorateClient.connect(invite));
+      String subject = "member-" + index / CLIENTS_PER_MEMBER;
+      clients.add(
+          QuorateClient.connect(
+              index < FIRST_RESTRICTED_INDEX
+                  ? issueWriterInvite(invite, subject)
+                  : new CredentialIssuer(invite)
+                      .createMemberInvite(subject, RESTRICTED_PERMISSIONS, null)));
     }
   }
 
@@ -58,10 +81,13 @@ final class JavaClients implements AutoCloseable {
         random.nextInt(16) == 0
             ? Transfer.Style.READS_ALL
             : COMMON_STYLES.get(random.nextInt(COMMON_STYLES.size()));
-    Transfer transfer = bank.createTransfer(id, style, random);
+    Transfer transfer =
+        bank.createTransfer(
+            id, clientIndex < FIRST_RESTRICTED_INDEX ? style : Transfer.Style.GUARDED, random);
     Runnable firstCall = prepareCall(clientIndex, transfer, random);
     if (isConcurrent) {
-      Runnable secondCall = prepareCall(random.nextInt(CLIENT_COUNT), transfer, random);
+      Runnable secondCall =
+          prepareCall(drawClientOfSameMember(clientIndex, random), transfer, random);
       CompletableFuture<Void> second =
           CompletableFuture.runAsync(secondCall, task -> new Thread(task).start());
       firstCall.run();
@@ -69,7 +95,7 @@ final class JavaClients implements AutoCloseable {
     } else {
       firstCall.run();
     }
-    int otherIndex = random.nextInt(CLIENT_COUNT);
+    int otherIndex = drawClientOfSameMember(clientIndex, random);
     QuorateClient other = selectTimeout(otherIndex, random);
     switch (random.nextInt(transfer.hasOutcome() ? 20 : 4)) {
       case 0 -> bank.runTransfer(otherIndex + 1L, other, transfer);
@@ -87,10 +113,11 @@ final class JavaClients implements AutoCloseable {
   /** Runs a coordinator that dies once a quorum has granted it the lock of its receipt. */
   void runOrphan(Random random) throws IOException {
     RunLog.sleepMillis(random.nextInt(3_000));
-    Transfer transfer = bank.createTransfer(createId(random), Transfer.Style.GUARDED, random);
+    Transfer transfer =
+        bank.createTransfer(createId(orphanInvite, random), Transfer.Style.GUARDED, random);
     CompletableFuture<Optional<TransactionResult>> result = new CompletableFuture<>();
     Bank.Call call = bank.startCall(-1L - transfer.number, transfer);
-    try (DirectSession orphan = new DirectSession(invite)) {
+    try (DirectSession orphan = new DirectSession(orphanInvite)) {
       SetMultimap<Long, Integer> votersByEpoch = HashMultimap.create();
       orphan.setInboundFilter(
           message -> {
@@ -126,14 +153,27 @@ final class JavaClients implements AutoCloseable {
     }
   }
 
-  /** Returns an ID that no client knows to be unused. */
-  static TransactionId createId(Random random) {
-    return TransactionId.create(System.currentTimeMillis(), random);
+  /** Returns an ID for the holder of {@code invite} that no client knows to be unused. */
+  static TransactionId createId(Invite invite, Random random) {
+    TransactionIdTag tag =
+        TransactionIdTag.createPortableTag(invite.getNetworkId()).restrictTo(invite.getPrincipal());
+    return new TransactionId(tag.drawUuid(System.currentTimeMillis(), random));
+  }
+
+  /** Returns the invite of a member that reads and writes every key. */
+  static Invite issueWriterInvite(Invite fullInvite, String subject) {
+    return new CredentialIssuer(fullInvite)
+        .createMemberInvite(subject, List.of(Permission.parse("read,write:*")), null);
   }
 
   @Override
   public void close() {
     clients.forEach(QuorateClient::close);
+  }
+
+  private static int drawClientOfSameMember(int clientIndex, Random random) {
+    int firstIndex = clientIndex - clientIndex % CLIENTS_PER_MEMBER;
+    return random.nextInt(firstIndex, Math.min(firstIndex + CLIENTS_PER_MEMBER, CLIENT_COUNT));
   }
 
   private Runnable prepareCall(int clientIndex, Transfer transfer, Random random) {

@@ -21,7 +21,7 @@ public enum CallResult {
         case CONFLICT -> REFUSED_CONFLICT;
         case UNAVAILABLE -> REFUSED_UNAVAILABLE;
         case GUARD -> REFUSED_GUARD;
-        case ABORTED, DECLINED -> REFUSED_ABORTED;
+        case ABORTED, DECLINED, FORBIDDEN -> REFUSED_ABORTED;
       };
     }
     if (result instanceof TransactionResult.Committed) {

@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 
 /**
@@ -164,10 +162,14 @@ public sealed interface Operation {
       return clients.stream().anyMatch(range -> range.first() <= client && client <= range.last());
     }
 
-    /** Returns whether {@code key} lies in one of the shards. */
-    public boolean containsKey(ByteString key) {
-      long position = Keys.computePosition(key);
-      return shards.stream().anyMatch(shard -> Shards.containsPosition(shard, position));
+    /** Returns whether {@code position} lies in one of the shards. */
+    public boolean containsPosition(long position) {
+      for (long shard : shards) {
+        if (Shards.containsPosition(shard, position)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

@@ -9,8 +9,11 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * How an application and its devices behave.
  *
  * @param prepared whether clients get the shard map and the network time before their bookings
+ * @param publicClients whether {@code bench} runs the bookings through {@code QuorateClient}, which
+ *     has threads and so cannot run in the simulator
  * @param updates which records a booking with guarded updates reads, and which it updates
  * @param updateFraction the fraction of bookings with guarded updates
+ * @param declaresWrites whether those bookings declare the updated keys before their last read
  * @param twoStepFraction the fraction of bookings that read half of their keys after the others
  * @param declineFraction the fraction of bookings that decline after their reads
  * @param maxFunctionMs the longest time of an ordinary transaction function, which is uniform
@@ -22,8 +25,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  */
 public record AppProfile(
     boolean prepared,
+    boolean publicClients,
     Updates updates,
     double updateFraction,
+    boolean declaresWrites,
     double twoStepFraction,
     double declineFraction,
     int maxFunctionMs,
@@ -52,7 +57,15 @@ public record AppProfile(
      * to.
      */
     @JsonProperty("separate")
-    SEPARATE
+    SEPARATE,
+    /** The same, by members that may only debit the deposits and append to the ledgers. */
+    @JsonProperty("restricted")
+    RESTRICTED;
+
+    /** Returns whether deposits and ledgers are a second set of records. */
+    public boolean isSeparate() {
+      return this == SEPARATE || this == RESTRICTED;
+    }
   }
 
   /** Validates the fields. */

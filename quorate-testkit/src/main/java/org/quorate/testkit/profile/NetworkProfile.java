@@ -4,7 +4,7 @@ import static org.quorate.testkit.profile.Ranges.checkFraction;
 import static org.quorate.testkit.profile.Ranges.checkRange;
 
 /**
- * One-way delay and loss, applied to every datagram by {@link NetworkConditions}.
+ * One-way delay and loss, applied to every datagram by {@link LinkSampler}.
  *
  * @param minDelayMs the lowest fixed delay of a pair of peers
  * @param maxDelayMs the highest fixed delay of a pair of peers

@@ -35,11 +35,20 @@ public record Profile(
         (double) load.maxRecordCount * (valueBytes + Limits.MAX_KEY_BYTES),
         0,
         Limits.MAX_TRANSACTION_BYTES);
+    checkArgument(
+        !app.publicClients()
+            || (!app.prepared()
+                && app.uniformVanishing()
+                && coordinators.resumeFraction == 0
+                && clients.wrongClockFraction == 0
+                && repair.outages().isEmpty()),
+        "app.public_clients needs app.uniform_vanishing, and excludes app.prepared,"
+            + " repair.outages, coordinators.resume_fraction and clients.wrong_clock_fraction");
     busyRecords = List.copyOf(busyRecords);
   }
 
   /** The node processes. A cluster with {@code scaled} false has the same size at every scale. */
-  public record Nodes(int count, boolean scaled, boolean tieredJit) {
+  public record Nodes(int count, boolean scaled) {
     /** Validates the fields. */
     public Nodes {
       checkRange("nodes.count", count, 1, 1e6);
@@ -192,7 +201,7 @@ public record Profile(
     int minNodeCount = Math.min(nodes.count, Shards.OWNER_COUNT);
     int nodeCount = nodes.scaled ? scaleCount(nodes.count, factor, minNodeCount) : nodes.count;
     return new Profile(
-            new Nodes(nodeCount, nodes.scaled, nodes.tieredJit),
+            new Nodes(nodeCount, nodes.scaled),
             new Records(
                 scaleCount(records.count, factor, Limits.MAX_RECORD_COUNT),
                 records.valueBytes,
@@ -222,7 +231,7 @@ public record Profile(
   /** Returns a copy with {@code nodeCount} nodes and the same workload. */
   public Profile withNodeCount(int nodeCount) {
     return new Profile(
-        new Nodes(nodeCount, nodes.scaled, nodes.tieredJit),
+        new Nodes(nodeCount, nodes.scaled),
         records,
         clients,
         load,

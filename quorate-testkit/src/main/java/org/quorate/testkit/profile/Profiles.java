@@ -31,6 +31,7 @@ public final class Profiles {
           "harsh",
           "app",
           "lending",
+          "lending-rights",
           "unprepared",
           "skewed",
           "hot-record",
@@ -45,6 +46,8 @@ public final class Profiles {
           "day",
           "aged",
           "regional",
+          "regional-long",
+          "aged-mass-kill",
           "one-node",
           "demo");
 

@@ -1,13 +1,10 @@
 package org.quorate.testkit.simulation;
 
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.quorate.api.TransactionRequest;
-import org.quorate.api.VersionedValue;
-import org.quorate.protocol.coordinator.CommitStep;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
+import org.quorate.protocol.transaction.ObservedContext;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.history.CallRecorder;
 
 /** Records what a transaction function reads and submits, and reports its commit steps. */
@@ -16,28 +13,7 @@ record RecordedBody(TransactionBody body, CallRecorder call, Consumer<CommitStep
   @Override
   public void execute(TransactionContext context) {
     call.startExecution();
-    body.execute(
-        new TransactionContext() {
-          @Override
-          public void read(
-              List<String> keys,
-              Consumer<Map<String, VersionedValue>> onRecords,
-              Runnable onDiscarded) {
-            Consumer<Map<String, VersionedValue>> recordReads = call::recordReads;
-            context.read(keys, recordReads.andThen(onRecords), onDiscarded);
-          }
-
-          @Override
-          public void commit(TransactionRequest request) {
-            call.recordRequest(request);
-            context.commit(request);
-          }
-
-          @Override
-          public void cancel() {
-            context.cancel();
-          }
-        });
+    body.execute(new ObservedContext(context, call::recordReads, call::recordRequest));
   }
 
   @Override

@@ -31,10 +31,10 @@ import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.bulk.StoreExport;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.CommitStep;
-import org.quorate.protocol.coordinator.KeyWatch;
-import org.quorate.protocol.coordinator.TransactionBody;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -246,16 +246,18 @@ public final class SimulatedClient extends SimulatedPeer {
           public void handleCompletion(long timestamp, List<String> missingShards) {
             Map<String, VersionedValue> snapshot = new LinkedHashMap<>(records);
             knownKeys.forEach(key -> snapshot.putIfAbsent(key, new VersionedValue(0, null)));
-            recorder.recordSnapshot(getHost().getIndex(), startMicros, snapshot);
+            recorder.recordSnapshot(
+                getHost().getIndex(), startMicros, cluster.selectRecordedKeys(snapshot));
             onCompletion.accept(
                 new ExportSummary("", timestamp, options.prefix(), missingShards, records.size()));
             result.setResult(new ExportResult(records, null));
           }
 
           @Override
-          public void handleFailure(String problem) {
+          public void handleFailure(String problem, boolean wasPinned) {
             logEvent("fails to export: " + problem);
-            recorder.recordSnapshot(getHost().getIndex(), startMicros, records);
+            recorder.recordSnapshot(
+                getHost().getIndex(), startMicros, cluster.selectRecordedKeys(records));
             result.setResult(new ExportResult(records, problem));
           }
         };

@@ -2,12 +2,14 @@ package org.quorate.testkit.simulation;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,9 +25,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.HashedKeys;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -73,12 +78,14 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private final Set<String> unrecordedKeys = new HashSet<>();
   private final List<Operation> history = new ArrayList<>();
   private final HistoryRecorder recorder = new HistoryRecorder(queue::getMicros, history::add);
   private final DurabilityInvariant durability = new DurabilityInvariant();
   private List<Double> cpuSlowdowns = List.of(0.0);
   private @Nullable List<SimulatedNode> bootstrapNodes;
   private @Nullable MessageTracer tracer;
+  private Predicate<ByteString> isExempt = key -> false;
 
   /** Creates a cluster with no nodes. The first node that is added creates the network. */
   public SimulatedCluster(ClusterSettings settings) {
@@ -87,8 +94,8 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(queue, createRandom(), settings.links());
     if (settings.checksInvariants()) {
       network.addObserver(new ConfigurationInvariant());
-      network.addObserver(new DecisionInvariant());
-      network.addObserver(new VersionInvariant());
+      network.addObserver(new DecisionInvariant(key -> isExempt.test(key)));
+      network.addObserver(new VersionInvariant(key -> isExempt.test(key)));
       network.addObserver(durability);
     }
   }
@@ -132,8 +139,14 @@ public final class SimulatedCluster {
 
   /** Starts a client that knows only the bootstrap addresses. */
   public SimulatedClient addClient() {
+    return addClient(Principal.ADMINISTRATOR);
+  }
+
+  /** Starts a client that holds the credential of {@code principal}. */
+  public SimulatedClient addClient(Principal principal) {
     SimulatedHost host =
         network.addHost("client-" + clients.size(), Identity.generate(createRandom()));
+    host.setPrincipal(principal);
     SimulatedClient client = new SimulatedClient(this, host);
     clients.add(client);
     return client;
@@ -382,9 +395,24 @@ public final class SimulatedCluster {
     return settings.checksInvariants() ? durability.watchStore(node.getHost()) : (key, value) -> {};
   }
 
+  /** Leaves {@code keys}, whose writers are not recorded, out of the history of each export. */
+  public void addUnrecordedKeys(Iterable<String> keys) {
+    keys.forEach(key -> unrecordedKeys.addAll(List.of(key, HashedKeys.hashKey(key))));
+  }
+
+  Map<String, VersionedValue> selectRecordedKeys(Map<String, VersionedValue> records) {
+    return Maps.filterKeys(records, key -> !unrecordedKeys.contains(key));
+  }
+
+  /** Exempts the records and receipts that a dishonest client may harm from the invariants. */
+  void exemptKeys(Predicate<ByteString> isHarmed) {
+    isExempt = isExempt.or(isHarmed);
+  }
+
   private SimulatedNode addStoppedNode(Identity identity) {
     SimulatedNode node = new SimulatedNode(this, network.addHost("node-" + nodes.size(), identity));
     node.getHost().setCpuSlowdown(cpuSlowdowns.get(nodes.size() % cpuSlowdowns.size()));
+    node.getHost().markAsNode();
     nodes.add(node);
     return node;
   }

@@ -27,11 +27,15 @@ import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.disk.SimulatedStorage;
 import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.network.SimulatedInvites;
 import org.quorate.testkit.simulation.runtime.EventQueue;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
 
 /** A storage node and its disk. Each method is something that happens to a real node. */
 public final class SimulatedNode extends SimulatedPeer {
+  private static final long QUIT_TIMEOUT_MILLIS = 5_000;
+  private static final long QUIT_POLL_MILLIS = 100;
+
   /** The incarnations whose acknowledged writes are all on the current disk. */
   private final Set<Long> intactIncarnations = new HashSet<>();
 
@@ -162,6 +166,27 @@ public final class SimulatedNode extends SimulatedPeer {
     execute(() -> machine.drain(mode, () -> getProcess().schedule(0, this::crash)));
   }
 
+  /** Hands off shards as {@code quorate node} does on SIGTERM, stops, and runs {@code onExit}. */
+  public void startQuit(Runnable onExit) {
+    logEvent("starts to quit");
+    startDrain(DrainMode.QUIT);
+    pollQuit(QUIT_TIMEOUT_MILLIS, onExit);
+  }
+
+  private void pollQuit(long remainingMillis, Runnable onExit) {
+    if (remainingMillis > 0
+        && isRunning()
+        && getStatus().getRolesList().stream().anyMatch(StatusReply.Role::getReplaceable)) {
+      cluster
+          .getQueue()
+          .scheduleMillis(
+              QUIT_POLL_MILLIS, () -> pollQuit(remainingMillis - QUIT_POLL_MILLIS, onExit));
+    } else {
+      crash();
+      onExit.run();
+    }
+  }
+
   /** Returns the running node's view of itself. */
   public StatusReply getStatus() {
     return getStateMachine().getStatus();
@@ -265,7 +290,13 @@ public final class SimulatedNode extends SimulatedPeer {
     return new NodeStateMachine(
         environment,
         storage,
-        new NodeSettings(getHost().getPeer(), genesis, () -> bootstrapPeers, storeAuthentic));
+        new NodeSettings(
+            getHost().getPeer(),
+            /* networkId= */ "",
+            genesis,
+            () -> bootstrapPeers,
+            storeAuthentic,
+            SimulatedInvites.AUTHORITY::isAuthentic));
   }
 
   private SimulatedStorage openStorage(SimulatedProcess process) {

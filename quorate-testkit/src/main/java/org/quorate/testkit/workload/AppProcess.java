@@ -6,29 +6,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Vote;
 
 /**
- * The view that one {@link ClientSession} has of its device: a clock that may be wrong, and timers
+ * The view that one {@code ClientSession} has of its device: a clock that may be wrong, and timers
  * and a network that stop when the device goes silent.
  */
-final class AppProcess implements Scheduler, Network {
+final class AppProcess extends ForwardingNetwork implements Scheduler {
   private final Scheduler scheduler;
   private final Network network;
   private final long clockErrorMillis;
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final List<Runnable> heldLockRequests = new ArrayList<>();
   private final Set<Long> lockRequestIds = new HashSet<>();
-  private final Set<Long> grantedAttemptIds = new HashSet<>();
+  private CallGrants grants = new CallGrants(-1);
   private boolean suspended;
   private Runnable onFirstLockRequest = () -> {};
 
   AppProcess(Scheduler scheduler, Network network, long clockErrorMillis) {
+    super(network);
     this.scheduler = scheduler;
     this.network = network;
     this.clockErrorMillis = clockErrorMillis;
@@ -59,9 +61,9 @@ final class AppProcess implements Scheduler, Network {
   }
 
   /** Forgets the lock requests of earlier calls. */
-  void startCall() {
+  void startCall(CallGrants callGrants) {
     lockRequestIds.clear();
-    grantedAttemptIds.clear();
+    grants = callGrants;
     onFirstLockRequest = () -> {};
   }
 
@@ -76,17 +78,10 @@ final class AppProcess implements Scheduler, Network {
   }
 
   /** Sees each message that arrives, during a suspension too. */
-  void observeMessage(Message message) {
-    if (lockRequestIds.contains(message.getRequestId())
-        && message.getVotes().getVotesList().stream()
-            .anyMatch(vote -> vote.getKind() == Vote.Kind.GRANTED)) {
-      grantedAttemptIds.add(message.getVotes().getAttemptId());
+  void observeMessage(Peer sender, Message message) {
+    if (lockRequestIds.contains(message.getRequestId())) {
+      grants.addReply(sender, message);
     }
-  }
-
-  /** Returns whether an owner is known to have stored a lock of the current call. */
-  boolean hasGrant() {
-    return !grantedAttemptIds.isEmpty();
   }
 
   boolean isSuspended() {
@@ -110,17 +105,20 @@ final class AppProcess implements Scheduler, Network {
 
   @Override
   public void send(Peer peer, Message message, int expectedReplyBytes) {
-    if (message.hasLockRequest()) {
+    if (requestsLocks(message)) {
       if (lockRequestIds.isEmpty()) {
         onFirstLockRequest.run();
       }
       lockRequestIds.add(message.getRequestId());
+      if (message.hasDelegationRequest()) {
+        lockRequestIds.add(message.getDelegationRequest().getDelegationId());
+      }
     }
     if (!suspended) {
-      // A shed attempt has ended its locks, and no quorum has locked its receipt.
-      if (message.getOutcomeAnnouncement().getShed()) {
-        grantedAttemptIds.remove(message.getOutcomeAnnouncement().getAttemptId());
-      }
+      network.send(peer, message, expectedReplyBytes);
+
+    } else if (requestsLocks(message) && !message.hasLockRequest()) {
+      // A delegation is one message, so it cannot be sent in part.
       network.send(peer, message, expectedReplyBytes);
     } else if (message.hasLockRequest()) {
       heldLockRequests.add(() -> network.send(peer, message, expectedReplyBytes));
@@ -132,6 +130,15 @@ final class AppProcess implements Scheduler, Network {
     if (!suspended) {
       network.sendFromFreshPort(peer, message);
     }
+  }
+
+  private static boolean requestsLocks(Message message) {
+    return message.hasLockRequest() || message.getDelegationRequest().getEntriesCount() > 0;
+  }
+
+  @Override
+  public Principal getLocalPrincipal() {
+    return network.getLocalPrincipal();
   }
 
   /** A timer that can still be cancelled while a suspension defers it. */

@@ -2,7 +2,6 @@ package org.quorate.testkit.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -15,11 +14,11 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.coordinator.CommitStep;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.profile.Profile;
@@ -27,7 +26,7 @@ import org.quorate.testkit.profile.Profile;
 /** One booking from its scheduled start to its result, with the fault of its coordinator. */
 final class Booking implements TransactionBody {
   /** How long a vanished client stays away if it does not come back to its transaction. */
-  private static final long ABSENCE_MILLIS = 10_000;
+  static final long ABSENCE_MILLIS = 10_000;
 
   /**
    * What the bookings of one event loop share.
@@ -41,31 +40,34 @@ final class Booking implements TransactionBody {
       ClientPool pool,
       SettlementObserver observer,
       PendingCount pending,
-      AtomicLong latestDurationMillis) {}
+      AtomicLong latestDurationMillis) {
+    /** The duration of a new booking is not known yet. If it is shorter, its result is lost. */
+    long drawVanishDelayMillis() {
+      return (long) (random.nextDouble() * latestDurationMillis.get());
+    }
+  }
 
   private final Context context;
   private final Workload workload;
   private final Arrival arrival;
   private final BookingPlan plan;
-  private final List<String> keys;
-  private final boolean cold;
+  private final BookingReport report;
 
   /** Null unless the booking takes a unit from the stock of a sale. */
   private final @Nullable SaleLog sale;
 
   private @Nullable VanishPoint vanishPoint;
   private @Nullable Call call;
-  private ByteString clientKey = ByteString.EMPTY;
-  private boolean hasSlowLink;
+
   private boolean vanished;
-  private boolean firstCallHadGrant;
+
   private boolean isCancelled;
   private Timer functionTimer = Timer.NONE;
   private int attemptCount;
   private long attemptStartMicros;
   private boolean spannedEpochs;
 
-  private record Call(Client client, TransactionId id, CallRecorder recorder) {}
+  private record Call(Client client, TransactionId id, CallRecorder recorder, CallGrants grants) {}
 
   Booking(Context context, Arrival arrival, BookingPlan plan, @Nullable SaleLog sale) {
     this.sale = sale;
@@ -73,33 +75,29 @@ final class Booking implements TransactionBody {
     this.workload = context.workload();
     this.arrival = arrival;
     this.plan = plan;
-    keys = plan.amounts().keySet().stream().map(workload.dataset()::getKey).toList();
-    cold = context.random().nextDouble() < workload.profile().clients().coldFraction();
+    report = new BookingReport(context, arrival, plan);
     vanishPoint = VanishPoint.drawPoint(workload.profile(), context.random());
   }
 
   void start() {
     context.pending().increment();
-    arrival.incrementCount("started");
-    Client client = cold ? context.pool().acquireColdClient() : context.pool().acquireClient();
+    report.countStart();
+    Client client =
+        report.isCold() ? context.pool().acquireColdClient() : context.pool().acquireClient();
     if (client == null) {
-      reportAnswer("no_client", false);
+      report.reportAnswer("no_client", false);
       context.pending().decrement();
       return;
     }
-    clientKey = client.getPublicKey();
-    hasSlowLink = client.getLink().isSlow();
+    report.setClient(client.getPublicKey(), client.getLink().isSlow());
     if (vanishPoint == VanishPoint.AT_RANDOM_TIME) {
-      // The duration of this booking is not known yet. If it is shorter, the result is lost.
-      long delayMillis =
-          (long) (context.random().nextDouble() * context.latestDurationMillis().get());
-      context.scheduler().schedule(delayMillis, () -> vanishNow(client));
+      context.scheduler().schedule(context.drawVanishDelayMillis(), () -> vanishNow(client));
     }
     // As in QuorateClient, the ID is created when the function first names some keys.
     client
         .getCoordinator()
         .createTransactionId(
-            plan.readSteps().isEmpty() ? keys : plan.readSteps().get(0),
+            plan.listFirstKeys(workload.dataset()),
             Workload.TIMEOUT_MILLIS,
             id -> {
               long timeoutMillis =
@@ -108,7 +106,7 @@ final class Booking implements TransactionBody {
               if (timeoutMillis > 0) {
                 startCall(client, id, timeoutMillis);
               } else {
-                reportAnswer("timed_out", false);
+                report.reportAnswer("timed_out", false);
                 releaseClient(client);
               }
             });
@@ -127,8 +125,12 @@ final class Booking implements TransactionBody {
     Call current = requireNonNull(call);
     functionTimer.cancel();
     if (readSteps.hasNext()) {
+      List<String> stepKeys = readSteps.next();
+      if (!readSteps.hasNext()) {
+        transaction.declareWrites(plan.declaredKeys());
+      }
       transaction.read(
-          readSteps.next(),
+          stepKeys,
           stepRecords -> {
             current.recorder().recordReads(stepRecords);
             records.putAll(stepRecords);
@@ -151,7 +153,8 @@ final class Booking implements TransactionBody {
       isCancelled = true;
       transaction.cancel();
     } else {
-      TransactionRequest request = createRequest(records);
+      TransactionRequest request =
+          plan.createRequest(workload.dataset(), requireNonNull(call).id(), records);
       requireNonNull(call).recorder().recordRequest(request);
       transaction.commit(request);
     }
@@ -185,36 +188,15 @@ final class Booking implements TransactionBody {
   }
 
   private void startCall(Client client, TransactionId id, long timeoutMillis) {
-    Call started = new Call(client, id, workload.recorder().startCall(client.getId(), id));
+    // A retry has the same ID, so the first call's locks count for it.
+    CallGrants grants = call == null ? new CallGrants(client.getId()) : call.grants();
+    Call started = new Call(client, id, workload.recorder().startCall(client.getId(), id), grants);
     call = started;
-    client.getProcess().startCall();
+    client.getProcess().startCall(grants);
     client.getProcess().setOnFirstLockRequest(() -> handleFirstLockRequest(started));
     client
         .getCoordinator()
         .runTransaction(id, timeoutMillis, this, result -> finishCall(started, result));
-  }
-
-  /** Puts the {@code records} that were read, and sends guarded updates to the others. */
-  private TransactionRequest createRequest(Map<String, VersionedValue> records) {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    String writer = requireNonNull(call).id().toString();
-    Dataset dataset = workload.dataset();
-    plan.amounts()
-        .forEach(
-            (index, amount) -> {
-              String key = dataset.getKey(index);
-              VersionedValue record = records.get(key);
-              if (record != null) {
-                request.put(
-                    key,
-                    dataset.encodeValue(index, Dataset.decodeBalance(record) + amount, writer));
-              } else if (dataset.isLedger(index)) {
-                request.append(key, "booked " + writer + "\n");
-              } else {
-                request.add(key, amount, 0, Long.MAX_VALUE);
-              }
-            });
-    return request.build();
   }
 
   private void vanishNow(Client client) {
@@ -233,9 +215,7 @@ final class Booking implements TransactionBody {
     vanishPoint = null;
     vanished = true;
     client.getProcess().suspend();
-    arrival.incrementCount("vanished");
-    countFault("coordinators_vanished_" + point.name().toLowerCase(Locale.ROOT));
-    arrival.onFinished().run();
+    report.reportVanishing(point);
   }
 
   private void scheduleRestart(Client client) {
@@ -248,7 +228,7 @@ final class Booking implements TransactionBody {
     Client client = current.client();
     suspendClient(client, point);
     client.getProcess().sendSomeLockRequests(random);
-    context.observer().sampleLockRelease(keys, arrival.measurements());
+    report.sampleLockRelease();
 
     Profile.Coordinators settings = workload.profile().coordinators();
     if (random.nextDouble() < settings.resumeFraction()) {
@@ -264,23 +244,20 @@ final class Booking implements TransactionBody {
       }
     } else {
       current.recorder().finishWithoutResult();
-      context
-          .observer()
-          .observeSettlement(
-              current.id(), client.getProcess()::hasGrant, "vanished", arrival.measurements());
+      report.observeSettlement(current.id(), current.grants(), "vanished");
       scheduleRestart(client);
     }
   }
 
   private void resumeCall(Client client) {
-    countFault("coordinators_resumed");
+    report.countFault("coordinators_resumed");
     client.getProcess().resume();
   }
 
   private void retryCall(Call first) {
-    countFault("coordinators_retried");
+    report.countFault("coordinators_retried");
     Client client = first.client();
-    firstCallHadGrant = client.getProcess().hasGrant();
+
     client.restartSession();
     client
         .getSession()
@@ -304,10 +281,8 @@ final class Booking implements TransactionBody {
     CallResult kind = CallResult.fromResult(result);
     String kindName = kind.name().toLowerCase(Locale.ROOT);
     if (kind == CallResult.UNKNOWN) {
-      boolean hadGrant = firstCallHadGrant || process.hasGrant();
-      context
-          .observer()
-          .observeSettlement(finished.id(), () -> hadGrant, "unknown", arrival.measurements());
+
+      report.observeSettlement(finished.id(), finished.grants(), "unknown");
     }
     if (vanished) {
       arrival.measurements().addCount("returned." + kindName, 1);
@@ -324,38 +299,13 @@ final class Booking implements TransactionBody {
       if (sale != null) {
         sale.recordResult(arrival.scheduledMicros(), kind == CallResult.COMMITTED, isDeclined);
       }
-      reportAnswer(kindName, kind == CallResult.COMMITTED || isDeclined);
+      report.reportResult(kind, isDeclined);
     }
     releaseClient(finished.client());
-  }
-
-  private void reportAnswer(String resultName, boolean answered) {
-    int millis =
-        answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
-    arrival.incrementCount("result." + resultName);
-    arrival.addLatency("latency", millis);
-    workload.outages().recordBooking(arrival, clientKey, keys, millis);
-    if (answered) {
-      context.latestDurationMillis().set(millis);
-    }
-    if (!hasSlowLink) {
-      arrival.addLatency("normal_link", millis);
-    }
-    if (cold) {
-      arrival.addLatency("cold", millis);
-    }
-    if (arrival.second() != null) {
-      arrival.measurements().getTimelineHistogram(arrival.second()).addLatency(millis);
-    }
-    arrival.onFinished().run();
   }
 
   private void releaseClient(Client client) {
     context.pool().releaseClient(client);
     context.pending().decrement();
-  }
-
-  private void countFault(String name) {
-    arrival.measurements().addCount("faults." + name, 1);
   }
 }

@@ -2,17 +2,56 @@ package org.quorate.testkit.workload;
 
 import java.util.List;
 import java.util.Map;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
 
 /**
  * What one booking does.
  *
  * @param amounts the amount of each record, by index. Those outside ledgers sum to zero.
  * @param readSteps the keys of each successive read. The other records get guarded updates.
+ * @param declaredKeys the keys of guarded updates that are declared before the last read
  * @param functionMillis how long the function runs after its reads
  * @param declines whether the function then declines
  */
 record BookingPlan(
     Map<Integer, Long> amounts,
     List<List<String>> readSteps,
+    List<String> declaredKeys,
     int functionMillis,
-    boolean declines) {}
+    boolean declines) {
+  List<String> listKeys(Dataset dataset) {
+    return amounts.keySet().stream().map(dataset::getKey).toList();
+  }
+
+  /**
+   * Returns the keys that the function has named when its first read, or else its commit, starts.
+   */
+  List<String> listFirstKeys(Dataset dataset) {
+    return readSteps.isEmpty() || (readSteps.size() == 1 && !declaredKeys.isEmpty())
+        ? listKeys(dataset)
+        : readSteps.get(0);
+  }
+
+  /** Puts the {@code records} that were read, and sends guarded updates to the others. */
+  TransactionRequest createRequest(
+      Dataset dataset, TransactionId id, Map<String, VersionedValue> records) {
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    String writer = id.toString();
+    amounts.forEach(
+        (index, amount) -> {
+          String key = dataset.getKey(index);
+          VersionedValue record = records.get(key);
+          if (record != null) {
+            request.put(
+                key, dataset.encodeValue(index, Dataset.decodeBalance(record) + amount, writer));
+          } else if (dataset.isLedger(index)) {
+            request.append(key, "booked " + writer + "\n");
+          } else {
+            request.add(key, amount, 0, Long.MAX_VALUE);
+          }
+        });
+    return request.build();
+  }
+}

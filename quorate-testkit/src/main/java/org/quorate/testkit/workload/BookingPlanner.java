@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +16,21 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
     boolean hasUpdates = random.nextDouble() < app.updateFraction();
     List<Integer> indexes =
         new ArrayList<>(picker.pickIndexes(requiredIndexes, picker.drawRecordCount()));
-    if (hasUpdates && app.updates() == AppProfile.Updates.SEPARATE) {
+    if (hasUpdates && app.updates().isSeparate()) {
       int readCount = Math.min(indexes.size() - 1, 1 + random.nextInt(2));
       indexes.subList(readCount, indexes.size()).replaceAll(dataset::getSeparateIndex);
     }
     Map<Integer, Long> amounts =
         picker.drawAmounts(indexes.stream().filter(index -> !dataset.isLedger(index)).toList());
     indexes.forEach(index -> amounts.putIfAbsent(index, 0L));
+    for (int index : indexes) {
+      long amount = requireNonNull(amounts.get(index));
+      if (amount > 0 && !dataset.isWritable(index)) {
+        // The first record, which the booking puts, keeps the sum.
+        amounts.put(index, -amount);
+        amounts.merge(indexes.get(0), 2 * amount, Long::sum);
+      }
+    }
     return drawPlan(amounts, hasUpdates);
   }
 
@@ -40,6 +50,10 @@ record BookingPlanner(AppProfile app, Dataset dataset, RecordPicker picker, Rand
     return new BookingPlan(
         amounts,
         Lists.partition(readKeys, Math.max(stepKeyCount, 1)),
+        amounts.keySet().stream()
+            .map(dataset::getKey)
+            .filter(key -> app.declaresWrites() && !readKeys.contains(key))
+            .toList(),
         random.nextDouble() < app.slowFunctionFraction()
             ? app.slowMs()
             : random.nextInt(app.maxFunctionMs() + 1),

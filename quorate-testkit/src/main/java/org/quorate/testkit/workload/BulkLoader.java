@@ -13,7 +13,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.bulk.Batches;
-import org.quorate.protocol.coordinator.Coordinator;
+import org.quorate.protocol.transaction.Coordinator;
 
 /** Writes initial records through ordinary transactions, each of which touches few shards. */
 final class BulkLoader {

@@ -111,7 +111,7 @@ public final class ChurnDriver {
       int startSeconds = outages.get(index).startSeconds();
       if (interval.containsTime(interval.getMicrosAt(startSeconds))) {
         OutageDriver driver =
-            new OutageDriver(workload, scheduler, nodes, observer, measurements, index, sharedSeed);
+            new OutageDriver(workload, scheduler, nodes, observer, measurements, index);
         scheduleFault(
             interval.getMicrosAt(startSeconds - OutageDriver.LEAD_SECONDS),
             () -> driver.runOutage(interval, share));

@@ -8,13 +8,14 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.ClientSession;
-import org.quorate.protocol.coordinator.Coordinator;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
@@ -40,6 +41,16 @@ final class Client {
   private ClientSession session;
 
   Client(long id, ClientHost host, Random random, Counters counters, long clockErrorMillis) {
+    this(id, host, random, counters, clockErrorMillis, Principal.ADMINISTRATOR);
+  }
+
+  Client(
+      long id,
+      ClientHost host,
+      Random random,
+      Counters counters,
+      long clockErrorMillis,
+      Principal principal) {
     this.id = id;
     this.host = host;
     this.random = random;
@@ -48,7 +59,7 @@ final class Client {
     link = new ClientLink(host.getScheduler(), random);
     socket =
         host.openSocket(
-            (sender, message) -> link.passMessage(() -> handleMessage(sender, message)));
+            principal, (sender, message) -> link.passMessage(() -> handleMessage(sender, message)));
     startSession();
   }
 
@@ -145,13 +156,16 @@ final class Client {
   private void startSession() {
     process =
         new AppProcess(host.getScheduler(), link.wrapNetwork(socket.network()), clockErrorMillis);
+    List<Peer> bootstrapPeers = host.getBootstrapPeers();
     session =
         new ClientSession(
-            new Environment(process, process, random, counters), host.getBootstrapPeers());
+            new Environment(process, process, random, counters),
+            () -> bootstrapPeers,
+            host.getNetworkId());
   }
 
   private void handleMessage(Peer sender, Message message) {
-    process.observeMessage(message);
+    process.observeMessage(sender, message);
     if (!process.isSuspended()) {
       session.handleMessage(sender, message);
     }

@@ -2,6 +2,7 @@ package org.quorate.testkit.workload;
 
 import java.util.Random;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.Message;
@@ -63,7 +64,7 @@ final class ClientLink {
 
   /** Returns a network that sends to {@code network} over this link. */
   Network wrapNetwork(Network network) {
-    return new Network() {
+    return new ForwardingNetwork(network) {
       @Override
       public void send(Peer peer, Message message, int expectedReplyBytes) {
         passMessage(() -> network.send(peer, message, expectedReplyBytes));

@@ -13,12 +13,13 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.protocol.runtime.Counters;
 
 /** The client identities of one event loop. Each runs one operation at a time. */
 final class ClientPool {
 
-  private static final int MAX_EXTRA_CLIENT_COUNT = 5_000;
+  static final int MAX_EXTRA_CLIENT_COUNT = 5_000;
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** How long a cold client stays after its booking, so that its outcome broadcast can finish. */
@@ -120,6 +121,7 @@ final class ClientPool {
     } else {
       client.restartSession();
       if (!isPrepared()) {
+        client.getSession().startWarmUp();
         idleClients.add(client);
         return;
       }
@@ -137,6 +139,10 @@ final class ClientPool {
     return sums.getCounts();
   }
 
+  long createClientId() {
+    return nextId++;
+  }
+
   private boolean isPrepared() {
     return workload.profile().app().prepared();
   }
@@ -148,9 +154,14 @@ final class ClientPool {
           random.nextLong(HOUR_MILLIS, 48 * HOUR_MILLIS) * (random.nextBoolean() ? 1 : -1);
       measurements.addCount("faults.wrong_clocks", 1);
     }
-    Client client = new Client(nextId++, host, random, counters, clockErrorMillis);
+    long id = createClientId();
+    Principal member = Principal.createMember("bench-" + id, workload.dataset().getPermissions());
+    Client client = new Client(id, host, random, counters, clockErrorMillis, member);
     client.getLink().applyProfile(workload.profile().app());
     openClients.add(client);
+    if (!workload.profile().repair().outages().isEmpty()) {
+      workload.outages().addClient(client);
+    }
     return client;
   }
 

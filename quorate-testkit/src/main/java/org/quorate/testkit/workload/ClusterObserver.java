@@ -24,7 +24,6 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.StatusReply;
@@ -46,7 +45,7 @@ public final class ClusterObserver {
     this.workload = workload;
     this.scheduler = host.getScheduler();
     this.nodes = nodes;
-    clientFactory = () -> new Client(-1, host, random, new Counters(), 0);
+    clientFactory = () -> OutageDriver.createObserverClient(workload, -1, host, random);
     client = clientFactory.get();
     client.getCoordinator().exemptFromShedding();
   }
@@ -160,11 +159,15 @@ public final class ClusterObserver {
         .thenApply(
             unused -> {
               fresh.close();
-              RouteCache cache = fresh.getSession().getRouteCache();
-              return cache.getRoutes().stream()
-                  .filter(route -> route.equals(cache.findRoute(Shards.getStart(route.getShard()))))
-                  .toList();
+              return listCurrentRoutes(fresh.getSession().getRouteCache());
             });
+  }
+
+  /** Returns the routes of {@code cache} without those of shards that have split. */
+  static List<ShardRoute> listCurrentRoutes(RouteCache cache) {
+    return cache.getRoutes().stream()
+        .filter(route -> route.equals(cache.findRoute(Shards.getStart(route.getShard()))))
+        .toList();
   }
 
   /** Returns the distinct owners of {@code routes}, in an order that every machine agrees on. */

@@ -1,5 +1,7 @@
 package org.quorate.testkit.workload;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.Value;
@@ -25,6 +29,7 @@ public final class Dataset {
   /** The largest amount that is drawn for one record. The last record balances the others. */
   static final int MAX_AMOUNT = 100;
 
+  private static final String WRITABLE_INFIX = "calendar/";
   private static final long UNGUARDED_BALANCE = 1_000_000;
   private static final int GUARDED_TIER_COUNT = 200;
   private static final double GUARD_REFUSAL_FRACTION = 0.05;
@@ -38,6 +43,7 @@ public final class Dataset {
   private final int ordinaryTierCount;
   private final int stockIndex;
   private final boolean hasPairedCounters;
+  private final boolean isRestricted;
   private final int firstDepositIndex;
   private final int depositCount;
   private final List<Long> tierBalances = new ArrayList<>();
@@ -67,8 +73,10 @@ public final class Dataset {
     firstDepositIndex = records.count() + busyRecordTiers.size();
     stockIndex = profile.sale().bookingsPerSecond() > 0 ? firstDepositIndex - 1 : -1;
     hasPairedCounters = profile.app().updates() == AppProfile.Updates.PAIRED;
-    depositCount =
-        profile.app().updates() == AppProfile.Updates.SEPARATE ? (records.count() + 1) / 2 : 0;
+    isRestricted = profile.app().updates() == AppProfile.Updates.RESTRICTED;
+    checkArgument(
+        !isRestricted || !guarded, "--guarded does not apply to app.updates = \"restricted\"");
+    depositCount = profile.app().updates().isSeparate() ? (records.count() + 1) / 2 : 0;
   }
 
   /** Returns whether bookings use guarded updates. Values then consist of the balance alone. */
@@ -114,7 +122,26 @@ public final class Dataset {
 
   /** Returns the key of record {@code index}. */
   public String getKey(int index) {
-    return (isLedger(index) ? getLedgerPrefix() : getTierPrefix(getTier(index))) + index;
+    String prefix = isLedger(index) ? getLedgerPrefix() : getTierPrefix(getTier(index));
+    return prefix + (isRestricted && isWritable(index) ? WRITABLE_INFIX : "") + index;
+  }
+
+  /** Returns the permissions of the clients that book. */
+  public List<Permission> getPermissions() {
+    if (!isRestricted) {
+      return List.of(Permission.parse("read,write:" + runPrefix + "*"));
+    }
+    return Stream.concat(
+            Stream.of(
+                "debit:" + getAccountPrefix(), "append:" + getLedgerPrefix(), "read:" + runPrefix),
+            IntStream.range(0, tierBalances.size())
+                .mapToObj(tier -> "write:" + getTierPrefix(tier) + WRITABLE_INFIX))
+        .map(text -> Permission.parse(text + "*"))
+        .toList();
+  }
+
+  boolean isWritable(int index) {
+    return !isRestricted || index < firstDepositIndex;
   }
 
   /** Returns the history entries that describe the loaded records and their balance total. */

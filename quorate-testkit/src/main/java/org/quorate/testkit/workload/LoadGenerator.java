@@ -6,17 +6,19 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.testkit.profile.Profile;
 
@@ -43,6 +45,11 @@ public final class LoadGenerator {
   private final PendingCount pending = new PendingCount();
   private final BitSet touchedRecords = new BitSet();
   private final ClientPool pool;
+  private final Executor loop;
+
+  /** Null unless the bookings use the public API. */
+  private final @Nullable PublicClientPool publicPool;
+
   private final Client serviceClient;
   private final Booking.Context bookingContext;
 
@@ -63,9 +70,21 @@ public final class LoadGenerator {
             picker,
             new Random(new SplittableRandom(pickSeed).nextLong()));
     long firstId = share.computeClientRange().first();
-    serviceClient = new Client(firstId, host, random, new Counters(), 0);
+    serviceClient = OutageDriver.createObserverClient(workload, firstId, host, random);
     serviceClient.getCoordinator().exemptFromShedding();
     pool = new ClientPool(workload, host, random, measurements, firstId + 1);
+    loop = host::execute;
+    ClientHost.Access access = profile.app().publicClients() ? host.findAccess() : null;
+    publicPool =
+        access == null
+            ? null
+            : new PublicClientPool(
+                access,
+                profile.app(),
+                workload.dataset().getPermissions(),
+                random,
+                pool::createClientId,
+                share.divideCount(profile.clients().count()));
     var observer = new SettlementObserver(workload, scheduler, random, serviceClient, pending);
     bookingContext =
         new Booking.Context(workload, scheduler, random, pool, observer, pending, new AtomicLong());
@@ -113,8 +132,9 @@ public final class LoadGenerator {
             drained ->
                 checkState(
                     drained.booleanValue(),
-                    "a client call has not returned after %s ms",
-                    drainMillis));
+                    "a call has not returned, or a receipt has had no quorum, for %s ms",
+                    drainMillis))
+        .thenRun(() -> Optional.ofNullable(publicPool).ifPresent(PublicClientPool::close));
   }
 
   /** Returns the indexes of the records that bookings have picked. */
@@ -279,7 +299,11 @@ public final class LoadGenerator {
 
   private void startBooking(Arrival arrival, BookingPlan plan, @Nullable SaleLog sale) {
     plan.amounts().keySet().forEach(touchedRecords::set);
-    new Booking(bookingContext, arrival, plan, sale).start();
+    if (publicPool != null && sale == null) {
+      new PublicBooking(bookingContext, loop, publicPool, arrival, plan).start();
+    } else {
+      new Booking(bookingContext, arrival, plan, sale).start();
+    }
   }
 
   private void startSnapshot(
@@ -316,8 +340,12 @@ public final class LoadGenerator {
 
   /** Called with -1 at the start of the interval and 1 at its end, which leaves the difference. */
   private void addClientCounts(int sign) {
-    pool.getCounts()
-        .forEach((name, count) -> measurements.addCount("client." + name, sign * count));
+    BiConsumer<String, Long> addCount =
+        (name, count) -> measurements.addCount("client." + name, sign * count);
+    pool.getCounts().forEach(addCount);
+    if (publicPool != null) {
+      publicPool.getCounts().forEach(addCount);
+    }
   }
 
   private void runAt(long micros, Runnable task) {

@@ -1,18 +1,20 @@
 package org.quorate.testkit.workload;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.history.Operation;
@@ -21,7 +23,13 @@ import org.quorate.testkit.profile.RepairProfile;
 /** Applies one outage of a profile to this machine's nodes. No victim is spared. */
 final class OutageDriver {
   /** The routes are downloaded this long before the outage. */
-  static final int LEAD_SECONDS = 5;
+  static final int LEAD_SECONDS = 15;
+
+  /** Their owners have this long before the outage to report their configurations. */
+  private static final long PROBE_MICROS = 3_000_000;
+
+  /** A node process notices the end of a partition within this time. */
+  private static final long HEALING_MILLIS = 1_000;
 
   private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(2);
 
@@ -34,7 +42,8 @@ final class OutageDriver {
   private final String name;
   private final PeerSample sample;
   private final List<Integer> victimIndexes = new ArrayList<>();
-  private final Set<Peer> replacedPeers = new HashSet<>();
+  private final Set<Peer> victims = new HashSet<>();
+  private final List<StatusReply> ownerStatuses = new ArrayList<>();
   private List<ShardRoute> routes = List.of();
 
   OutageDriver(
@@ -43,8 +52,7 @@ final class OutageDriver {
       NodeControl nodes,
       ClusterObserver observer,
       Measurements measurements,
-      int outageIndex,
-      long sharedSeed) {
+      int outageIndex) {
     this.workload = workload;
     this.scheduler = scheduler;
     this.nodes = nodes;
@@ -52,7 +60,26 @@ final class OutageDriver {
     this.measurements = measurements;
     outage = workload.profile().repair().outages().get(outageIndex);
     name = OutageLog.formatName(outageIndex);
-    sample = new PeerSample(outage.fraction(), Objects.hash(sharedSeed, outageIndex));
+    sample = workload.outages().createSample(workload.profile(), outageIndex);
+  }
+
+  /** Creates a client that no partition of the profile cuts off from the majority. */
+  static Client createObserverClient(Workload workload, long id, ClientHost host, Random random) {
+    List<RepairProfile.Outage> outages = workload.profile().repair().outages();
+    while (true) {
+      Client client = new Client(id, host, random, new Counters(), 0);
+      if (IntStream.range(0, outages.size())
+          .filter(index -> outages.get(index).kind() == RepairProfile.Kind.PARTITION)
+          .noneMatch(
+              index ->
+                  workload
+                      .outages()
+                      .createSample(workload.profile(), index)
+                      .containsPeer(client.getPublicKey()))) {
+        return client;
+      }
+      client.close();
+    }
   }
 
   /** Completes once the victims answer again and this machine's shards have all their owners. */
@@ -63,23 +90,26 @@ final class OutageDriver {
             startMicros, measurement.getMicrosAt(outage.startSeconds() + outage.durationSeconds()));
     return observer
         .fetchRoutes()
-        .thenAcceptBoth(
-            observer.fetchStatuses(),
-            (fetched, statuses) -> {
+        .thenCompose(
+            fetched -> {
               routes = fetched;
-              selectVictims(statuses, share.index() == 0 ? outage.nodeCount() : 0);
+              return Futures.waitMillis(
+                  scheduler, workload.getRemainingMillis(startMicros - PROBE_MICROS));
             })
+        .thenRun(this::probeOwners)
         .thenCompose(
             unused -> Futures.waitMillis(scheduler, workload.getRemainingMillis(startMicros)))
         .thenCompose(
             unused -> {
+              selectVictims(share.index() == 0 ? outage.nodeCount() : 0);
               OutageLog.Entry entry =
                   new OutageLog.Entry(
                       name,
                       interval,
                       sample,
                       outage.kind() == RepairProfile.Kind.PARTITION,
-                      routes);
+                      OutageQuorums.computeQuorums(sample, routes, ownerStatuses),
+                      new CompletableFuture<>());
               workload.outages().addEntry(entry);
               startOutage();
               return Futures.waitMillis(
@@ -87,15 +117,26 @@ final class OutageDriver {
                   .thenCompose(ignored -> endOutage())
                   .thenRun(() -> recordEnd(entry, measurement));
             })
-        .thenCompose(unused -> observer.measureRepairMillis(replacedPeers))
+        .thenCompose(
+            unused ->
+                observer.measureRepairMillis(
+                    outage.kind() == RepairProfile.Kind.REPLACE ? victims : Set.of()))
         .thenAccept(measurements.getHistogram(name + ".repair")::addLatency);
   }
 
-  private void selectVictims(List<StatusReply> statuses, int firstNodeCount) {
-    Map<InetSocketAddress, Peer> peersByAddress =
-        Maps.uniqueIndex(
-            Lists.transform(statuses, status -> Peer.decode(status.getNode().getPeer())),
-            Peer::address);
+  @SuppressWarnings("FutureReturnValueIgnored") // The outage starts with the replies so far.
+  private void probeOwners() {
+    List<Peer> peers = new ArrayList<>(nodes.getRunningNodes().values());
+    peers.addAll(ClusterObserver.listOwners(routes));
+    peers.forEach(peer -> observer.getClient().probeNodes(List.of(peer), ownerStatuses::add));
+  }
+
+  private void selectVictims(int firstNodeCount) {
+    Map<InetSocketAddress, Peer> peersByAddress = new HashMap<>();
+    for (StatusReply status : ownerStatuses) {
+      Peer peer = Peer.decode(status.getNode().getPeer());
+      peersByAddress.put(peer.address(), peer);
+    }
     nodes
         .getRunningNodes()
         .forEach(
@@ -104,9 +145,7 @@ final class OutageDriver {
               if (peer != null
                   && (index < firstNodeCount || sample.containsPeer(peer.publicKey()))) {
                 victimIndexes.add(index);
-                if (outage.kind() == RepairProfile.Kind.REPLACE) {
-                  replacedPeers.add(peer);
-                }
+                victims.add(peer);
               }
             });
     measurements.addCount(name + ".nodes", victimIndexes.size());
@@ -127,6 +166,9 @@ final class OutageDriver {
       case KILL -> victimIndexes.forEach(nodes::restartNode);
       case REPLACE -> victimIndexes.forEach(nodes::replaceNode);
     }
+    if (outage.kind() == RepairProfile.Kind.PARTITION) {
+      return Futures.waitMillis(scheduler, HEALING_MILLIS);
+    }
     return observer.pollStatuses(
         statuses ->
             nodes.getRunningNodes().keySet().containsAll(victimIndexes)
@@ -135,23 +177,26 @@ final class OutageDriver {
   }
 
   private void recordEnd(OutageLog.Entry entry, Interval measurement) {
-    long startMicros = entry.interval().startMicros();
-    List<Long> lostShards =
-        routes.stream()
-            .filter(route -> !entry.hasQuorum(route, /* isInSample= */ false))
-            .map(ShardRoute::getShard)
-            .toList();
+    List<ShardRoute> lostRoutes = entry.quorums().lostRoutes();
     measurements
         .getHistogram(name + ".end")
         .addLatency(workload.getElapsedMillis(measurement.startMicros()));
-    lostShards.forEach(shard -> measurements.addCount(name + ".lost_shard." + shard, 1));
-    // The clients of a partition are no range, so it excuses late settlement everywhere.
+    lostRoutes.forEach(route -> measurements.addCount(name + ".lost_shard." + route.getShard(), 1));
+    // Each machine records the shards of its own victims, whose return it knows.
+    List<Long> ownShards =
+        lostRoutes.stream()
+            .filter(route -> !Collections.disjoint(route.owners(), victims))
+            .map(ShardRoute::getShard)
+            .toList();
+    long endMicros = workload.getMicros();
     workload
         .recorder()
         .recordOperation(
-            entry.isPartition()
-                ? new Operation.Outage(startMicros, workload.getMicros())
-                : new Operation.PartialOutage(
-                    startMicros, workload.getMicros(), lostShards, List.of()));
+            new Operation.PartialOutage(
+                entry.interval().startMicros(),
+                endMicros,
+                ownShards,
+                workload.outages().listCutOffClients(entry)));
+    entry.endMicros().complete(endMicros);
   }
 }

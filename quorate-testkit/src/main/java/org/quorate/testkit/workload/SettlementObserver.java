@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
-import org.quorate.protocol.coordinator.SnapshotRead;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.transaction.read.SnapshotRead;
 import org.quorate.protocol.wire.Record;
+import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.NetworkProfile;
 
@@ -24,6 +24,9 @@ import org.quorate.testkit.profile.NetworkProfile;
 final class SettlementObserver {
   /** Few polls, because most transactions settle at once or when their abort timer fires. */
   private static final List<Integer> POLL_SECONDS = List.of(3, 10, 17, 19, 22, 25, 28, 30, 35);
+
+  /** An owner that runs for this long after a lock request has told the decision owners. */
+  private static final long MAX_REPORT_MICROS = 5_000_000;
 
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_OBSERVATION_MILLIS = 600_000;
@@ -47,13 +50,13 @@ final class SettlementObserver {
   /**
    * Polls {@code id}, whose coordinator has just sent its last message, until it settles.
    *
-   * @param wasGranted whether an owner granted it a lock. If not, no node has anything to settle,
-   *     and none writes a receipt until it is asked.
+   * @param grants the owners that have granted it a lock. With none, no node has anything to
+   *     settle, and none writes a receipt until it is asked.
    */
   void observeSettlement(
-      TransactionId id, BooleanSupplier wasGranted, String group, Measurements measurements) {
+      TransactionId id, CallGrants grants, String group, Measurements measurements) {
     pending.increment();
-    new Observation(id, wasGranted, group, measurements).schedulePoll(0);
+    new Observation(id, grants, group, measurements).schedulePoll(0);
   }
 
   /**
@@ -103,10 +106,13 @@ final class SettlementObserver {
 
   private final class Observation {
     private final TransactionId id;
-    private final BooleanSupplier wasGranted;
+    private final CallGrants grants;
     private final String group;
     private final Measurements measurements;
     private final long silentMicros = workload.getMicros();
+
+    /** When the time limit began: then, or at the end of the profile's latest outage. */
+    private long limitStartMicros = silentMicros;
 
     /** The start of the latest poll in which a quorum had no receipt. */
     private long unsettledMicros;
@@ -116,20 +122,24 @@ final class SettlementObserver {
     /** Until when polling continues after an outage, from which the time limit starts anew. */
     private long lastPollMicros;
 
-    Observation(
-        TransactionId id, BooleanSupplier wasGranted, String group, Measurements measurements) {
+    Observation(TransactionId id, CallGrants grants, String group, Measurements measurements) {
       this.id = id;
-      this.wasGranted = wasGranted;
+      this.grants = grants;
       this.group = group;
       this.measurements = measurements;
     }
 
     void schedulePoll(int pollIndex) {
-      long dueMicros = silentMicros + POLL_SECONDS.get(pollIndex) * 1_000_000L;
+      long dueMicros = limitStartMicros + POLL_SECONDS.get(pollIndex) * 1_000_000L;
       scheduler.schedule(workload.getRemainingMillis(dueMicros), () -> pollReceipt(pollIndex));
     }
 
     private void pollReceipt(int pollIndex) {
+      // Most vanished calls of an overload are shed, and their polls would add to it.
+      if (grants.isEmpty() && pollIndex < POLL_SECONDS.indexOf(25)) {
+        schedulePoll(pollIndex + 1);
+        return;
+      }
       long startMicros = workload.getMicros();
       client
           .getCoordinator()
@@ -158,14 +168,48 @@ final class SettlementObserver {
     }
 
     private void continuePolling(int pollIndex) {
-      if (pollIndex + 1 < POLL_SECONDS.size()) {
+      List<OutageLog.Entry> outages = workload.outages().listOutagesSince(limitStartMicros);
+      boolean isPostponed =
+          POLL_SECONDS.get(pollIndex) >= 30
+              && !outages.isEmpty()
+              && isKnownOnlyToVictims(outages.get(0));
+      if (pollIndex + 1 < POLL_SECONDS.size() && !isPostponed) {
         schedulePoll(pollIndex + 1);
+      } else if (!outages.isEmpty()) {
+        pollAfterOutage(outages.get(0));
       } else if (workload.getMicros() < lastPollMicros
           && workload.getElapsedMillis(silentMicros) < MAX_OBSERVATION_MILLIS) {
         scheduler.schedule(POLL_TIMEOUT_MILLIS, () -> pollReceipt(pollIndex));
       } else {
         resolveOutcome();
       }
+    }
+
+    private boolean isKnownOnlyToVictims(OutageLog.Entry outage) {
+      long leadMicros = outage.interval().startMicros() - silentMicros;
+      return Math.abs(leadMicros) < MAX_REPORT_MICROS && grants.isKnownOnlyTo(outage.sample());
+    }
+
+    /** Resolving the ID now would hide whether it settles by itself once {@code outage} is over. */
+    private void pollAfterOutage(OutageLog.Entry outage) {
+      if (!outage.endMicros().isDone()) {
+        scheduler.schedule(POLL_TIMEOUT_MILLIS, () -> pollAfterOutage(outage));
+        return;
+      }
+      limitStartMicros = outage.endMicros().join();
+
+      if (isKnownOnlyToVictims(outage)) {
+        // Only victims know the ID, which is as if its coordinator had been cut off with them.
+        workload
+            .recorder()
+            .recordOperation(
+                new Operation.PartialOutage(
+                    silentMicros,
+                    limitStartMicros,
+                    List.of(),
+                    List.of(new ClientRange(grants.getClientId(), grants.getClientId()))));
+      }
+      schedulePoll(0);
     }
 
     private void recordSettlement(long latestMicros, Outcome outcome) {
@@ -190,7 +234,7 @@ final class SettlementObserver {
     }
 
     private void judgeMissingReceipt(Outcome outcome) {
-      if (outcome == Outcome.ABORTED && !wasGranted.getAsBoolean()) {
+      if (outcome == Outcome.ABORTED && grants.isEmpty()) {
         measurements.addCount("never_locked", 1);
         finishObservation(outcome, 0);
       } else {

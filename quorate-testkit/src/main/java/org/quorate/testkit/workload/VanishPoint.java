@@ -2,7 +2,7 @@ package org.quorate.testkit.workload;
 
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.coordinator.CommitStep;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.profile.Profile;
 
 /** Where in its first commit attempt a coordinator goes silent. */

@@ -12,11 +12,6 @@ public record Workload(
   /** How often a step outside the measurement may time out before the run fails. */
   static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** Creates a workload that has had no outage. */
-  public Workload(Profile profile, Dataset dataset, HistoryRecorder recorder) {
-    this(profile, dataset, recorder, new OutageLog());
-  }
-
   /** Returns the time on the history's clock. */
   long getMicros() {
     return recorder.getMicros();

@@ -125,7 +125,8 @@ class AvailabilityScenarioTest extends ShardedScenario {
               client, TransactionRequest.newBuilder().expect(key, 0).put(key, value).build()));
     }
     awaitMessage(matchVote(Vote.Kind.OVERLOADED));
-    cluster.runFor(Duration.ofMillis(300));
+    // A call waits for room for a quarter of its timeout.
+    runSeconds(5);
 
     assertThat(flood)
         .filteredOn(call -> call.result().isDone())

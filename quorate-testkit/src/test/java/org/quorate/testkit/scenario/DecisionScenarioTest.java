@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
-import org.quorate.protocol.coordinator.CommitStep;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;

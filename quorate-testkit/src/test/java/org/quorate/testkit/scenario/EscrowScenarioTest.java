@@ -161,7 +161,12 @@ class EscrowScenarioTest extends Scenario {
     startCluster(7, createSettings().withLinks(links));
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
-    MessageRule votes = holdMessages(VOTES.and(matchTransaction(id).or(matchRecipients(client))));
+    // One vote arrives, because a coordinator with none stops postponing its recovery.
+    MessageRule votes =
+        holdMessages(
+            VOTES
+                .and(matchTransaction(id).or(matchRecipients(client)))
+                .and(matchSenders(nodeA).negate()));
     MessageRule recovery = holdMessages(RECOVERY.and(matchTransaction(id)));
     Call call = startCommit(client, id, createFullPurchase());
     waitUntil(

@@ -114,6 +114,21 @@ class ExportOptionsTest {
   }
 
   @Test
+  void omitsNoShardThatQuittingOwnersHaveHandedOff() {
+    cluster.writeRecords(Maps.toMap(KEYS, key -> "0"));
+    PendingResult<ExportResult> export = startExport(PARTIAL, 10_000);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cluster
+        .getOwners(Iterables.getLast(KEYS))
+        .subList(0, 4)
+        .forEach(node -> node.startQuit(() -> {}));
+
+    assertThat(export.awaitResult().problem()).contains("no majority of its owners answered");
+    assertThat(exportRecords(PARTIAL)).containsOnlyKeys(KEYS);
+  }
+
+  @Test
   void missesNoCommitBetweenIncrements() {
     SimulatedClient writer = cluster.addClient();
     for (int index = 0; index < KEYS.size(); index++) {

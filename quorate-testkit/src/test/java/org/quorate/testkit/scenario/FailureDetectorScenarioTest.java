@@ -132,6 +132,22 @@ class FailureDetectorScenarioTest extends Scenario {
   }
 
   @Test
+  void survivesTwoMoreFailuresDuringCopyToSubstitutesOfTwoOwners() {
+    startCluster(9);
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    long epoch = getRoute().getEpoch();
+    dropMessages(Messages.RANGE_REPLY.and(matchRecipients(owners).negate()));
+
+    owners.subList(0, 2).forEach(SimulatedNode::crash);
+    waitUntil(() -> getRoute().getEpoch() > epoch && cluster.getOwners(KEY).size() == 5);
+    owners.subList(2, 4).forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    runSeconds(20);
+
+    verifyRecord(1, "10");
+  }
+
+  @Test
   void replacesDeadOwnerWhileEpochsKeepChanging() {
     startCluster(9);
 

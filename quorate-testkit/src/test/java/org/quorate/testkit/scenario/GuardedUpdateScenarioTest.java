@@ -2,8 +2,10 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
+import static org.quorate.testkit.scenario.Messages.CONFIRMATION;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
+import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
@@ -37,6 +39,7 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Additions and appends under shared locks. */
 class GuardedUpdateScenarioTest extends Scenario {
+
   @Test
   void sellsExactlyTenOfHundredConcurrentDecrements() {
     startCluster(7);
@@ -89,6 +92,93 @@ class GuardedUpdateScenarioTest extends Scenario {
 
     assertCommitted(call);
     verifyRecord(2, "9");
+  }
+
+  @Test
+  void updateBesideEarlierPendingOneNeedsNoConfirmation() {
+    startCluster(3);
+    leaveOrphans(1);
+
+    Call call = startCommit(createDecrement());
+
+    assertCommitted(call);
+    assertThat(NodeState.getCount(call.client(), "confirmation_rounds")).isZero();
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void orphanCommitsThroughBackupsAfterItsConfirmation() {
+    startCluster(3);
+    leaveOrphans(BUSY_LOCK_COUNT);
+
+    Call call = startCommit(createDecrement());
+    awaitMessage(CONFIRMATION);
+    call.client().crash();
+    runSeconds(1);
+
+    verifyRecord(2, "9");
+  }
+
+  /** The reader's version 2 would name another value if the update could still commit below it. */
+  @Test
+  void updateCommitsAboveReadThatPassedItsProvisionalLock() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    SimulatedClient rival = addClient();
+    MessageRule recoveries = leaveOrphans(BUSY_LOCK_COUNT);
+    MessageRule confirmations =
+        holdMessages(CONFIRMATION.or(REGISTER_REQUEST).and(matchSenders(client)));
+    Call call = startCommit(client, createDecrement());
+    awaitMatches(confirmations, 1);
+    recoveries.remove();
+    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+
+    assertCommitted(startCommit(rival, createAdd(5)));
+    assertThat(rival.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "15"));
+    runSeconds(1);
+    confirmations.release();
+
+    assertCommitted(call);
+    assertThat(NodeState.getCount(client, "attempts")).isEqualTo(1);
+    verifyRecord(3, "14");
+  }
+
+  /** Readers pass a lock by its request's timestamp, so no commit may lie below that. */
+  @Test
+  void confirmationKeepsLowestTimestampThatRecoveryMayAdopt() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    SimulatedClient rival = addClient();
+    Predicate<Envelope> fromClient = matchSenders(client);
+    MessageRule recoveries = dropMessages(RECOVERY);
+    dropMessages(fromClient.and(Messages.BALLOT_ZERO).and(matchRecipients(nodeA, nodeC)));
+    dropMessages(matchSenders(nodeB).and(matchRecipients(client)));
+    dropMessages(matchRecipients(rival).and(VOTES));
+    MessageRule lateChanges =
+        holdMessages(fromClient.and(Messages.CHANGE).and(matchRecipients(nodeC)));
+    List<Envelope> confirmations = watchMessages(CONFIRMATION.and(matchRecipients(nodeA)));
+    Call call = startTransaction(client, createReadAndCommit(KEY, createAppend("a")));
+    awaitMessage(Messages.REGISTER_REPLY.and(matchSenders(nodeB)));
+    // The rival's append makes the client raise its timestamp, and then repeat that round.
+    advanceNetworkTime(rival, 1_000);
+    startCommit(rival, createAppend("b"));
+    awaitLocks("log", 1, nodeC);
+    rival.crash();
+    lateChanges.release();
+    waitUntil(() -> confirmations.size() >= 3);
+    client.crash();
+
+    dropMessages(REGISTER_REQUEST.and(matchRecipients(nodeC)).or(Messages.UNASKED_PROMISE));
+    recoveries.remove();
+    waitUntil(() -> NodeState.getStoredRecord(nodeA, "log").getVersion() == 1);
+
+    long commitTimestamp = NodeState.getStoredRecord(nodeA, "log").getTimestamp();
+    assertThat(confirmations)
+        .extracting(envelope -> envelope.message().getLockRequest())
+        .allMatch(request -> request.getCommitTimestamp() > commitTimestamp)
+        .allMatch(request -> request.getTimestamp() <= commitTimestamp);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    verifyRecords(Map.of("log", createValue(1, "a")));
   }
 
   @Test
@@ -190,6 +280,17 @@ class GuardedUpdateScenarioTest extends Scenario {
     assertCommitsAndGuardRefusals(startConcurrently(Collections.nCopies(10, createDecrement())), 6);
     assertThat(orphans).allMatch(orphan -> resolveOutcome(orphan.id()) == Outcome.ABORTED);
     verifyRecord(11, "0");
+  }
+
+  /** Leaves undecided shared locks on every owner, until the returned rule is removed. */
+  private MessageRule leaveOrphans(int lockCount) {
+    MessageRule recoveries = dropMessages(RECOVERY);
+    MessageRule votes = dropMessages(VOTES);
+    List<Call> orphans = startConcurrently(Collections.nCopies(lockCount, createAdd(1)));
+    awaitLocks(KEY, lockCount, nodeA, nodeB, nodeC);
+    orphans.forEach(orphan -> orphan.client().crash());
+    votes.remove();
+    return recoveries;
   }
 
   private List<Call> startConcurrently(List<TransactionRequest> requests) {

@@ -204,6 +204,27 @@ class HandoffScenarioTest extends Scenario {
   }
 
   @Test
+  void readRepliesOfTwoEpochsFormNoQuorum() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    Predicate<Envelope> reads =
+        matchSenders(client).and(envelope -> envelope.message().hasReadRequest());
+    Predicate<Envelope> replies =
+        matchRecipients(client).and(envelope -> envelope.message().hasReadReply());
+    MessageRule readsToB = dropMessages(reads.and(matchRecipients(nodeB)));
+    dropMessages(reads.and(matchRecipients(nodeC)));
+    var read = client.startSnapshot(List.of(KEY));
+    awaitMessage(replies.and(matchSenders(nodeA)));
+    dropMessages(reads.and(matchRecipients(nodeA)));
+
+    restartThroughHandoff(nodeC);
+    readsToB.remove();
+    awaitMessage(replies.and(matchSenders(nodeB)));
+
+    assertThat(read.awaitResult()).isEmpty();
+  }
+
+  @Test
   void keepsCommitWhenRestartedOwnerCopiesFromOwnerThatMissedIt() {
     startCluster(3);
     dropMessages(COMMIT_PROTOCOL.and(matchRecipients(nodeC)).or(ANNOUNCEMENT).or(RECOVERY));

@@ -81,8 +81,9 @@ final class LargeValueScenarioTest extends Scenario {
     verifyRecord(2, value);
   }
 
-  @Test
-  void writesAndReadsEveryValueWhileMinorityLosesHalfOfItsDatagrams() {
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 200_000})
+  void writesAndReadsEveryValueWhileMinorityLosesHalfOfItsDatagrams(int valueBytes) {
     startDatagramCluster();
     SimulatedClient client = addClient();
     List<SimulatedHost> lossyHosts = List.of(nodeA.getHost(), nodeB.getHost(), nodeC.getHost());
@@ -96,7 +97,7 @@ final class LargeValueScenarioTest extends Scenario {
                         lossyHosts.contains(sender) || lossyHosts.contains(recipient) ? 0.5 : 0.02)
                     .sampleDelayMicros(sender, recipient, random));
 
-    createValues(20, 200_000)
+    createValues(20, valueBytes)
         .forEach(
             (key, value) -> {
               assertCommitted(

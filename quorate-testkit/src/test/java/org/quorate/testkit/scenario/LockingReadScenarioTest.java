@@ -27,6 +27,7 @@ import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,9 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.coordinator.TransactionContext;
+import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RegisterReply;
@@ -341,6 +343,110 @@ class LockingReadScenarioTest extends ShardedScenario {
     verifyTransfers(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writerConfirmsLocksOfWaiterUnlessItWasAbandoned(boolean isAbandoned) {
+    startShardedCluster(
+        createSettings()
+            .withLinks(LinkModel.createUniform(Duration.ofMillis(30), Duration.ofMillis(31))));
+    SimulatedClient reader = addClient();
+    SimulatedClient writer = addClient();
+    dropMessages(ANNOUNCEMENT.or(FROM_NODE.and(REGISTER_REQUEST)));
+    MessageRule secondRead = holdSecondRead(reader);
+    Call call = startTwoStepTransfer(reader);
+    awaitMatches(secondRead, 1);
+    dropMessages(
+        matchSenders(reader)
+            .and(
+                matchMessage(
+                    message ->
+                        message.getLockRequest().getEntriesList().stream()
+                            .anyMatch(entry -> Keys.isReceiptKey(entry.getKey())))));
+    if (isAbandoned) {
+      hideAbandonment(call);
+      assertCommitted(startCommit(writer, createBlindPut("9")));
+    }
+    MessageRule commit = holdCommitRound(writer);
+    Call credit =
+        startCommit(
+            writer,
+            TransactionRequest.newBuilder().put(otherKey, isAbandoned ? "11" : "10").build());
+    awaitMatches(commit, 1);
+    secondRead.release();
+    awaitMessage(matchMessage(Message::hasLockCheckRequest));
+
+    commit.release();
+
+    assertCommitted(credit);
+    cluster.runFor(SHORT_WAIT);
+    assertThat(reads).hasSize(isAbandoned ? 0 : 1);
+    removeNetworkFaults();
+    assertCommitted(call);
+    assertThat(TransferLoad.sumBalances(auditRecords(List.of(KEY, otherKey)))).isEqualTo(20);
+  }
+
+  /** The writer's change of the other key is visible while its vote waits for the reader. */
+  @Test
+  void lockCheckWaitsUntilWriterHasAllItsVotes() {
+    startShardedCluster(
+        createSettings()
+            .withLinks(LinkModel.createUniform(Duration.ofMillis(30), Duration.ofMillis(31))));
+    SimulatedClient reader = addClient();
+    SimulatedClient writer = addClient();
+    dropMessages(matchMessage(Message::hasWaitNotice));
+    MessageRule secondRead = holdSecondRead(reader);
+    Call call = startTwoStepTransfer(reader);
+    awaitMatches(secondRead, 1);
+    TransactionRequest request =
+        TransactionRequest.newBuilder().add(KEY, -1, 0, 20).put(otherKey, "11").build();
+    Call transfer = startTransaction(writer, createReadAndCommit(otherKey, request));
+    awaitMessage(CHANGE);
+    secondRead.release();
+    cluster.runFor(SHORT_WAIT.multipliedBy(2));
+
+    hideAbandonment(call);
+
+    assertCommitted(transfer);
+    cluster.runFor(SHORT_WAIT);
+    removeNetworkFaults();
+    assertCommitted(call);
+    verifyTransfers(2);
+  }
+
+  /** Only the reader's bound tells nodeC, which misses the first update, of its timestamp. */
+  @Test
+  void updateAfterAbandonedReadLockIsAboveTheUpdatesThatItFolded() {
+    startCluster(3);
+    SimulatedClient updater = addClient();
+    SimulatedClient reader = addClient();
+    SimulatedClient successor = addClient();
+    TransactionId id = updater.createTransactionId();
+    advanceNetworkTime(updater, 3_000);
+    dropMessages(CATCH_UP.or(matchSenders(updater)).and(matchRecipients(nodeC)));
+    dropMessages(ANNOUNCEMENT.and(matchSenders(reader).negate()));
+    dropMessages(matchMessage(Message::hasRegisterCopy));
+    List<Envelope> changes = watchMessages(CHANGE);
+    assertCommitted(startCommit(updater, id, createDecrement()));
+    assertRefused(
+        startTransaction(
+            reader,
+            transaction ->
+                transaction.read(List.of(KEY), records -> transaction.cancel(), () -> {})),
+        RefusalReason.ABORTED);
+    cluster.runFor(SHORT_WAIT);
+    List<Envelope> votes =
+        watchMessages(VOTES.and(matchSenders(nodeC)).and(matchRecipients(successor)));
+
+    Call update = startCommit(successor, createDecrement());
+
+    waitUntil(() -> !votes.isEmpty());
+    assertThat(votes.get(0).message().getVotes().getVotes(0).getMinTimestamp())
+        .isGreaterThan(changes.get(0).message().getLockRequest().getTimestamp());
+    removeNetworkFaults();
+    assertCommitted(update);
+    verifyRecord(3, "8");
+  }
+
   @Test
   void snapshotWaitsForReadLockThatMayCommitBelowIt() {
     startCluster(3);
@@ -574,6 +680,35 @@ class LockingReadScenarioTest extends ShardedScenario {
 
   private MessageRule holdCommitRound(SimulatedClient client) {
     return holdMessages(CHANGE.or(BALLOT_ZERO).and(matchSenders(client)));
+  }
+
+  private MessageRule holdSecondRead(SimulatedClient client) {
+    return holdMessages(LOCK_REQUEST.and(matchSenders(client)).and(matchKey(otherKey)));
+  }
+
+  /** Lets the decision owners abandon the attempt of {@code call}, and keeps that from it. */
+  private void hideAbandonment(Call call) {
+    ByteString id = ByteString.copyFrom(call.id().toByteArray());
+    dropMessages(PROGRESS.and(matchSenders(call.client())));
+    dropMessages(
+        matchRecipients(call.client())
+            .and(
+                matchMessage(
+                    message ->
+                        message.getRegisterReply().getTransactionId().equals(id)
+                            || message.getOutcomeReply().getTransactionId().equals(id))));
+  }
+
+  private Call startTwoStepTransfer(SimulatedClient client) {
+    return startTransaction(
+        client,
+        createRemoteId(client),
+        transaction ->
+            transaction.read(
+                List.of(KEY),
+                first ->
+                    TransferLoad.createTransfer(KEY, otherKey, reads::add).execute(transaction),
+                () -> {}));
   }
 
   private Call startIncrement(SimulatedClient client) {

@@ -14,10 +14,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 
 /** Outages that outlast every fault of a random run, so that the other nodes drop their peers. */
 @Tag("slow")
@@ -85,6 +87,42 @@ class LongOutageScenarioTest extends Scenario {
     assertThat(getOwnersByShard()).isEqualTo(expectedOwners);
     load.awaitCommits(1);
     load.stopAndVerify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PARTITION, 12", "POWER_CUT, 12", "POWER_CUT, 40"})
+  void movesShardsOnlyBackWhileNodesReturn(Outage outage, int victimCount) {
+    startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
+    runSeconds(60);
+    Map<Long, List<SimulatedNode>> originalOwners = getOwnersByShard();
+    List<SimulatedNode> victims = cluster.getNodes().subList(40 - victimCount, 40);
+    switch (outage) {
+      case PARTITION -> cluster.isolatePeers(victims);
+      case POWER_CUT -> victims.forEach(SimulatedNode::crash);
+    }
+    runSeconds(45);
+    Map<Long, List<SimulatedNode>> substitutes = getOwnersByShard();
+    List<Envelope> foreignCopies =
+        watchMessages(
+            matchKind(Message.BodyCase.STAGE_REQUEST)
+                .and(
+                    envelope ->
+                        Stream.of(originalOwners, substitutes)
+                            .flatMap(
+                                owners ->
+                                    owners
+                                        .getOrDefault(
+                                            envelope.message().getStageRequest().getShard(),
+                                            List.of())
+                                        .stream())
+                            .noneMatch(node -> node.getHost().equals(envelope.recipient()))));
+
+    removeNetworkFaults();
+    victims.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    runSeconds(75);
+
+    assertThat(foreignCopies).isEmpty();
+    assertThat(getOwnersByShard()).isEqualTo(originalOwners);
   }
 
   @Test

@@ -30,7 +30,8 @@ final class Messages {
       matchKind(Message.BodyCase.OUTCOME_REPLY)
           .or(matchKind(Message.BodyCase.OUTCOME_ANNOUNCEMENT));
   static final Predicate<Envelope> OUTCOME_REQUEST = matchKind(Message.BodyCase.OUTCOME_REQUEST);
-  static final Predicate<Envelope> REPAIR = matchKind(Message.BodyCase.REPAIR);
+  static final Predicate<Envelope> REPAIR =
+      matchKind(Message.BodyCase.REPAIR).or(matchKind(Message.BodyCase.REPAIR_HINT));
   static final Predicate<Envelope> HEARTBEAT = matchKind(Message.BodyCase.HEARTBEAT);
   static final Predicate<Envelope> RANGE_REPLY = matchKind(Message.BodyCase.RANGE_REPLY);
   static final Predicate<Envelope> DELTA_REPLY = matchKind(Message.BodyCase.DELTA_REPLY);
@@ -54,6 +55,9 @@ final class Messages {
           message ->
               message.getLockRequest().getEntriesList().stream()
                   .anyMatch(LockRequest.Entry::hasChange));
+
+  static final Predicate<Envelope> CONFIRMATION =
+      matchMessage(message -> message.getLockRequest().hasCommitTimestamp());
 
   /** The promise that a decision owner sends unasked once the coordinator is silent. */
   static final Predicate<Envelope> UNASKED_PROMISE =

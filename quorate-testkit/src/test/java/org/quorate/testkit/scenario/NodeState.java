@@ -37,7 +37,11 @@ final class NodeState {
   }
 
   static Record getStoredRecord(SimulatedNode node, String key) {
-    ByteString storageKey = RecordCodec.createStorageKey(ByteString.copyFromUtf8(key));
+    return getStoredRecord(node, ByteString.copyFromUtf8(key));
+  }
+
+  static Record getStoredRecord(SimulatedNode node, ByteString key) {
+    ByteString storageKey = RecordCodec.createStorageKey(key);
     ByteString value = node.getStorage().getVisibleEntries().get(storageKey);
     return value == null
         ? Record.getDefaultInstance()

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.Messages.matchVote;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -98,10 +100,27 @@ class OrphanBacklogScenarioTest extends ShardedScenario {
         dropMessages(matchSenders(client).and(matchRecipients(nodeA).and(LOCK_REQUEST).negate()));
     MessageRule replies =
         dropMessages(matchRecipients(client).or(envelope -> envelope.message().hasVoteCopy()));
+    List<Envelope> sent =
+        watchMessages(
+            matchSenders(client)
+                .and(matchRecipients(nodeA))
+                .and(matchMessage(message -> message.getLockRequest().getTentative())));
     client.setTimeout(Duration.ofMillis(500));
     for (int index = 0; index < keys.size(); index++) {
       startCommit(client, ids.get(index), createInsert(keys.subList(index, index + 1)));
       cluster.runFor(Duration.ofMillis(3));
+      // A coordinator repeats its request in this form once all its quorums have answered.
+      for (Envelope envelope : sent) {
+        Message message = envelope.message();
+        client
+            .getSession()
+            .getContext()
+            .send(
+                nodeA.getHost().getPeer(),
+                message.toBuilder()
+                    .setLockRequest(message.getLockRequest().toBuilder().clearTentative()));
+      }
+      sent.clear();
     }
     runSeconds(2);
     requests.remove();

@@ -4,20 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -30,13 +35,13 @@ class OverloadScenarioTest extends Scenario {
 
   private final List<SimulatedClient> loadClients = new ArrayList<>();
   private int keyCount;
+  private int keysPerCall = 1;
 
   @Test
   void refusesNewCallsWithoutLocksAndRecovers() {
     startLoadedCluster();
     SimulatedClient client = addClient();
     startSustainedOverload();
-
     List<Envelope> votes = watchMessages(VOTES.and(matchRecipients(client)));
     Call withRead = startCommit(client, createBlindPut("8"));
     Call withoutRead = startCommit(client, createCheckedPut("8"));
@@ -100,20 +105,21 @@ class OverloadScenarioTest extends Scenario {
 
   @Test
   void admitsPartOfTheCallsAtModerateDelay() {
+    keysPerCall = 4;
     startLoadedCluster();
-    setQueueDelay(cluster.getNodes(), Duration.ofMillis(110));
-    runLoad(4_500);
-    List<Envelope> proposals =
-        watchMessages(BALLOT_ZERO.and(FROM_NODE.negate()).and(matchRecipients(nodeA)));
+    setQueueDelay(cluster.getNodes(), Duration.ofMillis(250));
+    runLoad(10_000);
+    List<Envelope> proposals = watchMessages(BALLOT_ZERO.and(FROM_NODE.negate()));
 
     List<Call> calls = runLoad(2_000);
+    runLoad(10_000);
 
     long commitCount = countCommits(calls);
     assertThat(commitCount).isBetween(1L, calls.size() / 2L);
     assertThat(calls)
         .filteredOn(call -> !(call.awaitResult() instanceof TransactionResult.Committed))
-        .allSatisfy(OverloadScenarioTest::assertOverloaded);
-    assertThat(proposals).hasSizeLessThan(calls.size() / 2);
+        .allSatisfy(OverloadScenarioTest::assertOverloaded)
+        .allSatisfy(call -> assertThat(proposals).noneMatch(matchTransaction(call.id())));
   }
 
   @Test
@@ -140,6 +146,46 @@ class OverloadScenarioTest extends Scenario {
     assertThat(countCommits(calls)).isEqualTo(calls.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesShedIdThatOneOwnerHasLockedAfterItsClientVanishes(boolean isGrantLate) {
+    startLoadedCluster();
+    SimulatedClient client = addClient();
+    client.readSnapshot(List.of(KEY));
+    setQueueDelay(List.of(nodeA, nodeB), LONG_DELAY);
+    runLoad(5_000);
+    if (isGrantLate) {
+      holdMessages(VOTES.and(matchRecipients(client)));
+    }
+    client.setStepListener(
+        step -> {
+          if (step == CommitStep.SENT_NEXT_STEP) {
+            assertThat(NodeState.countStoredLocks(nodeC, KEY)).isOne();
+            client.crashAfterTask();
+          }
+        });
+
+    Call call = startCommit(client, createBlindPut("8"));
+    runLoad((int) SETTLE_BOUND.toMillis());
+
+    assertThat(addClient().startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
+    assertThat(NodeState.countStoredLocks(nodeC, KEY)).isZero();
+  }
+
+  @Test
+  void commitsNoReceiptForCallsThatEveryOwnerHasShed() {
+    startLoadedCluster();
+    startSustainedOverload();
+    runLoad(20_000);
+    List<Envelope> requests = watchMessages(LOCK_REQUEST);
+
+    List<Call> calls = runLoad(20_000);
+
+    assertThat(calls.subList(0, calls.size() - 50))
+        .allSatisfy(OverloadScenarioTest::assertOverloaded);
+    assertThat(requests).isEmpty();
+  }
+
   private void startLoadedCluster() {
     startCluster(3);
     loadClients.addAll(addClients(4));
@@ -154,10 +200,11 @@ class OverloadScenarioTest extends Scenario {
   private List<Call> runLoad(int durationMillis) {
     List<Call> calls = new ArrayList<>();
     for (int index = 0; index < durationMillis / CALL_INTERVAL_MILLIS; index++) {
-      calls.add(
-          startCommit(
-              loadClients.get(index % loadClients.size()),
-              TransactionRequest.newBuilder().put("load/" + keyCount++, "1").build()));
+      TransactionRequest.Builder request = TransactionRequest.newBuilder();
+      for (int count = 0; count < keysPerCall; count++) {
+        request.put("load/" + keyCount++, "1");
+      }
+      calls.add(startCommit(loadClients.get(index % loadClients.size()), request.build()));
       cluster.runFor(Duration.ofMillis(CALL_INTERVAL_MILLIS));
     }
     return calls;

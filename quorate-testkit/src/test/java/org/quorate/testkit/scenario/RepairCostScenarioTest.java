@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.node.shard.DrainMode;
-import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Events that must not copy a shard. */
 class RepairCostScenarioTest extends Scenario {
@@ -27,7 +27,7 @@ class RepairCostScenarioTest extends Scenario {
   void quitOfTwoSecondsCopiesNothing() {
     long copiedCount = countCopiedRecords();
 
-    quitNodes(List.of(nodeA));
+    quitNode(nodeA);
     runSeconds(2);
     nodeA.start();
     runSeconds(120);
@@ -52,8 +52,23 @@ class RepairCostScenarioTest extends Scenario {
   }
 
   @Test
+  void keepsOwnerThatReturnsDuringCopyToItsSubstitute() {
+    long epoch = getRoute().getEpoch();
+    MessageRule pages = holdMessages(Messages.RANGE_REPLY);
+    nodeA.pause();
+    awaitMessage(Messages.matchMessage(message -> message.hasStageRequest()));
+
+    nodeA.resume();
+    runSeconds(4);
+    pages.release();
+    runSeconds(120);
+
+    assertThat(getRoute().getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void replacesQuittingOwnerThatStaysAway() {
-    quitNodes(List.of(nodeA));
+    quitNode(nodeA);
 
     waitUntil(() -> cluster.getOwners(KEY).size() == 7);
     verifyRecord(1, "10");
@@ -71,16 +86,9 @@ class RepairCostScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  /** Stops the nodes as {@code QuorateNode.shutDown} does. */
-  private void quitNodes(List<SimulatedNode> nodes) {
-    nodes.forEach(node -> node.startDrain(DrainMode.QUIT));
-    waitUntil(
-        () ->
-            nodes.stream()
-                .filter(SimulatedNode::isRunning)
-                .flatMap(node -> node.getStatus().getRolesList().stream())
-                .noneMatch(StatusReply.Role::getReplaceable));
-    nodes.forEach(SimulatedNode::crash);
+  private void quitNode(SimulatedNode node) {
+    node.startQuit(() -> {});
+    waitUntil(() -> !node.isRunning());
   }
 
   private long countCopiedRecords() {

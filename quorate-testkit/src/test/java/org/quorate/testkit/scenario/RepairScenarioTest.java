@@ -15,12 +15,8 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getPhase;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
-import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,13 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.OutcomeBlocks;
 import org.quorate.node.state.RecordCodec;
-import org.quorate.node.state.Region;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** What a repair moves, rows lost to damage, and outcomes that fill in after an activation. */
 class RepairScenarioTest extends Scenario {
@@ -46,16 +43,7 @@ class RepairScenarioTest extends Scenario {
   @Test
   void restartMovesOnlyChangedRecords() {
     startCluster(3);
-    installRecords(
-        IntStream.range(0, 20_000)
-            .mapToObj(
-                index ->
-                    Record.newBuilder()
-                        .setKey(copyFromUtf8("item/" + index))
-                        .setVersion(1)
-                        .setValue(copyFromUtf8("free"))
-                        .build())
-            .toList());
+    installItems(20_000);
     nodeC.crash();
     assertCommitted(startCommit(createCheckedPut("9")));
     runSeconds(2);
@@ -71,6 +59,24 @@ class RepairScenarioTest extends Scenario {
     assertThat(messages.stream().mapToInt(sent -> sent.message().getSerializedSize()).sum())
         .isLessThan(10_000);
     verifyRecord(2, "9");
+  }
+
+  @Test
+  void firstCopyDoesNotWaitForPagesOfSlowSource() {
+    startCluster(5);
+    installItems(60_000);
+    long epoch = getRoute().getEpoch();
+    MessageRule slowPages =
+        holdMessages(
+            RANGE_REPLY
+                .and(matchSenders(nodeB))
+                .and(matchMessage(message -> message.getRangeReply().getRecordsCount() > 0)));
+    SimulatedNode newOwner = cluster.addNode();
+
+    nodeC.drain(/* leaving= */ false);
+
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, newOwner);
+    assertThat(slowPages.getMatchCount()).isPositive();
   }
 
   @Test
@@ -173,17 +179,10 @@ class RepairScenarioTest extends Scenario {
   }
 
   @Test
-  void ownerWithoutOldOutcomesChoosesNoSuccessorAndServesNoCopy() {
+  void ownerWithoutOldOutcomesChoosesNoSuccessor() {
     SimulatedNode newOwner = replaceNodeCWithoutBackfill();
     List<Envelope> replies =
-        watchMessages(
-            matchSenders(newOwner)
-                .and(
-                    matchMessage(
-                        message ->
-                            message.hasSuccessorReply()
-                                || (message.hasRangeReply()
-                                    && !message.getRangeReply().getRefused()))));
+        watchMessages(matchSenders(newOwner).and(matchMessage(Message::hasSuccessorReply)));
     long epoch = getRoute().getEpoch();
 
     cluster.addNode();
@@ -193,14 +192,46 @@ class RepairScenarioTest extends Scenario {
     assertThat(replies).isEmpty();
   }
 
+  @Test
+  void ownerWithoutOldOutcomesIsSourceOfRecordsOnly() {
+    SimulatedNode substitute = replaceNodeCWithoutBackfill();
+    long epoch = getRoute().getEpoch();
+    dropMessages(
+        DELTA_REPLY
+            .and(matchSenders(nodeB))
+            .and(sent -> getPhase(nodeB, epoch) == RolePhase.ROLE_SEALED));
+    SimulatedNode newOwner = cluster.addNode();
+
+    nodeB.drain(/* leaving= */ false);
+
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, substitute, newOwner);
+    assertCommitted(startCommit(createCheckedPut("9")));
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.UNKNOWN);
+    removeNetworkFaults();
+    runSeconds(90);
+    assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void substituteJoinsLaterEpochsWithoutOldOutcomes() {
+    startAgedCluster(7);
+    SimulatedNode substitute = replaceCrashedNodeA();
+    long epoch = getRoute().getEpoch();
+
+    nodeB.restart();
+
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeB, substitute);
+    assertThat(getCount(substitute, "records_copied")).isLessThan(10);
+    runSeconds(130);
+    assertThat(getCount(substitute, "records_copied")).isGreaterThan(10_000);
+    assertThat(getCount(substitute, "outcome_backfills")).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void substituteCopiesOldOutcomesOnlyIfOutageLasts(boolean isPermanent) {
     startAgedCluster(7);
-    nodeA.crash();
-    runSeconds(15);
-    SimulatedNode substitute = cluster.addNode();
-    waitUntil(() -> cluster.getOwners(KEY).contains(substitute));
+    SimulatedNode substitute = replaceCrashedNodeA();
     runSeconds(45);
     assertThat(getCount(substitute, "records_copied")).isLessThan(10);
 
@@ -253,6 +284,27 @@ class RepairScenarioTest extends Scenario {
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeB);
   }
 
+  private SimulatedNode replaceCrashedNodeA() {
+    nodeA.crash();
+    runSeconds(15);
+    SimulatedNode substitute = cluster.addNode();
+    waitUntil(() -> cluster.getOwners(KEY).contains(substitute));
+    return substitute;
+  }
+
+  private void installItems(int count) {
+    installRecords(
+        IntStream.range(0, count)
+            .mapToObj(
+                index ->
+                    Record.newBuilder()
+                        .setKey(copyFromUtf8("item/" + index))
+                        .setVersion(1)
+                        .setValue(copyFromUtf8("free"))
+                        .build())
+            .toList());
+  }
+
   private void commitWithoutNodeC() {
     startCluster(3);
     dropMessages(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC)));
@@ -276,16 +328,17 @@ class RepairScenarioTest extends Scenario {
   private SimulatedNode addOwnerWithoutBackfill() {
     long epoch = getRoute().getEpoch();
     SimulatedNode newOwner = cluster.addNode();
+    int oldPeriod = RecordCodec.getPeriod(getReceiptKey(oldId));
     dropMessages(
-        matchSenders(newOwner)
+        matchRecipients(newOwner)
             .and(
                 matchMessage(
                     message ->
-                        message.getRangeRequest().getProbesList().stream()
+                        message.getRangeReply().getOutcomeBlocksList().stream()
                             .anyMatch(
-                                probe ->
-                                    Region.decode(probe.getRegion())
-                                        .hasPeriodOf(getReceiptKey(oldId))))));
+                                block ->
+                                    OutcomeBlocks.decodeBlock(block).get(0).getPeriod()
+                                        == oldPeriod))));
     nodeC.drain(/* leaving= */ false);
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, newOwner);
     return newOwner;
@@ -298,33 +351,6 @@ class RepairScenarioTest extends Scenario {
   /** Starts nodes whose owners have 10,000 outcomes that are a day old. */
   private void startAgedCluster(int nodeCount) {
     startCluster(nodeCount);
-    long millis =
-        getCreationMillis(addClient().createTransactionId()) - Duration.ofDays(1).toMillis();
-    Random random = new Random(1);
-    List<Record> outcomes = new ArrayList<>();
-    for (int index = 1; index <= 10_000; index++) {
-      oldId = TransactionId.create(millis, random);
-      outcomes.add(
-          Record.newBuilder()
-              .setKey(getReceiptKey(oldId))
-              .setVersion(1)
-              .setTimestamp(millis * 1_000)
-              .setWriter(index)
-              .setValue(ByteString.EMPTY)
-              .build());
-    }
-    installRecords(outcomes);
-  }
-
-  private void installRecords(List<Record> records) {
-    for (SimulatedNode node : cluster.getNodes()) {
-      records.forEach(
-          record ->
-              node.getStorage()
-                  .installEntry(
-                      RecordCodec.createStorageKey(record.getKey()),
-                      RecordCodec.encodeValue(record)));
-      node.reloadDigests();
-    }
+    oldId = installOldOutcomes(10_000);
   }
 }

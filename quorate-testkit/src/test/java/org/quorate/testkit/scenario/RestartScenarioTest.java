@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Message;
@@ -61,6 +62,20 @@ class RestartScenarioTest extends Scenario {
 
     assertThat(answers).isEmpty();
     verifyRecord(2, "9");
+  }
+
+  @Test
+  void outcomeIsFoundAfterEvictionAndAfterRestart() {
+    startCluster(3);
+    Call call = startCommit(createBlindPut("9"));
+    assertCommitted(call);
+    runSeconds(5);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.waitUntilSettled();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
   }
 
   @Test

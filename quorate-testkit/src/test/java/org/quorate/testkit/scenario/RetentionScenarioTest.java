@@ -19,6 +19,7 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,8 +28,10 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.Vote;
@@ -154,6 +157,41 @@ class RetentionScenarioTest extends ShardedScenario {
         .containsEntry(KEY, new VersionedValue(2, null));
     assertCommitted(startCommit(createBlindPut("recreated")));
     verifyRecord(3, "recreated");
+  }
+
+  @Test
+  void reportsTargetOwnersWhileHandoffOnlyRaisesWatermarks() {
+    startCluster(3, createExpiringSettings());
+    MessageRule elections = dropMessages(matchMessage(message -> message.hasSuccessorRequest()));
+    cluster.runFor(RETENTION.multipliedBy(2));
+
+    assertThat(elections.getMatchCount()).isPositive();
+    assertThat(cluster.addClient().getNetworkStatus().isAtTarget()).isTrue();
+  }
+
+  @Test
+  void deletesExpiredPeriodButNoOutcomeAboveWatermark() {
+    startCluster(3, createExpiringSettings());
+    TransactionId expiringId = addClient().createTransactionId();
+    ByteString oldKey =
+        getReceiptKey(
+            TransactionId.create(
+                getCreationMillis(expiringId) - Duration.ofDays(1).toMillis(),
+                cluster.createRandom()));
+    ByteString oldStorageKey = RecordCodec.createStorageKey(oldKey);
+    Record oldOutcome =
+        Record.newBuilder().setKey(oldKey).setVersion(1).setValue(ByteString.EMPTY).build();
+    nodeA.getStorage().installEntry(oldStorageKey, RecordCodec.encodeValue(oldOutcome));
+    nodeA.reloadDigests();
+    cluster.runFor(RETENTION);
+    Call recent = startCommit(createCheckedPut("9"));
+    assertCommitted(recent);
+
+    awaitDeletion(expiringId);
+    waitUntil(() -> !nodeA.getStorage().getVisibleEntries().containsKey(oldStorageKey));
+    runSeconds(6);
+
+    assertThat(resolveOutcome(recent.id())).isEqualTo(Outcome.COMMITTED);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -24,18 +25,21 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.coordinator.TransactionBody;
+import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.PendingResult;
+import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -56,6 +60,9 @@ abstract class Scenario {
 
   static final Duration RETENTION = Duration.ofSeconds(40);
   static final String KEY = "stock/drill";
+
+  /** A key with this many pending guarded updates is busy. */
+  static final int BUSY_LOCK_COUNT = 16;
 
   /** Another seed shows whether a scenario depends on chance. */
   private static final long SEED = Long.getLong("quorate.scenarioSeed", 1);
@@ -107,6 +114,42 @@ abstract class Scenario {
   final void writeRecords(Map<String, String> values) {
     cluster.writeRecords(values);
     runSeconds(5);
+  }
+
+  /** Gives the owners {@code count} committed outcomes that are a day old, and returns one ID. */
+  final TransactionId installOldOutcomes(int count) {
+    long millis =
+        getCreationMillis(addClient().createTransactionId()) - Duration.ofDays(1).toMillis();
+    Random random = new Random(1);
+    List<TransactionId> ids =
+        Stream.generate(() -> TransactionId.create(millis, random)).limit(count).toList();
+    installRecords(
+        ids.stream()
+            .map(
+                id ->
+                    Record.newBuilder()
+                        .setKey(getReceiptKey(id))
+                        .setVersion(1)
+                        .setTimestamp(millis * 1_000)
+                        .setWriter(random.nextLong())
+                        .setValue(ByteString.EMPTY)
+                        .build())
+            .toList());
+    return ids.get(count - 1);
+  }
+
+  /** Writes {@code records} straight into the stores of their owners. */
+  final void installRecords(List<Record> records) {
+    ShardMap shards = cluster.getShardMap();
+    for (Record record : records) {
+      for (SimulatedNode owner : shards.findEntry(record.getKey()).orElseThrow().activeOwners()) {
+        owner
+            .getStorage()
+            .installEntry(
+                RecordCodec.createStorageKey(record.getKey()), RecordCodec.encodeValue(record));
+      }
+    }
+    cluster.getRunningNodes().forEach(SimulatedNode::reloadDigests);
   }
 
   /** Returns a request that needs no read round, so that its key is a voted key. */

@@ -34,7 +34,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.coordinator.Requester;
+import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -122,6 +122,32 @@ class SnapshotScenarioTest extends ShardedScenario {
     ReadReply.Entry entry = replies.get(0).message().getReadReply().getEntries(0);
     assertThat(entry.hasHoldingLock()).isFalse();
     assertThat(entry.getLatestTimestamp()).isEqualTo(recordTimestamp);
+  }
+
+  @Test
+  void snapshotPassesReadLockOfWaitingAttempt() {
+    startShardedCluster(createSettings());
+    SimulatedClient reader = addClient();
+    SimulatedClient writer = addClient();
+    MessageRule otherLocks =
+        holdMessages(LOCK_REQUEST.and(matchSenders(writer)).and(matchRecipients(otherOwners)));
+    Call transfer =
+        startTransaction(
+            writer,
+            createRemoteId(writer),
+            TransferLoad.createTransfer(KEY, otherKey, records -> {}));
+    cluster.runFor(Duration.ofMillis(800));
+    List<Envelope> reads = watchMessages(READ_REQUEST.and(matchSenders(reader)));
+
+    assertThat(reader.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    otherLocks.release();
+
+    assertCommitted(transfer);
+    assertThat(getCount(reader, "locks_followed")).isEqualTo(1);
+    assertThat(getCount(writer, "attempts")).isEqualTo(1);
+    verifyRecords(Map.of(KEY, createValue(2, "9"), otherKey, createValue(2, "11")));
+    assertThat(getStoredRecord(nodeA, KEY).getTimestamp())
+        .isGreaterThan(reads.get(0).message().getReadRequest().getTimestamp());
   }
 
   @Test

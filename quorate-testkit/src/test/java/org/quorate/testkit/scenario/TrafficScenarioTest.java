@@ -11,7 +11,6 @@ import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
 import static org.quorate.testkit.scenario.Messages.VOTES;
-import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
@@ -20,6 +19,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,32 +108,19 @@ final class TrafficScenarioTest extends Scenario {
     verifyRecord(2, "9");
   }
 
-  /** The weakening DelegateSeveralAppends of model/Ordering.tla shows why. */
   @Test
-  void attemptWithSeveralAppendsHasNoBackups() {
+  void orphanWithSeveralAppendsCommitsThroughBackups() {
     SimulatedClient client = startClusterAndClient(Shards.OWNER_COUNT);
-    List<Envelope> conditional =
-        watchMessages(
-            matchMessage(
-                message -> message.getRegisterRequest().getProposal().getConditionsCount() > 0));
     byte[] suffix = {'a'};
+    TransactionRequest request =
+        TransactionRequest.newBuilder().append("log/1", suffix).append("log/2", suffix).build();
 
-    assertCommitted(
-        startTransaction(
-            client,
-            createReadAndCommit(
-                KEY,
-                TransactionRequest.newBuilder()
-                    .append("log/1", suffix)
-                    .append("log/2", suffix)
-                    .build())));
-    assertThat(conditional).isEmpty();
-    assertCommitted(
-        startTransaction(
-            client,
-            createReadAndCommit(
-                KEY, TransactionRequest.newBuilder().append("log/3", suffix).build())));
-    assertThat(conditional).isNotEmpty();
+    startTransaction(client, createReadAndCommit(KEY, request));
+    awaitMessage(Messages.BALLOT_ZERO);
+    client.crash();
+    runSeconds(1);
+
+    verifyRecords(Map.of("log/1", createValue(1, "a"), "log/2", createValue(1, "a")));
   }
 
   @Test

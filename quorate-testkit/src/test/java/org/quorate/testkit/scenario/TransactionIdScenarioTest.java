@@ -2,12 +2,10 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
@@ -71,50 +69,40 @@ class TransactionIdScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void eachImportExpiresIdsThatMayHaveCommittedElsewhere() {
+  void importExpiresIdsOfOtherNetworksBeyondTheRetentionPeriod() {
     startCluster(3, createExpiringSettings());
     SimulatedClient client = addClient();
-    Random random = new Random(1);
-    LongSupplier clock = client.getSession().getContext().clock()::getMillis;
-
-    for (int importCount = 1; importCount <= 5; importCount++) {
-      TransactionId earlierId = TransactionId.create(clock.getAsLong(), random);
-      markImport(client);
-
-      assertThat(startCommit(client, earlierId, createDecrement()).awaitResult())
-          .isEqualTo(new TransactionResult.Expired(earlierId));
-      runSeconds(2);
-      assertCommitted(
-          startCommit(client, TransactionId.create(clock.getAsLong(), random), createDecrement()));
-    }
+    markImport(client);
+    markImport(client);
 
     awaitDeletion(client.createTransactionId());
+
+    long nowMillis = client.getSession().getContext().clock().getMillis();
     TransactionId foreignId =
         new TransactionId(
-            TransactionIdTag.createPortableTag("other").drawUuid(clock.getAsLong(), random));
+            TransactionIdTag.createPortableTag("other").drawUuid(nowMillis, new Random(1)));
     assertThat(resolveOutcome(foreignId)).isEqualTo(Outcome.EXPIRED);
-    verifyRecord(6, "5");
+    assertCommitted(startCommit(client, client.createPortableTransactionId(), createDecrement()));
+    verifyRecord(2, "9");
   }
 
   @Test
-  void importExpiresOfflineIdOfClockThatIsAhead() {
+  void importExpiresIdWithoutNetworkTagWhateverItsTime() {
     startCluster(3);
     SimulatedClient client = addClient();
-    client.setClockOffset(Duration.ofDays(1));
     Random random = new Random(1);
-    LongSupplier clock =
-        client.getSession().getContext().environment().scheduler()::getWallClockMillis;
-    TransactionId earlierId = TransactionId.create(clock.getAsLong(), random);
-    runSeconds(1);
-    markImport(addClient());
-    runSeconds(1);
+    long importMillis = client.createTransactionId().getCreationMillis();
+    TransactionId committedId = TransactionId.create(importMillis, random);
+    assertCommitted(startCommit(client, committedId, createDecrement()));
+    markImport(client);
+    runSeconds(60);
 
-    for (SimulatedClient caller : List.of(client, addClient())) {
-      assertThat(startCommit(caller, earlierId, createDecrement()).awaitResult())
-          .isEqualTo(new TransactionResult.Expired(earlierId));
+    for (long leadMillis : new long[] {-30_000, 30_000, 60_000, 86_400_000}) {
+      TransactionId id = TransactionId.create(importMillis + leadMillis, random);
+      assertThat(startCommit(client, id, createDecrement()).awaitResult())
+          .isEqualTo(new TransactionResult.Expired(id));
     }
-    assertCommitted(
-        startCommit(client, TransactionId.create(clock.getAsLong(), random), createDecrement()));
+    assertThat(resolveOutcome(committedId)).isEqualTo(Outcome.COMMITTED);
     verifyRecord(2, "9");
   }
 

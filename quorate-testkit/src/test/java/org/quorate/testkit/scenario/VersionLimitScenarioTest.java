@@ -11,7 +11,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
-import org.quorate.protocol.coordinator.PeerContext;
+import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;

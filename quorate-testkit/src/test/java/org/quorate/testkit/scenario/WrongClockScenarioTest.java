@@ -94,24 +94,58 @@ class WrongClockScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commitsAcrossShardsWhenOneHasTimestampsFromWrongClocks(boolean restarts) {
-    startShardedCluster(createSettings());
-    SimulatedClient client = addClient();
-    cluster.isolatePeers(
-        ImmutableList.<SimulatedPeer>builder().addAll(keyOwners).add(client).build());
-    keyOwners.forEach(owner -> owner.setClockOffset(Duration.ofDays(10)));
-    runSeconds(30);
-    client.readSnapshot(List.of(KEY));
-    runSeconds(5);
-    assertCommitted(
-        startCommit(client, createIdInShard(client, getRoute().getShard()), createBlindPut("9")));
-
-    setNodeClocks(Duration.ZERO, restarts);
-    removeNetworkFaults();
-    runSeconds(90);
+    commitWithWrongClocksInOneShard(Duration.ofDays(10), restarts);
 
     assertCommitted(
         startCommit(TransactionRequest.newBuilder().put(KEY, "8").put(otherKey, "12").build()));
     verifyRecords(Map.of(KEY, createValue(3, "8"), otherKey, createValue(2, "12")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "240, false", "240, true"})
+  void memberCommitsAcrossShardsAfterClocksAreCorrected(int offsetHours, boolean restarts) {
+    commitWithWrongClocksInOneShard(Duration.ofHours(offsetHours), restarts);
+
+    verifyMemberCommitsAcrossShards();
+  }
+
+  @Test
+  void memberCommitsAcrossShardsAboveTimestampOfAdministrator() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    Message.Builder read =
+        createRequests(
+                client.createTransactionId(), getClock(client).getTimestamp() + 3_600_000_000L)
+            .get(0);
+    for (SimulatedNode owner : keyOwners) {
+      client.execute(
+          () ->
+              client
+                  .getSession()
+                  .getContext()
+                  .send(owner.getHost().getPeer(), read.setRequestId(1)));
+    }
+    runSeconds(1);
+    assertCommitted(
+        startCommit(client, createIdInShard(client, getRoute().getShard()), createBlindPut("9")));
+
+    verifyMemberCommitsAcrossShards();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberWithWrongNetworkTimeRecoversAndRaisesNoTimestamp(boolean readsFirst) {
+    startCluster(3, createSettings());
+    SimulatedClient member = addMember();
+    NetworkClock clock = getClock(member);
+    clock.replaceSamples(nodeA.getHost().getPeer(), clock.getMillis() + 600_000, 0);
+
+    if (readsFirst) {
+      member.readSnapshot(List.of(KEY));
+    }
+
+    assertCommitted(startCommit(member, createBlindPut("9")));
+    verifyCurrentTimestamp();
   }
 
   @ParameterizedTest
@@ -218,6 +252,36 @@ class WrongClockScenarioTest extends ShardedScenario {
     runSeconds(3);
 
     assertThat(queryCount.get()).isBetween(6, 11);
+  }
+
+  private void commitWithWrongClocksInOneShard(Duration offset, boolean restarts) {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(
+        ImmutableList.<SimulatedPeer>builder().addAll(keyOwners).add(client).build());
+    keyOwners.forEach(owner -> owner.setClockOffset(offset));
+    runSeconds(30);
+    client.readSnapshot(List.of(KEY));
+    runSeconds(5);
+    assertCommitted(
+        startCommit(client, createIdInShard(client, getRoute().getShard()), createBlindPut("9")));
+
+    setNodeClocks(Duration.ZERO, restarts);
+    removeNetworkFaults();
+    runSeconds(90);
+  }
+
+  private SimulatedClient addMember() {
+    return cluster.addClient(MemberScenario.createMember("ada", "read,write:*"));
+  }
+
+  private void verifyMemberCommitsAcrossShards() {
+    SimulatedClient member = addMember();
+    assertThat(member.readSnapshot(List.of(KEY, otherKey))).containsEntry(KEY, createValue(2, "9"));
+    assertCommitted(
+        startCommit(
+            member, TransactionRequest.newBuilder().put(KEY, "8").put(otherKey, "12").build()));
+    verifyRecords(Map.of(KEY, createValue(3, "8"), otherKey, createValue(2, "12")));
   }
 
   private List<Message.Builder> createRequests(TransactionId id, long timestamp) {

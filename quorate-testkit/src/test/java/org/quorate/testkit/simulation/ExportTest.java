@@ -98,6 +98,14 @@ class ExportTest {
   }
 
   @Test
+  void namesRootShardWithoutQuorum() {
+    cluster.getNodes().subList(3, 7).forEach(SimulatedNode::crash);
+
+    assertThat(exporter.startExport(KEYS, () -> 0).awaitResult().problem())
+        .contains("no quorum of the root shard");
+  }
+
+  @Test
   void deletesCopiesOfVanishedExporter() {
     cluster.writeRecords(Map.of(KEYS.get(0), "0"));
     exporter.startExport(KEYS, () -> 30_000);

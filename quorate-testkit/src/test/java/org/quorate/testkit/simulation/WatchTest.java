@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.coordinator.KeyWatch;
+import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.Message;
 
 class WatchTest {

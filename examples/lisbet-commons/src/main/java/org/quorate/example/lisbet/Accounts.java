@@ -2,12 +2,17 @@ package org.quorate.example.lisbet;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.quorate.api.Invite;
+import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.Codec;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Transaction;
 
@@ -42,9 +47,34 @@ final class Accounts {
     }
   }
 
+  /**
+   * Returns the invite that the sign-up service gives a member's phone. It can lower the member's
+   * balance and move that amount, but can raise no balance by more.
+   */
+  static Invite issueInvite(CredentialIssuer issuer, String name) {
+    Booking.checkName(name);
+    List<Permission> permissions =
+        Stream.of(
+                "read:config/*",
+                "read,write:calendar/*",
+                "read,write:" + getMemberKey(name),
+                "read,debit:" + getDepositKey(name),
+                "credit:deposit/*",
+                "read,append:ledger/" + name + "/*")
+            .map(Permission::parse)
+            .toList();
+    return issuer.createMemberInvite(name, permissions, Duration.ofDays(30));
+  }
+
   static void payDeposit(Transaction transaction, String name, long amount) {
+    declareBalanceChange(transaction, name);
     readMember(transaction, name)
         .ifPresent(member -> changeBalance(transaction, member, amount, "paid in"));
+  }
+
+  /** Called before the first read, this saves a round trip where the caller may write balances. */
+  static void declareBalanceChange(Transaction transaction, String name) {
+    transaction.declareWrites(getDepositKey(name));
   }
 
   /** Returns the member, or declines the transaction. */
@@ -89,7 +119,7 @@ final class Accounts {
     return "member/" + name;
   }
 
-  private static String getDepositKey(String name) {
+  static String getDepositKey(String name) {
     return "deposit/" + name;
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.example.lisbet;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.TreeMap;
@@ -11,7 +13,8 @@ import org.quorate.example.lisbet.Calendar.Reservation;
 
 /**
  * The rules of lending. Each method that takes a {@link Transaction} is the body of one. A calendar
- * is read and then written, so its version is checked and one of two rivals reruns.
+ * is read and then written, so its version is checked and one of two rivals reruns. A phone holds
+ * and books. Whatever raises a balance runs on the steward's service.
  */
 final class Commons {
   private static final String FEE_KEY = "config/fee";
@@ -56,6 +59,7 @@ final class Commons {
    * @param fee the result of {@link #readFee} that the member has agreed to
    */
   static void bookItem(Transaction transaction, Booking booking, long fee) {
+    Accounts.declareBalanceChange(transaction, booking.member());
     updateCalendar(
         transaction,
         booking,
@@ -64,6 +68,7 @@ final class Commons {
           member.bookings().add(booking);
           Accounts.changeBalance(
               transaction, member, -calendar.deposit() - fee, "booked " + booking);
+          transaction.add(getHeldDepositKey(booking), calendar.deposit(), 0, Long.MAX_VALUE);
         });
   }
 
@@ -100,20 +105,26 @@ final class Commons {
 
   private static void endBooking(
       Transaction transaction, Booking booking, long damageFee, String verb) {
+    Accounts.declareBalanceChange(transaction, booking.member());
+    String heldKey = getHeldDepositKey(booking);
+    transaction.getAll(
+        heldKey, getCalendarKey(booking.item()), Accounts.getMemberKey(booking.member()));
+    // Members can write calendars, so the refund depends only on what was really paid.
+    long heldAmount = requireNonNullElse(transaction.get(heldKey, Codec.LONG), 0L);
     updateCalendar(
         transaction,
         booking,
         (calendar, member) -> {
           if (!calendar.hasBooking(booking)) {
             transaction.decline("there is no booking of " + booking);
-          } else if (damageFee < 0 || damageFee > calendar.deposit()) {
+          } else if (damageFee < 0 || damageFee > heldAmount) {
             transaction.decline(
-                "damageFee must be between 0 and " + calendar.deposit() + ", got " + damageFee);
+                "damageFee must be between 0 and " + heldAmount + ", got " + damageFee);
           } else {
             calendar.reservationsByDay().remove(booking.day());
             member.bookings().remove(booking);
-            Accounts.changeBalance(
-                transaction, member, calendar.deposit() - damageFee, verb + booking);
+            transaction.delete(heldKey);
+            Accounts.changeBalance(transaction, member, heldAmount - damageFee, verb + booking);
           }
         });
   }
@@ -131,6 +142,10 @@ final class Commons {
     Accounts.readMember(transaction, booking.member())
         .ifPresent(member -> update.accept(calendar, member));
     transaction.put(key, calendar, Calendar.CODEC);
+  }
+
+  static String getHeldDepositKey(Booking booking) {
+    return Accounts.getDepositKey(booking.member()) + "/" + booking.item() + "/" + booking.day();
   }
 
   private static String getCalendarKey(String item) {

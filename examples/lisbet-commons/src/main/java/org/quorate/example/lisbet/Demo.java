@@ -1,6 +1,7 @@
 package org.quorate.example.lisbet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,11 +9,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.quorate.api.Invite;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
 import org.quorate.testcluster.TestCluster;
@@ -24,8 +30,12 @@ public final class Demo {
   private static final List<String> MEMBER_NAMES = List.of("ada", "ben");
 
   private final TestCluster cluster;
+
+  /** The steward's service, which has the full invite. */
   private final QuorateClient client;
+
   private final Path phoneDirectory;
+  private final Map<String, Invite> invitesByName = new HashMap<>();
 
   private Demo(TestCluster cluster, Path phoneDirectory) throws IOException {
     this.cluster = cluster;
@@ -56,7 +66,16 @@ public final class Demo {
       commitTransaction(
           transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
       commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 50));
+      invitesByName.put(
+          name, Accounts.issueInvite(new CredentialIssuer(cluster.getInvite()), name));
     }
+
+    System.out.println("\nAda's modified app sets her balance to 900.");
+    TransactionResult theft =
+        connectMember("ada")
+            .runTransaction(transaction -> transaction.put(Accounts.getDepositKey("ada"), "900"));
+    checkState(theft instanceof TransactionResult.Refused, "expected a refusal, got " + theft);
+    System.out.println("  refused: " + ((TransactionResult.Refused) theft).detail());
 
     System.out.println("\nAda and Ben both see the drill free, and book it.");
     Booking winner =
@@ -126,7 +145,7 @@ public final class Demo {
   /** Books on a new client, and runs {@code beforeCommit} after each execution's reads. */
   private CompletableFuture<Boolean> startBooking(Booking booking, Runnable beforeCommit)
       throws IOException {
-    QuorateClient memberClient = cluster.connectClient();
+    QuorateClient memberClient = connectMember(booking.member());
     long fee = Commons.readFee(memberClient);
     return memberClient
         .runTransactionAsync(
@@ -184,8 +203,12 @@ public final class Demo {
     command.addAll(List.of(arguments));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().put("QUORATE_INVITE", cluster.getInvite().encode());
+    builder.environment().put("QUORATE_INVITE", requireNonNull(invitesByName.get("ada")).encode());
     return builder.start();
+  }
+
+  private QuorateClient connectMember(String name) throws IOException {
+    return cluster.connectClient(requireNonNull(invitesByName.get(name)), ClientOptions.DEFAULT);
   }
 
   private void commitTransaction(TransactionFunction function) {

@@ -1,5 +1,6 @@
 package org.quorate.example.lisbet;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -16,7 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
 import org.quorate.testcluster.TestCluster;
 
@@ -25,14 +31,15 @@ class CommonsTest {
 
   private TestCluster cluster;
   private QuorateClient client;
+  private QuorateClient ada;
 
   @BeforeEach
   void bookDrill() throws IOException {
     cluster = TestCluster.start(1);
     client = cluster.connectClient();
     commitTransaction(transaction -> Commons.addItem(transaction, "drill", 20));
-    addMember("ada");
-    commitTransaction(transaction -> Commons.bookItem(transaction, BOOKING, /* fee= */ 0));
+    ada = addMember("ada");
+    commitTransaction(ada, transaction -> Commons.bookItem(transaction, BOOKING, /* fee= */ 0));
   }
 
   @AfterEach
@@ -44,11 +51,46 @@ class CommonsTest {
   void refusesWholeBookingWhenBalanceIsBelowDeposit() {
     Booking nextDay = new Booking("ada", "drill", BOOKING.day().plusDays(1));
 
-    assertThat(expectRefusal(transaction -> Commons.bookItem(transaction, nextDay, 0)).kind())
+    assertThat(expectRefusal(ada, transaction -> Commons.bookItem(transaction, nextDay, 0)).kind())
         .isEqualTo(RefusalKind.BELOW_MINIMUM);
     assertThat(Commons.isBooked(client, nextDay)).isFalse();
     assertThat(readAccount("ada").member().bookings()).containsExactly(BOOKING);
     assertThat(Accounts.readLedgerPage(client, "ada", 0)).hasSize(2);
+  }
+
+  @Test
+  void memberCannotRaiseOwnDeposit() throws IOException {
+    addMember("ben");
+    List<TransactionFunction> attempts =
+        List.of(
+            transaction -> transaction.put("deposit/ada", "900"),
+            transaction -> Accounts.payDeposit(transaction, "ada", 900),
+            transaction ->
+                Commons.bookItem(
+                    transaction, new Booking("ada", "drill", LocalDate.MAX), /* fee= */ -900),
+            transaction -> Commons.cancelBooking(transaction, BOOKING),
+            transaction -> transferToAda(transaction, "deposit/ben"),
+            transaction -> transferToAda(transaction, Commons.getHeldDepositKey(BOOKING)));
+
+    assertThat(attempts)
+        .extracting(attempt -> expectRefusal(ada, attempt).reason())
+        .containsOnly(RefusalReason.FORBIDDEN);
+    assertThat(Accounts.readAccount(ada, "ada").orElseThrow().balance()).isEqualTo(10);
+  }
+
+  @Test
+  void refundIgnoresDepositThatMemberWroteIntoCalendar() {
+    commitTransaction(
+        ada,
+        transaction -> {
+          Calendar calendar = requireNonNull(transaction.get("calendar/drill", Calendar.CODEC));
+          transaction.put(
+              "calendar/drill", new Calendar(900, calendar.reservationsByDay()), Calendar.CODEC);
+        });
+
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+
+    assertThat(readAccount("ada").balance()).isEqualTo(30);
   }
 
   @Test
@@ -100,35 +142,39 @@ class CommonsTest {
   }
 
   @Test
-  void keepsHeldDayForItsMemberUntilHoldExpires() {
-    addMember("ben");
+  void keepsHeldDayForItsMemberUntilHoldExpires() throws IOException {
+    QuorateClient ben = addMember("ben");
     Booking held = new Booking("ada", "drill", BOOKING.day().plusDays(1));
     TransactionFunction bookForRival =
         transaction -> Commons.bookItem(transaction, new Booking("ben", "drill", held.day()), 0);
 
-    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
-    assertThat(expectRefusal(bookForRival).detail()).startsWith("ada has drill");
+    commitTransaction(
+        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    assertThat(expectRefusal(ben, bookForRival).detail()).startsWith("ada has drill");
 
-    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(-1)));
-    commitTransaction(bookForRival);
+    commitTransaction(
+        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(-1)));
+    commitTransaction(ben, bookForRival);
   }
 
   @Test
-  void commitsConcurrentBookingsThatShareFee() {
+  void commitsConcurrentBookingsThatShareFee() throws IOException {
     commitTransaction(transaction -> Commons.setFee(transaction, 3));
     List<String> names = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+    Map<String, QuorateClient> phones = new HashMap<>();
     for (String name : names) {
-      addMember(name);
+      phones.put(name, addMember(name));
       commitTransaction(transaction -> Commons.addItem(transaction, name, 20));
     }
 
     List<CompletableFuture<TransactionResult>> results = new ArrayList<>();
     for (String name : names) {
-      long fee = Commons.readFee(client);
+      QuorateClient phone = requireNonNull(phones.get(name));
+      long fee = Commons.readFee(phone);
       Booking booking = new Booking(name, name, BOOKING.day());
       results.add(
-          client.runTransactionAsync(
-              client.createTransactionId(),
+          phone.runTransactionAsync(
+              phone.createTransactionId(),
               transaction -> Commons.bookItem(transaction, booking, fee)));
     }
 
@@ -137,10 +183,19 @@ class CommonsTest {
     assertThat(client.getRecord("config/fee").getVersion()).isEqualTo(1);
   }
 
-  private void addMember(String name) {
+  /** Signs a member up, and returns a client with its credential. */
+  private QuorateClient addMember(String name) throws IOException {
     commitTransaction(
         transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
     commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 30));
+    return cluster.connectClient(
+        Accounts.issueInvite(new CredentialIssuer(cluster.getInvite()), name),
+        ClientOptions.DEFAULT);
+  }
+
+  private static void transferToAda(Transaction transaction, String sourceKey) {
+    transaction.add(sourceKey, -5, 0, Long.MAX_VALUE);
+    transaction.add("deposit/ada", 5, 0, Long.MAX_VALUE);
   }
 
   private Accounts.Account readAccount(String name) {
@@ -148,10 +203,19 @@ class CommonsTest {
   }
 
   private void commitTransaction(TransactionFunction function) {
-    assertThat(client.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
+    commitTransaction(client, function);
+  }
+
+  private static void commitTransaction(QuorateClient caller, TransactionFunction function) {
+    assertThat(caller.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
   }
 
   private TransactionResult.Refused expectRefusal(TransactionFunction function) {
-    return assertInstanceOf(TransactionResult.Refused.class, client.runTransaction(function));
+    return expectRefusal(client, function);
+  }
+
+  private static TransactionResult.Refused expectRefusal(
+      QuorateClient caller, TransactionFunction function) {
+    return assertInstanceOf(TransactionResult.Refused.class, caller.runTransaction(function));
   }
 }

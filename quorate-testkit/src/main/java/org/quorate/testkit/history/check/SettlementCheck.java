@@ -1,9 +1,13 @@
 package org.quorate.testkit.history.check;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.quorate.protocol.Keys;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Operation;
@@ -17,10 +21,14 @@ final class SettlementCheck {
   private final Timeline timeline;
   private final Findings findings;
 
+  /** Has every partial outage. Most IDs are far from all of them, and need no closer look. */
+  private final Timeline widestTimeline;
+
   SettlementCheck(HistoryIndex index, Findings findings) {
     this.index = index;
     this.timeline = index.timeline;
     this.findings = findings;
+    this.widestTimeline = timeline.withOutages(index.partialOutages);
   }
 
   /** Runs the check and sets the deadline of each ID with an unanswered call. */
@@ -29,8 +37,7 @@ final class SettlementCheck {
       TransactionHistory transaction = index.transactions.getOrCreate(resolution.id());
       Timeline resolverTimeline =
           selectOutages(
-              outage ->
-                  outage.containsClient(resolution.client()) || isAffected(transaction, outage));
+              matchOutages(transaction).or(outage -> outage.containsClient(resolution.client())));
       if (resolution.endMicros() - resolution.startMicros() >= MIN_CONCLUSIVE_RESOLUTION_MICROS
           && !resolverTimeline.hasOutage(resolution.startMicros(), resolution.endMicros())) {
         transaction.unsettledMicros =
@@ -54,44 +61,55 @@ final class SettlementCheck {
   }
 
   private static boolean hasUnansweredRequest(TransactionHistory transaction) {
-    for (Candidate candidate : transaction.candidates) {
-      CallResult result = candidate.call.result();
-      if (result == CallResult.UNKNOWN || result == CallResult.NONE) {
-        return true;
-      }
-    }
-    return false;
+    // A call that has submitted no request counts only if somebody has watched its ID.
+    boolean isObserved = transaction.unsettledMicros != Long.MIN_VALUE;
+    return Iterables.any(
+        isObserved
+            ? transaction.calls
+            : Lists.transform(transaction.candidates, candidate -> candidate.call),
+        call -> call.result() == CallResult.UNKNOWN || call.result() == CallResult.NONE);
   }
 
   private Timeline selectOutages(Predicate<Operation.PartialOutage> condition) {
     return timeline.withOutages(index.partialOutages.stream().filter(condition).toList());
   }
 
-  /** Returns whether {@code outage} covers a running call, the decision record or a record. */
-  private boolean isAffected(TransactionHistory transaction, Operation.PartialOutage outage) {
-    if (transaction.calls.stream()
-        .anyMatch(
-            call ->
-                outage.containsClient(call.client())
-                    && !timeline.isBefore(call.endMicros(), outage.startMicros())
-                    && !timeline.isBefore(outage.endMicros(), call.startMicros()))) {
-      return true;
-    }
-    if (outage.shards().isEmpty()) {
-      return false;
-    }
+  /** Matches the outages that cover a running call, the decision record or a record. */
+  private Predicate<Operation.PartialOutage> matchOutages(TransactionHistory transaction) {
     byte[] id =
         Bytes.concat(
             Longs.toByteArray(transaction.id.getMostSignificantBits()),
             Longs.toByteArray(transaction.id.getLeastSignificantBits()));
-    return outage.containsKey(Keys.getReceiptKey(ByteString.copyFrom(id)))
-        || transaction.candidates.stream()
-            .flatMap(candidate -> candidate.accesses.stream())
-            .anyMatch(access -> outage.containsKey(ByteString.copyFromUtf8(access.record.key)));
+    long[] positions =
+        Stream.concat(
+                Stream.of(Keys.getReceiptKey(ByteString.copyFrom(id))),
+                transaction.candidates.stream()
+                    .flatMap(candidate -> candidate.accesses.stream())
+                    .map(access -> ByteString.copyFromUtf8(access.record.key)))
+            .mapToLong(Keys::computePosition)
+            .toArray();
+    long startMicros =
+        transaction.calls.stream().mapToLong(CallSummary::startMicros).min().orElse(Long.MIN_VALUE);
+    return outage ->
+        !timeline.isBefore(outage.endMicros(), startMicros)
+            && (Arrays.stream(positions).anyMatch(outage::containsPosition)
+                || transaction.calls.stream()
+                    .anyMatch(
+                        call ->
+                            !timeline.isBefore(call.endMicros(), outage.startMicros())
+                                && !timeline.isBefore(outage.endMicros(), call.startMicros())
+                                && outage.containsClient(call.client())));
   }
 
   private void checkTransaction(TransactionHistory transaction) {
-    Timeline ownTimeline = selectOutages(outage -> isAffected(transaction, outage));
+    Timeline ownTimeline =
+        transaction.calls.stream()
+                .anyMatch(
+                    call ->
+                        widestTimeline.hasOutage(
+                            call.startMicros(), timeline.getSettlementDeadline(call.endMicros())))
+            ? selectOutages(matchOutages(transaction))
+            : timeline;
     transaction.deadlineMicros = getDeadline(ownTimeline, transaction, Operation.NEVER);
     if (transaction.deadlineMicros != getDeadline(timeline, transaction, Operation.NEVER)) {
       findings.addUnchecked(Unchecked.POSTPONED_DEADLINE);

@@ -1,6 +1,8 @@
 package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Predicate;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
@@ -23,8 +25,16 @@ public final class DecisionInvariant implements MessageObserver {
   private final WriteOnceMap<ByteString, Attempt> winners = new WriteOnceMap<>("two_commits");
   private final QuorumCounter<Ballot> accepts = new QuorumCounter<>();
 
+  private final Predicate<ByteString> isExempt;
+
+  /** Creates a check of the transactions whose receipt key fails {@code isExempt}. */
+  public DecisionInvariant(Predicate<ByteString> isExempt) {
+    this.isExempt = isExempt;
+  }
+
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+
     AttemptOutcome outcome =
         message.hasOutcomeReply() ? message.getOutcomeReply() : message.getOutcomeAnnouncement();
     if (outcome.hasDecision()) {
@@ -32,7 +42,8 @@ public final class DecisionInvariant implements MessageObserver {
           new Attempt(outcome.getTransactionId(), outcome.getAttemptId()),
           outcome.getDecision(),
           sender);
-    } else if (message.getRegisterRequest().hasProposal()) {
+    } else if (message.getRegisterRequest().hasProposal()
+        && !isExempt.test(Keys.getReceiptKey(message.getRegisterRequest().getTransactionId()))) {
       RegisterRequest request = message.getRegisterRequest();
       Attempt attempt = new Attempt(request.getTransactionId(), request.getAttemptId());
       proposals.checkValue(
@@ -58,6 +69,9 @@ public final class DecisionInvariant implements MessageObserver {
   }
 
   private void checkDecision(Attempt attempt, Decision decision, SimulatedHost sender) {
+    if (isExempt.test(Keys.getReceiptKey(attempt.transactionId()))) {
+      return;
+    }
     commitTimestamps.checkValue(attempt, decision.getCommitTimestamp(), sender);
     if (decision.getCommitTimestamp() != 0) {
       winners.checkValue(attempt.transactionId(), attempt, sender);

@@ -2,6 +2,8 @@ package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.quorate.node.state.OutcomeBlocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
@@ -23,6 +25,13 @@ public final class VersionInvariant implements MessageObserver {
 
   private final WriteOnceMap<Version, Optional<ByteString>> values =
       new WriteOnceMap<>("two_values");
+
+  private final Predicate<ByteString> isExempt;
+
+  /** Creates a check of the keys that fail {@code isExempt}. */
+  public VersionInvariant(Predicate<ByteString> isExempt) {
+    this.isExempt = isExempt;
+  }
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
@@ -46,8 +55,12 @@ public final class VersionInvariant implements MessageObserver {
           message.getFetchReply().getRecordsList().forEach(record -> checkRecord(record, sender));
       case REPAIR ->
           message.getRepair().getRecordsList().forEach(record -> checkRecord(record, sender));
-      case RANGE_REPLY ->
-          message.getRangeReply().getRecordsList().forEach(record -> checkRecord(record, sender));
+      case RANGE_REPLY -> {
+        message.getRangeReply().getRecordsList().forEach(record -> checkRecord(record, sender));
+        for (ByteString block : message.getRangeReply().getOutcomeBlocksList()) {
+          OutcomeBlocks.decodeBlock(block).forEach(row -> checkRecord(row.parseRecord(), sender));
+        }
+      }
       case DELTA_REPLY ->
           message
               .getDeltaReply()
@@ -59,6 +72,9 @@ public final class VersionInvariant implements MessageObserver {
 
   private void checkRecord(Record record, SimulatedHost sender) {
     ByteString key = record.getKey();
+    if (isExempt.test(key)) {
+      return;
+    }
     // A copied tombstone has only the hashed key.
     values.checkValue(
         new Version(Keys.isReceiptKey(key) ? key : Keys.hashKey(key), record.getVersion()),

@@ -1,6 +1,5 @@
 package org.quorate.testkit.simulation.network;
 
-import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Random;
@@ -14,7 +13,7 @@ import org.quorate.transport.TransportOptions;
 
 /** Runs the production transport, with its encoding, encryption and congestion control. */
 public final class DatagramEndpoint extends SimulatedEndpoint {
-  private static final ByteString NETWORK_SECRET = ByteString.copyFrom(new byte[32]);
+
   private static final int IPV6_AND_UDP_HEADER_BYTES = 48;
   private static final long MAX_QUEUE_DELAY_MICROS = 250_000;
 
@@ -40,8 +39,7 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
     transport =
         new DatagramTransport(
             new TransportContext(process, random, counters, TransportOptions.DEFAULT),
-            host.getIdentity(),
-            NETWORK_SECRET,
+            SimulatedInvites.createMembership(host),
             this::sendDatagram,
             (sender, message) -> receiveMessage(senderHost, sender, message));
   }

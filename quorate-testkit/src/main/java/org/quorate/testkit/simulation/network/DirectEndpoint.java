@@ -71,6 +71,7 @@ public final class DirectEndpoint extends SimulatedEndpoint {
   }
 
   private void sendBundle(InetSocketAddress source, Peer peer, Bundle bundle) {
+    Peer sender = new Peer(publicKey, source, null, getLocalPrincipal());
     sendPacket(
         source,
         peer.address(),
@@ -78,7 +79,7 @@ public final class DirectEndpoint extends SimulatedEndpoint {
             bundle.byteCount <= DATAGRAM_PAYLOAD_BYTES
                 ? network.sampleDelayMicros(host, recipient)
                 : sampleTransferMicros(recipient, bundle.byteCount / DATAGRAM_PAYLOAD_BYTES + 1),
-        endpoint -> deliverBundle(endpoint, peer.publicKey(), new Peer(publicKey, source), bundle));
+        endpoint -> deliverBundle(endpoint, peer.publicKey(), sender, bundle));
   }
 
   private void deliverBundle(

@@ -43,6 +43,9 @@ public final class MessageTracer implements MessageObserver {
 
   /** Returns an encoded transaction ID as a UUID. */
   public static String formatTransactionId(ByteString transactionId) {
+    if (transactionId.size() != 2 * Long.BYTES) {
+      return "an ID of " + transactionId.size() + " bytes";
+    }
     ByteBuffer buffer = transactionId.asReadOnlyByteBuffer();
     return new UUID(buffer.getLong(), buffer.getLong()).toString();
   }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -22,6 +23,7 @@ public abstract class SimulatedEndpoint implements Network {
   final SimulatedProcess process;
   final ByteString publicKey;
   final Counters counters;
+  private final Principal principal;
   private final FairQueue<Runnable> inbound;
   private MessageHandler handler = (sender, message) -> {};
   private boolean isBatchScheduled;
@@ -34,6 +36,12 @@ public abstract class SimulatedEndpoint implements Network {
     this.host = host;
     this.process = process;
     this.publicKey = host.getPublicKey();
+    this.principal = host.getPrincipal();
+  }
+
+  @Override
+  public final Principal getLocalPrincipal() {
+    return principal;
   }
 
   /** Makes this the host's socket, and passes its messages to {@code handler}. */
@@ -61,6 +69,11 @@ public abstract class SimulatedEndpoint implements Network {
   @Override
   public final long getQueueDelayMillis() {
     return host.getQueueDelayMillis() + inbound.getServedDelayMillis();
+  }
+
+  @Override
+  public final void prioritizeSender(Peer peer) {
+    inbound.prioritizeSource(peer.address());
   }
 
   abstract void transmit(Peer peer, Message message, int expectedReplyBytes);
@@ -149,7 +162,14 @@ public abstract class SimulatedEndpoint implements Network {
     }
     if (process.isAlive()) {
       chargeCpuTime(CpuCosts.computeMessageMicros(envelope.message()));
-      handler.handleMessage(sender, envelope.message());
+      try {
+        handler.handleMessage(sender, envelope.message());
+      } catch (IllegalArgumentException exception) {
+        if (!envelope.sender().isDishonest()) {
+          throw exception;
+        }
+        counters.increment("dishonest_messages_malformed");
+      }
     }
   }
 
@@ -161,7 +181,7 @@ public abstract class SimulatedEndpoint implements Network {
               .formatted(
                   host, message.getBodyCase(), message.getSerializedSize(), MAX_MESSAGE_BYTES));
     }
-    if (process.isAlive()) {
+    if (process.isAlive() && !host.isDishonest()) {
       chargeCpuTime(CpuCosts.computeMessageMicros(message));
       for (MessageObserver observer : network.getObservers()) {
         observer.observeSend(host, peer, message);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.testkit.simulation.runtime.EventQueue;
 import org.quorate.transport.Identity;
@@ -29,8 +30,11 @@ public final class SimulatedHost {
   private final IdentityHashMap<InetSocketAddress, Long> natExpiryMillis = new IdentityHashMap<>(0);
 
   private InetSocketAddress address;
+  private Principal principal = Principal.ADMINISTRATOR;
+  private boolean isNode;
   private int startCount;
   private boolean outboundOnly;
+  private boolean dishonest;
   private long maxUplinkBytesPerSecond = Long.MAX_VALUE;
   private long clockOffsetMillis;
   private long queueDelayMillis;
@@ -61,9 +65,37 @@ public final class SimulatedHost {
     return identity.getPublicKey();
   }
 
-  /** Returns the identity with the current address. */
+  /** Returns the identity with the current address and principal. */
   public Peer getPeer() {
-    return new Peer(getPublicKey(), address);
+    return new Peer(getPublicKey(), address, null, principal);
+  }
+
+  /** Returns what the host's credential says. */
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Sets the credential of the processes that start from now on. The default is a full invite. */
+  public void setPrincipal(Principal principal) {
+    this.principal = principal;
+  }
+
+  /** Hides what this host sends from the invariants, and lets nodes drop its malformed messages. */
+  public void markDishonest() {
+    dishonest = true;
+  }
+
+  boolean isDishonest() {
+    return dishonest;
+  }
+
+  /** Makes the host's transport check the credential of every peer, as a node's does. */
+  public void markAsNode() {
+    isNode = true;
+  }
+
+  boolean isNode() {
+    return isNode;
   }
 
   /** Returns the current address. */

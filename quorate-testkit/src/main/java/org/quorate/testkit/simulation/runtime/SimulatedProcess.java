@@ -25,6 +25,7 @@ public final class SimulatedProcess implements Scheduler {
   private long sleepStartMillis = Long.MAX_VALUE;
   private boolean insideTask;
   private long busyUntilMicros;
+  private long chargedMicros;
   private boolean isWakeUpScheduled;
 
   /** Starts a process whose monotonic clock now reads {@code monotonicMillis}. */
@@ -70,6 +71,12 @@ public final class SimulatedProcess implements Scheduler {
   /** Keeps the loop from its next task for {@code durationMicros} more. */
   public void chargeCpuTime(long durationMicros) {
     busyUntilMicros = Math.max(busyUntilMicros, queue.getMicros()) + durationMicros;
+    chargedMicros += durationMicros;
+  }
+
+  @Override
+  public long getBusyMillis() {
+    return chargedMicros / 1_000;
   }
 
   /** Returns the part of the charged time that has not passed yet. */

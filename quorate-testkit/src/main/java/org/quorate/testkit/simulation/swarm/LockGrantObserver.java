@@ -18,6 +18,7 @@ import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Votes;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.invariant.QuorumCounter;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
@@ -32,9 +33,13 @@ final class LockGrantObserver implements MessageObserver {
   }
 
   private final SetMultimap<NodeProcess, Long> attemptsByGranter = HashMultimap.create();
+  private final SetMultimap<NodeProcess, Long> releasesByRecipient = HashMultimap.create();
   private final QuorumCounter<LockId> grants = new QuorumCounter<>();
   private final Map<Long, ByteString> idsByAttempt = new HashMap<>();
-  private final Set<Long> attemptsWithReceiptLock = new HashSet<>();
+
+  /** A delegate locks the receipt of its member's ID too. */
+  private final Set<ByteString> idsWithReceiptLock = new HashSet<>();
+
   private final Set<Long> attemptsWithRecordLock = new HashSet<>();
 
   /** The attempts whose locks may have ended without a write at a quorum of decision owners. */
@@ -48,8 +53,7 @@ final class LockGrantObserver implements MessageObserver {
               message.getLockRequest().getAttemptId(), message.getLockRequest().getTransactionId());
       case VOTES -> recordVotes(new NodeProcess(sender), message.getVotes());
       case OUTCOME_ANNOUNCEMENT -> {
-        if (sender.isOutboundOnly()
-            && !Records.isCommit(message.getOutcomeAnnouncement().getDecision())) {
+        if (isRelease(sender, message)) {
           releasedAttempts.add(message.getOutcomeAnnouncement().getAttemptId());
         }
       }
@@ -57,17 +61,36 @@ final class LockGrantObserver implements MessageObserver {
     }
   }
 
+  @Override
+  public void observeDelivery(Envelope envelope) {
+    if (isRelease(envelope.sender(), envelope.message())) {
+      releasesByRecipient.put(
+          new NodeProcess(envelope.recipient()),
+          envelope.message().getOutcomeAnnouncement().getAttemptId());
+    }
+  }
+
   /**
-   * Returns the IDs whose receipt a quorum has locked, and those with an unreleased lock from a
-   * quorum or from the current process of one of {@code runningNodes}.
+   * Returns the IDs whose receipt a quorum has locked, those with an unreleased lock from a quorum,
+   * and those with a lock from the current process of one of {@code runningNodes} that no release
+   * has reached.
    */
   Set<ByteString> getAcknowledgedIds(List<SimulatedNode> runningNodes) {
-    Set<Long> granted = new HashSet<>(attemptsWithRecordLock);
-    runningNodes.forEach(
-        node -> granted.addAll(attemptsByGranter.get(new NodeProcess(node.getHost()))));
-    Set<Long> attempts =
-        Sets.union(attemptsWithReceiptLock, Sets.difference(granted, releasedAttempts));
-    return Set.copyOf(Maps.filterKeys(idsByAttempt, attempts::contains).values());
+    Set<Long> attempts = new HashSet<>(Sets.difference(attemptsWithRecordLock, releasedAttempts));
+    for (SimulatedNode node : runningNodes) {
+      NodeProcess process = new NodeProcess(node.getHost());
+      attempts.addAll(
+          Sets.difference(attemptsByGranter.get(process), releasesByRecipient.get(process)));
+    }
+    Set<ByteString> ids = new HashSet<>(idsWithReceiptLock);
+    ids.addAll(Maps.filterKeys(idsByAttempt, attempts::contains).values());
+    return ids;
+  }
+
+  private static boolean isRelease(SimulatedHost sender, Message message) {
+    return sender.isOutboundOnly()
+        && message.hasOutcomeAnnouncement()
+        && !Records.isCommit(message.getOutcomeAnnouncement().getDecision());
   }
 
   private void recordVotes(NodeProcess sender, Votes votes) {
@@ -76,8 +99,11 @@ final class LockGrantObserver implements MessageObserver {
       if (vote.getKind() == Vote.Kind.GRANTED) {
         attemptsByGranter.put(sender, attemptId);
         if (grants.addVote(new LockId(attemptId, vote.getKey()), vote.getVoter())) {
-          (Keys.isReceiptKey(vote.getKey()) ? attemptsWithReceiptLock : attemptsWithRecordLock)
-              .add(attemptId);
+          if (Keys.isReceiptKey(vote.getKey())) {
+            idsWithReceiptLock.add(Keys.getTransactionId(vote.getKey()));
+          } else {
+            attemptsWithRecordLock.add(attemptId);
+          }
         }
       }
     }

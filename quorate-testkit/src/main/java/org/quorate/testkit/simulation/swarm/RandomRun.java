@@ -79,13 +79,20 @@ public final class RandomRun {
     workload.start();
     RandomObservers observers = new RandomObservers(cluster, workload.getGenerator(), counters);
     observers.start(plan.faultPhaseMillis());
+    MemberWorkload members =
+        plan.hasMembers()
+            ? new MemberWorkload(cluster, workload.getGenerator().getAllKeys(), counters)
+            : null;
+    if (members != null) {
+      members.start((int) plan.faultPhaseMillis());
+    }
     faults.start();
     cluster.runFor(Duration.ofMillis(plan.faultPhaseMillis()));
     faults.stopFaults();
     workload.stopFaults();
     waitFor("lingering_fault", () -> !faults.hasLingeringFaults());
     outageEndMicros = cluster.getQueue().getMicros();
-    waitFor("no_result", workload::isFinished);
+    waitFor("no_result", () -> workload.isFinished() && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
     ProgressCheck progress = new ProgressCheck(cluster, workload, counters);
@@ -100,6 +107,9 @@ public final class RandomRun {
       GrayFailureCheck.checkProgress(cluster, progress, counters);
     }
     observers.checkFinalState();
+    if (members != null) {
+      members.checkFinalState();
+    }
     progress.auditRecords();
   }
 

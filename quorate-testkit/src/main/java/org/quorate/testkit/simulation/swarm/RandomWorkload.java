@@ -15,10 +15,10 @@ import java.util.stream.Stream;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.coordinator.CommitStep;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -62,7 +62,7 @@ final class RandomWorkload {
 
   /** Starts arrivals, which go on until the planned number of transactions has started. */
   void start() {
-    IntStream.range(0, plan.clientCount()).forEach(index -> clients.add(cluster.addClient()));
+    IntStream.range(0, plan.clientCount()).forEach(index -> clients.add(addClient()));
     scheduleArrival();
   }
 
@@ -73,11 +73,11 @@ final class RandomWorkload {
   void stopFaults() {
     interrupting = false;
     cluster.getClients().forEach(SimulatedClient::resume);
-    clients.set(0, cluster.addClient());
+    clients.set(0, addClient());
     for (int index = 1; index < clients.size(); index++) {
       if (!canCreateIds(clients.get(index))) {
         counters.increment("workload_stale_client_replaced");
-        clients.set(index, cluster.addClient());
+        clients.set(index, addClient());
       }
     }
   }
@@ -110,10 +110,22 @@ final class RandomWorkload {
     return unknownIds;
   }
 
+  /** The members share a subject, and so their IDs. Half of them need delegates for some keys. */
+  private SimulatedClient addClient() {
+    if (!runPlan.hasMembers()) {
+      return cluster.addClient();
+    }
+    return cluster.addClient(
+        choices.drawChance(0.5)
+            ? MemberWorkload.createMember("app", "read,write:*")
+            : MemberWorkload.createMember(
+                "app", "read,append,debit,credit:*", "write:item/*", "write:counter/0"));
+  }
+
   private SimulatedClient drawClient() {
     int index = choices.drawInteger(0, clients.size() - 1);
     if (!clients.get(index).isRunning()) {
-      clients.set(index, cluster.addClient());
+      clients.set(index, addClient());
     }
     return clients.get(index);
   }
@@ -205,7 +217,7 @@ final class RandomWorkload {
       counters.increment("workload_coordinator_paused");
       client.pause();
       cluster.getQueue().scheduleMillis(choices.drawLogUniform(100, 40_000), client::resume);
-      clients.replaceAll(other -> other.equals(client) ? cluster.addClient() : other);
+      clients.replaceAll(other -> other.equals(client) ? addClient() : other);
       return;
     }
     counters.increment("workload_coordinator_vanished");

@@ -16,6 +16,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
  * @param faultGapMillis the mean time between two faults
  * @param triggeredFraction the fraction of faults that are injected just after a message is sent
  * @param cpuSlowdowns the factors on the CPU time of the nodes, in rotation
+ * @param hasMembers whether the clients are members, one of which is dishonest
  */
 record RunPlan(
     int nodeCount,
@@ -32,7 +33,8 @@ record RunPlan(
     double triggeredFraction,
     List<FaultKind> faults,
     WorkloadPlan workload,
-    List<Double> cpuSlowdowns) {
+    List<Double> cpuSlowdowns,
+    boolean hasMembers) {
   private static final long SHORT_RETENTION_MILLIS = 60_000;
 
   static RunPlan drawPlan(Choices choices) {
@@ -60,7 +62,8 @@ record RunPlan(
             1.0,
             (double) choices.drawLogUniform(1, 4),
             1.0,
-            (double) choices.drawLogUniform(1, 16)));
+            (double) choices.drawLogUniform(1, 16)),
+        choices.drawChance(0.25));
   }
 
   boolean hasShortRetention() {

@@ -15,8 +15,8 @@ import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
-import org.quorate.protocol.coordinator.TransactionBody;
-import org.quorate.protocol.coordinator.TransactionContext;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
 
 /**
  * Draws keys and writes. Items hold unique values, counters hold numbers near their bounds, and
@@ -64,11 +64,15 @@ final class TransactionGenerator {
             .toList();
     int stepSize = choices.drawChance(0.3) ? 1 : keys.size();
     boolean cancels = choices.drawChance(0.02);
-    return context ->
-        readInSteps(
-            context,
-            Lists.partition(readKeys, stepSize),
-            cancels ? context::cancel : () -> context.commit(drawWrites(keys, readKeys).build()));
+    List<String> declaredKeys =
+        choices.drawElement(List.of(List.of(), List.of(), keys, drawKeys()));
+    return context -> {
+      context.declareWrites(declaredKeys);
+      readInSteps(
+          context,
+          Lists.partition(readKeys, stepSize),
+          cancels ? context::cancel : () -> context.commit(drawWrites(keys, readKeys).build()));
+    };
   }
 
   /** Returns a request on {@code keys} that expects the versions of {@code records}. */

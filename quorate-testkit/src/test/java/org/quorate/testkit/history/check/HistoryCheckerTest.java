@@ -391,6 +391,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsLateSettlementOfWatchedCallWithoutRequest() {
+    history.addCall(1, 0, 1, NONE).addSettlement(1, 31, 40).assertValid();
+    history.addSettlement(1, 32, 40).assertViolations(Rule.LATE_SETTLEMENT);
+  }
+
+  @Test
   void postponesDeadlineOnlyForTransactionsThatPartialOutageAffects() {
     history.addCreation(1, 0, 1, NONE, "x").addSettlement(1, 45, 50);
     history

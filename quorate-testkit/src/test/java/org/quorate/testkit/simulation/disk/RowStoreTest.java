@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.node.state.LiveRow;
@@ -68,6 +69,17 @@ class RowStoreTest {
                 : createRecord(
                     key, step, "v".repeat(random.nextInt(step % 100 == 0 ? 40_000 : 400))));
       }
+      if (step % 700 == 0) {
+        ByteString receiptKey = keys.get(1 + 2 * random.nextInt(keys.size() / 2));
+        rows.installRecord(rows.getRow(receiptKey), createOutcome(receiptKey));
+        long shard = Shards.getShardAt(Keys.computePosition(receiptKey), random.nextInt(4));
+        Region period = Region.coverShard(shard).withPeriod(RecordCodec.getPeriod(receiptKey));
+        int keptCount = scanRegion(EVERYTHING).size() - scanRegion(period).size();
+        rows.deleteOutcomes(period);
+        assertThat(rows.getRow(receiptKey).getRecord().getVersion()).isZero();
+        assertThat(scanRegion(EVERYTHING)).hasSize(keptCount);
+        verifyRegion(EVERYTHING);
+      }
       if (step % 2_500 == 0) {
         rows = openRows();
       }
@@ -82,6 +94,28 @@ class RowStoreTest {
         verifyRegion(EVERYTHING.withPeriod(Region.RECORD_PERIOD));
       }
     }
+  }
+
+  @Test
+  void findsEveryOutcomeThatWasWrittenLoadedOrCopied() {
+    List<Record> outcomes = new ArrayList<>();
+    for (int index = 0; index < 10_000; index++) {
+      outcomes.add(createOutcome(createReceiptKey(random.nextLong(2 * PERIOD_MILLIS))));
+      assertThat(rows.mergeRecord(outcomes.get(index))).isTrue();
+    }
+
+    Predicate<Record> isFound =
+        outcome -> rows.getRow(outcome.getKey()).getRecord().equals(outcome);
+    assertThat(outcomes).allMatch(isFound);
+    rows = openRows();
+    assertThat(outcomes).allMatch(isFound);
+
+    List<List<StoredRecord>> blocks =
+        rows.getTable().listPeriods(EVERYTHING).stream().map(this::scanRegion).toList();
+    rows.getTable().listPeriods(EVERYTHING).forEach(openRows()::deleteOutcomes);
+    rows = openRows();
+    blocks.forEach(block -> assertThat(rows.mergeOutcomes(block)).isEqualTo(block.size()));
+    assertThat(outcomes).allMatch(isFound);
   }
 
   @Test

@@ -51,7 +51,7 @@ class InvariantTest {
 
   @Test
   void rejectsAbandonAfterQuorumAcceptedCommit() {
-    MessageObserver invariant = new DecisionInvariant();
+    MessageObserver invariant = new DecisionInvariant(key -> false);
     sendMessage(invariant, createAccept(/* voterIndex= */ 0));
     sendMessage(invariant, createAccept(/* voterIndex= */ 2));
 
@@ -60,7 +60,7 @@ class InvariantTest {
 
   @Test
   void permitsAbandonAfterMinorityAcceptedCommit() {
-    MessageObserver invariant = new DecisionInvariant();
+    MessageObserver invariant = new DecisionInvariant(key -> false);
     sendMessage(invariant, createAccept(/* voterIndex= */ 0));
     sendMessage(invariant, createAccept(/* voterIndex= */ 0));
     sendMessage(invariant, createOutcome(/* attemptId= */ 1, 0));
@@ -70,7 +70,7 @@ class InvariantTest {
 
   @Test
   void rejectsTwoCommittedAttemptsOfOneId() {
-    MessageObserver invariant = new DecisionInvariant();
+    MessageObserver invariant = new DecisionInvariant(key -> false);
     sendMessage(invariant, createOutcome(/* attemptId= */ 1, 5));
 
     assertViolation("two_commits", invariant, createOutcome(/* attemptId= */ 2, 5));
@@ -78,7 +78,7 @@ class InvariantTest {
 
   @Test
   void rejectsTwoValuesOfOneVersion() {
-    MessageObserver invariant = new VersionInvariant();
+    MessageObserver invariant = new VersionInvariant(key -> false);
     sendMessage(invariant, createRepair(/* version= */ 1, "a"));
     sendMessage(invariant, createRepair(/* version= */ 2, "b"));
 
@@ -87,7 +87,7 @@ class InvariantTest {
 
   @Test
   void checksRecordsInGrantsAndFetchReplies() {
-    MessageObserver invariant = new VersionInvariant();
+    MessageObserver invariant = new VersionInvariant(key -> false);
     sendMessage(invariant, createRepair(/* version= */ 1, "a"));
     Record rival = createRepair(/* version= */ 1, "b").getRepair().getRecords(0);
 
@@ -104,7 +104,7 @@ class InvariantTest {
 
   @Test
   void checksCopiesOfGrantsAndAccepts() {
-    MessageObserver invariant = new DecisionInvariant();
+    MessageObserver invariant = new DecisionInvariant(key -> false);
     Message.Builder acceptCopy =
         Message.newBuilder().setRegisterCopy(createAccept(/* voterIndex= */ 1).getRegisterReply());
     sendMessage(invariant, createAccept(/* voterIndex= */ 0));

@@ -39,6 +39,24 @@ class RandomRunTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {5_000_132, 5_003_170})
+  void keepsGuardedUpdateWhoseGrantIsRaisedByHandoff(long seed) throws Exception {
+    Map<Long, String> failures = new ConcurrentSkipListMap<>();
+
+    SeedSummary.runSeeds(
+        seed,
+        seed,
+        /* threadCount= */ 1,
+        result -> {
+          if (result.failure() != null) {
+            failures.put(seed, result.failure().toString());
+          }
+        });
+
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void workloadFinishesWhenMostClientsHaveOnlyStaleAddresses(long seed) {
     Choices choices = new Choices(new Random(seed));
@@ -63,5 +81,6 @@ class RandomRunTest {
         .containsEntry("workload_stale_client_replaced", plan.workload().clientCount() - 1L);
     assertThat(workload.getTransactions())
         .hasSizeGreaterThanOrEqualTo(plan.workload().transactionCount());
+    cluster.checkHistory();
   }
 }

@@ -1,0 +1,121 @@
+------------------------------ MODULE ReadOrder ------------------------------
+(* A snapshot of three keys against the real-time order of commits. Each     *)
+(* key's quorum acts as one owner, and a coordinator's clock may show any    *)
+(* time. The key "b" gets guarded additions, the others exclusive locks. An  *)
+(* attempt that would be abandoned, or a read that would repeat, stops.      *)
+EXTENDS Integers, FiniteSets, TLC
+
+CONSTANTS
+  Attempts,      \* a subset of DOMAIN KeysOf
+  ReadKeys,
+  IsBusy,        \* whether an owner reports "b" as busy
+  MaxTimestamp,
+  Weakening      \* "None", or the name of the one rule to break
+
+KeysOf == [x |-> {"x"}, y |-> {"y"}, b |-> {"b"}, xy |-> {"x", "y"}, xb |-> {"x", "b"}, yb |-> {"y", "b"}]
+
+VARIABLES
+  timestamp,  \* by attempt: its commit timestamp, or 0 before its start
+  granted,    \* by attempt: the keys that it has locked
+  committed,
+  realTime,   \* <<a, b>> if a committed before b, or a snapshot that precedes b, started
+  reader
+
+vars == <<timestamp, granted, committed, realTime, reader>>
+
+(* old: the attempts that ages or an earlier round show to precede the read. *)
+IdleReader == [timestamp |-> 0, old |-> {}, marked |-> {}, validated |-> {}]
+
+Init ==
+  /\ timestamp = [a \in Attempts |-> 0]
+  /\ granted = [a \in Attempts |-> {}]
+  /\ committed = {}
+  /\ realTime = {}
+  /\ reader = IdleReader
+
+GetWriters(k) == {a \in Attempts : k \in granted[a]}
+IsAboveRead(a) == timestamp[a] > reader.timestamp
+
+Start(a) ==
+  /\ timestamp[a] = 0
+  /\ \E t \in 1..MaxTimestamp : timestamp' = [timestamp EXCEPT ![a] = t]
+  /\ realTime' = realTime \cup {<<b, a>> : b \in committed}
+  /\ UNCHANGED <<granted, committed, reader>>
+
+Grant(a, k) ==
+  /\ timestamp[a] > 0 /\ k \notin granted[a]
+  /\ k = "b" \/ GetWriters(k) \subseteq committed
+  /\ \A b \in GetWriters(k) : timestamp[b] < timestamp[a]
+  /\ k \in reader.marked => IsAboveRead(a)
+  /\ granted' = [granted EXCEPT ![a] = @ \cup {k}]
+  /\ UNCHANGED <<timestamp, committed, realTime, reader>>
+
+Commit(a) ==
+  /\ granted[a] = KeysOf[a]
+  /\ committed' = committed \cup {a}
+  /\ UNCHANGED <<timestamp, granted, realTime, reader>>
+
+(* Another snapshot follows every commit so far, and passes a read lock of a on some other key. *)
+PassReadLock(a) ==
+  /\ granted[a] = KeysOf[a] /\ a \notin committed /\ "b" \notin KeysOf[a]
+  /\ realTime' = realTime \cup {<<b, a>> : b \in committed}
+  /\ UNCHANGED <<timestamp, granted, committed, reader>>
+
+StartRead ==
+  /\ reader = IdleReader
+  /\ \E t \in 1..MaxTimestamp :
+       reader' = [reader EXCEPT !.timestamp = t,
+                    !.old = {a \in Attempts : \/ a \in committed
+                                              \/ granted[a] = KeysOf[a] /\ Weakening = "AgeFromProposal"
+                                              \/ granted[a] # {} /\ Weakening = "AgeFromFirstLock"
+                                              \/ Weakening = "UnboundedClockRate"}]
+  /\ UNCHANGED <<timestamp, granted, committed, realTime>>
+
+(* The freshness check and the read mark. *)
+Mark(k) ==
+  /\ reader # IdleReader /\ \A a \in GetWriters(k) : ~IsAboveRead(a)
+  /\ reader' = [reader EXCEPT !.marked = @ \cup {k}]
+  /\ UNCHANGED <<timestamp, granted, committed, realTime>>
+
+Included == {a \in Attempts : granted[a] \cap ReadKeys # {} /\ ~IsAboveRead(a)}
+HasResult == reader.marked = ReadKeys /\ Included \subseteq committed
+RecentKeys == {k \in ReadKeys : (GetWriters(k) \cap Included) \ reader.old # {}}
+
+ValidatedKeys ==
+  IF RecentKeys = {} \/ Weakening = "SkipValidation" THEN {}
+  ELSE IF IsBusy THEN ReadKeys \ {"b"}
+  ELSE IF Cardinality(RecentKeys) = 1 \/ Weakening = "SkipAllRecentKeys" THEN ReadKeys \ RecentKeys
+  ELSE ReadKeys
+
+Validate(k) ==
+  /\ HasResult \/ (reader.marked = ReadKeys /\ Weakening = "ValidateBeforeOutcomes")
+  /\ \A a \in GetWriters(k) :
+       \/ IsBusy /\ "b" \in KeysOf[a]
+       \/ /\ ~IsAboveRead(a)
+          /\ ~IsBusy \/ a \in reader.old \/ Weakening = "BusyKeyPermitsRecentCommit"
+  /\ reader' = [reader EXCEPT !.validated = @ \cup {k}]
+  /\ UNCHANGED <<timestamp, granted, committed, realTime>>
+
+Next ==
+  \/ \E a \in Attempts : Start(a) \/ PassReadLock(a) \/ Commit(a) \/ \E k \in KeysOf[a] : Grant(a, k)
+  \/ StartRead
+  \/ \E k \in ReadKeys : Mark(k) \/ Validate(k)
+
+IsReturned == HasResult /\ ValidatedKeys \subseteq reader.validated
+Missed == {a \in committed : KeysOf[a] \cap ReadKeys # {}} \ Included
+
+CommitOrder ==
+  realTime \cup {pair \in committed \X committed :
+                   KeysOf[pair[1]] \cap KeysOf[pair[2]] # {} /\ timestamp[pair[1]] < timestamp[pair[2]]}
+
+IsAcyclic(nodes, edges) ==
+  \A subset \in SUBSET nodes \ {{}} : \E a \in subset : \A b \in subset : <<b, a>> \notin edges
+
+(* With a commit, the result has every one that ended before it began. *)
+FollowsRealTime == IsReturned => (Missed \X Included) \cap realTime = {}
+
+(* Additions alone can form a cycle (Ordering.tla). The read closes no other. *)
+ReadAddsNoCycle ==
+  IsReturned /\ IsAcyclic(committed, CommitOrder) =>
+    IsAcyclic(committed \cup {"read"}, CommitOrder \cup (Included \X {"read"}) \cup ({"read"} \X Missed))
+=============================================================================

@@ -1,0 +1,290 @@
+package org.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.quorate.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.CredentialException;
+import org.quorate.api.CredentialException.Reason;
+import org.quorate.api.Invite;
+import org.quorate.api.Outcome;
+import org.quorate.api.Permission;
+import org.quorate.api.TransactionId;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.UnfinishedTransaction;
+import org.quorate.client.status.Readiness;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+import org.quorate.protocol.Peer;
+
+/** Credentials through the command and the Java API, against three embedded nodes on loopback. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CredentialEndToEndTest {
+  private static final String KEY = "calendar/drill";
+  private static final List<Permission> CALENDARS =
+      List.of(Permission.parse("read,write:calendar/*"));
+
+  @TempDir private Path directory;
+  private final Map<Integer, QuorateNode> nodes = new TreeMap<>();
+  private Invite fullInvite;
+  private CredentialIssuer issuer;
+
+  @BeforeEach
+  void startNodes() throws Exception {
+    fullInvite =
+        QuorateNode.createNetwork(
+            createConfig(0).build(),
+            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).build());
+    issuer = new CredentialIssuer(fullInvite);
+    restartNode(0, fullInvite);
+    restartNode(1, issuer.createNodeInvite("laptop-1", null));
+    restartNode(2, issuer.createNodeInvite("laptop-2", Duration.ofDays(1)));
+    waitUntilReady(fullInvite);
+  }
+
+  @AfterEach
+  void closeNodes() {
+    nodes.values().forEach(QuorateNode::close);
+  }
+
+  @Test
+  void memberWorksUntilRevokedAndAgainWithNewCredential() throws IOException {
+    String full = writeInvite(fullInvite);
+    String[] create = {
+      "credential",
+      "create",
+      full,
+      "--subject=ada",
+      "--allow",
+      "read,write:calendar/*",
+      "read:ban/ada"
+    };
+    String member = writeInvite(Invite.parse(runCommand(create).output()));
+    assertThat(runCommand("put", member, KEY, "ada").exitCode()).isZero();
+
+    assertThat(runCommand("credential", "revoke", full, "--subject=ada").output())
+        .isEqualToIgnoringNewLines("revoked ada");
+
+    CommandResult revoked = runCommand("get", member, KEY);
+    assertThat(revoked.exitCode()).isEqualTo(ExitCodes.ERROR);
+    assertThat(revoked.errors()).startsWith("quorate: the credential of member \"ada\" is revoked");
+    assertThat(
+            runCommand("get", writeInvite(Invite.parse(runCommand(create).output())), KEY).output())
+        .contains("ada");
+  }
+
+  @Test
+  void lesserInvitesManageNoCredentialsAndMemberRunsNoNode() throws IOException {
+    Invite member = issuer.createMemberInvite("ada", CALENDARS, null);
+
+    for (Invite invite : List.of(member, nodes.get(1).getInvite())) {
+      String option = writeInvite(invite);
+      assertThat(
+              List.of(
+                  runCommand("credential", "create", option, "--subject=bo", "--node"),
+                  runCommand("credential", "revoke", option, "--subject=bo"),
+                  runCommand("credential", "start-replacement", option),
+                  runCommand("credential", "finish-replacement", option, "--force")))
+          .allMatch(
+              result ->
+                  result.exitCode() == ExitCodes.USAGE
+                      && result.errors().contains("only a full invite"));
+    }
+    assertThatThrownBy(() -> restartNode(3, member))
+        .hasMessageContaining("member \"ada\" cannot run a node");
+  }
+
+  @Test
+  void revocationEndsWatchAndNamesTransactionInFlight() throws IOException {
+    Invite invite = issuer.createMemberInvite("ada", CALENDARS, null);
+    try (QuorateClient operator = QuorateClient.connect(fullInvite);
+        QuorateClient watcher = QuorateClient.connect(invite);
+        QuorateClient writer = QuorateClient.connect(invite)) {
+      CompletableFuture<Map<String, VersionedValue>> snapshot = new CompletableFuture<>();
+      CompletableFuture<CredentialException> failure = new CompletableFuture<>();
+      watcher.watch(List.of(KEY), snapshot::complete).addFailureListener(failure::complete);
+      snapshot.join();
+      TransactionId id = writer.createTransactionId();
+
+      issuer.revokeCredentials(operator, "ada");
+      operator.runTransaction(transaction -> transaction.put(KEY, "bo"));
+
+      assertThat(failure.join().getReason()).isEqualTo(Reason.REVOKED);
+      assertThatThrownBy(
+              () ->
+                  writer.runTransaction(
+                      id,
+                      transaction ->
+                          transaction.put(KEY, transaction.get(KEY).getString() + ", ada")))
+          .isInstanceOfSatisfying(
+              CredentialException.class,
+              error -> assertThat(error.getTransactionId()).isEqualTo(id));
+      assertRejected(() -> writer.getRecord(KEY), Reason.REVOKED);
+      assertThat(operator.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    }
+  }
+
+  @Test
+  void memberPaysButCannotStealReadOrAbort() throws IOException {
+    String full = writeInvite(fullInvite);
+    List<Permission> rights =
+        List.of(Permission.parse("read,debit:deposit/ada"), Permission.parse("credit:deposit/*"));
+    String ada = writeInvite(issuer.createMemberInvite("ada", rights, null));
+    String bo = writeInvite(issuer.createMemberInvite("bo", CALENDARS, null));
+    Path payment =
+        Files.writeString(
+            directory.resolve("payment"),
+            "{\"add\": {\"deposit/ada\": {\"delta\": -30}, \"deposit/bo\": {\"delta\": 30}}}");
+    runCommand("put", full, "deposit/ada", "50");
+    String id = runCommand("new-id", ada).output().strip();
+
+    assertThat(
+            List.of(
+                runCommand("outcome", bo, id),
+                runCommand("put", bo, "--id", id, KEY, "bo"),
+                runCommand("get", ada, "deposit/bo"),
+                runCommand("export", ada),
+                runCommand("status", ada)))
+        .allMatch(
+            result ->
+                result.exitCode() == ExitCodes.REFUSED && result.errors().contains("forbidden"));
+    assertThat(runCommand("txn", ada, "--id", id, payment.toString()).exitCode()).isZero();
+    assertThat(runCommand("outcome", full, id).output()).startsWith("committed");
+    assertThat(runCommand("txn", ada, "--json", payment.toString()).output())
+        .contains("debit_forbidden", "deposit/ada");
+    assertThat(runCommand("put", ada, "--json", "deposit/ada", "900").output())
+        .contains("write_forbidden", "deposit/ada");
+    assertThat(runCommand("get", full, "--json", "deposit/ada", "deposit/bo").output())
+        .contains("\"20\"", "\"30\"");
+  }
+
+  @Test
+  void credentialExpires() throws Exception {
+    Invite invite = issuer.createMemberInvite("ada", CALENDARS, Duration.ofMillis(1));
+    Thread.sleep(1_000);
+
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      assertRejected(() -> client.getRecord(KEY), Reason.EXPIRED);
+    }
+  }
+
+  @Test
+  void revokedNodeStopsAndRejoinsWithNewCredential() throws Exception {
+    runCommand("credential", "revoke", writeInvite(fullInvite), "--subject=laptop-2");
+
+    assertThatThrownBy(nodes.get(2).getRetirement()::join)
+        .hasMessageContaining("node \"laptop-2\" is revoked");
+    restartNode(2, issuer.createNodeInvite("laptop-2", null));
+    waitUntilReady(fullInvite);
+  }
+
+  @Test
+  void replacementKeepsRecordsAndOutboxesAndLocksOutOldSecret() throws Exception {
+    ClientOptions withOutbox = ClientOptions.DEFAULT.withStateDirectory(directory.resolve("phone"));
+    Invite oldMember = issuer.createMemberInvite("ada", CALENDARS, null);
+    Invite replacement =
+        Invite.parse(
+            runCommand("credential", "start-replacement", writeInvite(fullInvite)).output());
+    CredentialIssuer newIssuer = new CredentialIssuer(replacement);
+    String[] finish = {"credential", "finish-replacement", writeInvite(replacement)};
+    for (int index = 0; index < 3; index++) {
+      assertThat(runCommand(finish).errors()).contains("still run with the old secret");
+      restartNode(index, newIssuer.createNodeInvite("laptop-" + index, null));
+      waitUntilReady(replacement);
+    }
+    try (QuorateClient phone = QuorateClient.connect(oldMember, withOutbox);
+        QuorateClient thief = QuorateClient.connect(fullInvite)) {
+      phone.runTransaction(
+          phone.createTransactionId("drill"), transaction -> transaction.put(KEY, "ada"));
+      issuer.revokeCredentials(thief, "laptop-1");
+    }
+
+    Invite finalInvite = Invite.parse(runCommand(finish).output());
+    restartNode(0, fullInvite);
+    waitUntilReady(finalInvite);
+
+    for (Invite ended : List.of(fullInvite, oldMember, issuer.createNodeInvite("thief", null))) {
+      try (QuorateClient client = QuorateClient.connect(ended)) {
+        assertRejected(() -> client.getRecord(KEY), Reason.REPLACED);
+      }
+    }
+    assertThat(
+            runCommand(
+                    "credential",
+                    "finish-replacement",
+                    writeInvite(issuer.createReplacementInvite()),
+                    "--force",
+                    "--timeout=1s")
+                .errors())
+        .contains("only 0 nodes");
+    restartNode(3, fullInvite);
+    assertThatThrownBy(nodes.remove(3).getRetirement()::join).hasMessageContaining("was replaced");
+    try (QuorateClient phone =
+        QuorateClient.connect(newIssuer.createMemberInvite("ada", CALENDARS, null), withOutbox)) {
+      assertThat(phone.resolveUnfinishedTransactions())
+          .extracting(UnfinishedTransaction::outcome)
+          .containsExactly(Outcome.COMMITTED);
+      assertThat(phone.getRecord(KEY).getString()).isEqualTo("ada");
+    }
+    restartNode(0, finalInvite);
+    try (QuorateClient client = QuorateClient.connect(oldMember)) {
+      assertRejected(() -> client.getRecord(KEY), Reason.UNKNOWN_ISSUER);
+    }
+  }
+
+  private static void assertRejected(ThrowingCallable call, Reason expected) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            CredentialException.class, error -> assertThat(error.getReason()).isEqualTo(expected));
+  }
+
+  /** Returns the option that passes {@code invite}. */
+  private String writeInvite(Invite invite) throws IOException {
+    return "--invite="
+        + Files.writeString(Files.createTempFile(directory, "invite", ""), invite.encode());
+  }
+
+  private NodeConfig.Builder createConfig(int index) {
+    return NodeConfig.newBuilder()
+        .setDataDirectory(directory.resolve("node-" + index))
+        .setListenAddress("127.0.0.1:0");
+  }
+
+  private void restartNode(int index, Invite invite) throws IOException {
+    if (nodes.containsKey(index)) {
+      nodes.remove(index).close();
+    }
+    nodes.put(index, QuorateNode.start(createConfig(index).setInvite(invite).build()));
+  }
+
+  private void waitUntilReady(Invite invite) throws Exception {
+    List<Peer> peers =
+        nodes.values().stream()
+            .map(node -> Peer.decode(node.getStatus().getNode().getPeer()))
+            .toList();
+    try (QuorateClient client =
+        QuorateClient.connect(invite, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2)))) {
+      while (Readiness.findProblem(client.getOperatorCalls().getNetworkStatus(peers), peers)
+          .isPresent()) {
+        Thread.sleep(100);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package org.quorate.client;
+
+import java.io.IOException;
+import org.quorate.api.Invite;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.runtime.Network;
+import org.quorate.transport.EventLoop;
+import org.quorate.transport.UdpEndpoint;
+
+/**
+ * Lets the benchmark delay, drop and count the messages of a {@link QuorateClient}. It is no part
+ * of the supported API.
+ */
+public class ClientInstrumentation {
+  static final ClientInstrumentation NONE = new ClientInstrumentation();
+
+  /** Creates an instrumentation that changes nothing. */
+  protected ClientInstrumentation() {}
+
+  /** Connects a client with {@link ClientOptions#DEFAULT} and this instrumentation. */
+  protected final QuorateClient connectClient(Invite invite) throws IOException {
+    return QuorateClient.connect(invite, ClientOptions.DEFAULT, this);
+  }
+
+  /** Returns the network through which the client sends. The arguments belong to {@code loop}. */
+  protected Network wrapEndpoint(UdpEndpoint endpoint, EventLoop loop, Counters counters) {
+    return endpoint;
+  }
+
+  /** Returns the handler of the messages that arrive for {@code handler}. */
+  protected MessageHandler wrapHandler(MessageHandler handler) {
+    return handler;
+  }
+}

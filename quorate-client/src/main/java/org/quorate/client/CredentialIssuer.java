@@ -1,0 +1,135 @@
+package org.quorate.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
+import org.quorate.api.Permission;
+import org.quorate.api.Principal;
+import org.quorate.protocol.Credentials;
+import org.quorate.transport.Issuer;
+
+/**
+ * Issues and revokes the invites of members and nodes, as an app's sign-up service does. Issuing
+ * contacts no node and stores nothing, but dates each credential by this machine's clock.
+ * Thread-safe.
+ *
+ * <pre>{@code
+ * Invite invite = new CredentialIssuer(fullInvite).createMemberInvite(
+ *     "ada",
+ *     List.of(Permission.parse("read,write:calendar/*"), Permission.parse("read,debit:deposit/ada")),
+ *     Duration.ofDays(30));
+ * }</pre>
+ */
+public final class CredentialIssuer {
+  private static final int KEY_BYTES = 32;
+  private static final Duration MAX_LIFETIME = Duration.ofDays(36_500);
+
+  private final SecureRandom random = new SecureRandom();
+  private final Invite fullInvite;
+  private final Issuer issuer;
+  private final int secretNumber;
+
+  /**
+   * Creates the issuer of {@code fullInvite}.
+   *
+   * @throws IllegalArgumentException if it is the invite of a member or a node
+   */
+  public CredentialIssuer(Invite fullInvite) {
+    this.fullInvite = fullInvite;
+    issuer = new Issuer(fullInvite);
+    secretNumber = fullInvite.getPrincipal().secretNumber();
+  }
+
+  /**
+   * Returns an invite that lets clients of {@code subject} use {@code permissions}, and no more.
+   *
+   * @param lifetime how long the invite is valid; null for as long as it is not revoked
+   * @throws IllegalArgumentException if {@code subject} is empty or has over 256 bytes, or it and
+   *     {@code permissions} take over 1,024 bytes
+   */
+  public Invite createMemberInvite(
+      String subject, List<Permission> permissions, @Nullable Duration lifetime) {
+    return issueInvite(Principal.Kind.MEMBER, subject, permissions, lifetime);
+  }
+
+  /**
+   * Returns an invite that runs nodes, and so reads and writes every record, but that can be
+   * revoked and cannot issue credentials.
+   *
+   * @param lifetime how long the invite is valid; null for as long as it is not revoked
+   */
+  public Invite createNodeInvite(String subject, @Nullable Duration lifetime) {
+    return issueInvite(Principal.Kind.NODE, subject, ImmutableList.of(), lifetime);
+  }
+
+  /**
+   * Ends every credential that was issued to the member or node {@code subject} up to now. Returns
+   * once that is durable; every reachable node follows within 60 s. A credential that is issued
+   * afterwards is valid.
+   *
+   * @param client a client of this issuer's invite
+   * @throws UnavailableException if too few nodes have confirmed it; it may still take effect
+   */
+  public void revokeCredentials(QuorateClient client, String subject) {
+    Credentials.checkSubject(subject);
+    publishRevocation(client, subject);
+  }
+
+  /**
+   * Returns a full invite to the same network with a new secret. Nodes that are restarted with it,
+   * or with invites that it issues, accept the credentials of both until {@link
+   * #finishReplacement}. Each call draws another secret, so call it once.
+   */
+  public Invite createReplacementInvite() {
+    return issuer.replaceSecret(generateKey());
+  }
+
+  /**
+   * Ends the full invite that this issuer's has replaced, and every credential from it. A node that
+   * still runs with one of those stops. Otherwise like {@link #revokeCredentials}.
+   *
+   * @return the full invite to keep from now on, which no longer trusts the replaced one
+   */
+  public Invite finishReplacement(QuorateClient client) {
+    checkArgument(secretNumber > 0, "this invite replaces no other; pass the new full invite");
+    publishRevocation(client, /* subject= */ "");
+    return Invite.fromData(fullInvite.getData().toBuilder().clearPreviousAuthorityKey().build());
+  }
+
+  private void publishRevocation(QuorateClient client, String subject) {
+    ClientConnection connection = client.getConnection();
+    connection.checkUnrestricted("a revocation");
+    new RevocationCall(connection, issuer, subject, client.getTimeout().toMillis())
+        .publishRevocation();
+  }
+
+  private Invite issueInvite(
+      Principal.Kind kind,
+      String subject,
+      List<Permission> permissions,
+      @Nullable Duration lifetime) {
+    Credentials.checkSubject(subject);
+    checkArgument(
+        lifetime == null
+            || (lifetime.compareTo(Duration.ZERO) > 0 && lifetime.compareTo(MAX_LIFETIME) <= 0),
+        "a credential's lifetime must be positive and at most %s days, got %s",
+        MAX_LIFETIME.toDays(),
+        lifetime);
+    long nowMillis = System.currentTimeMillis();
+    long expiryMillis = lifetime == null ? Principal.NO_EXPIRY : nowMillis + lifetime.toMillis();
+    return issuer.issueInvite(
+        new Principal(kind, subject, permissions, nowMillis, expiryMillis, secretNumber),
+        generateKey());
+  }
+
+  private byte[] generateKey() {
+    byte[] key = new byte[KEY_BYTES];
+    random.nextBytes(key);
+    return key;
+  }
+}

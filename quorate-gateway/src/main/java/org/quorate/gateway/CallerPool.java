@@ -1,0 +1,117 @@
+package org.quorate.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
+import org.quorate.api.Invite;
+import org.quorate.client.CallerClients;
+import org.quorate.client.QuorateClient;
+import org.quorate.gateway.http.Exchange;
+
+/**
+ * One client for each invite that callers present, so that the owners enforce each caller's rights.
+ * The limits on requests and watches bound the clients in use. Thread-safe.
+ */
+final class CallerPool implements AutoCloseable {
+  /** Each has a thread and three open files. */
+  static final int MAX_IDLE_CLIENT_COUNT = 256;
+
+  /** An endpoint that gets its caller's client. */
+  interface ClientEndpoint {
+    void handleRequest(Exchange exchange, QuorateClient client) throws IOException;
+  }
+
+  private static final class SharedClient {
+    final QuorateClient client;
+    int userCount;
+
+    SharedClient(QuorateClient client) {
+      this.client = client;
+    }
+  }
+
+  private final QuorateClient gatewayClient;
+  private final Map<String, SharedClient> clientsInUse = new HashMap<>();
+
+  /** Least recently used first. */
+  private final Map<String, QuorateClient> idleClients = new LinkedHashMap<>();
+
+  private boolean isClosed;
+
+  CallerPool(QuorateClient gatewayClient) {
+    this.gatewayClient = gatewayClient;
+  }
+
+  /** Runs {@code endpoint} with a client of {@code invite}. */
+  void serveRequest(Exchange exchange, Invite invite, ClientEndpoint endpoint) throws IOException {
+    String key = invite.withBootstrapAddresses(List.of()).encode();
+    QuorateClient client = acquireClient(key);
+    if (client == null) {
+      // Connecting resolves host names, so it must not hold the lock.
+      client = addClient(key, CallerClients.connectCaller(gatewayClient, invite));
+    }
+    boolean isReusable = true;
+    try {
+      endpoint.handleRequest(exchange, client);
+    } catch (CredentialException exception) {
+      isReusable = false;
+      throw exception;
+    } finally {
+      QuorateClient surplus = releaseClient(key, isReusable);
+      if (surplus != null) {
+        surplus.close();
+      }
+    }
+  }
+
+  /** Closes the idle clients now, and each other one after its last request. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    idleClients.values().forEach(QuorateClient::close);
+    idleClients.clear();
+  }
+
+  private synchronized @Nullable QuorateClient acquireClient(String key) {
+    QuorateClient idle = idleClients.remove(key);
+    if (idle != null) {
+      clientsInUse.put(key, new SharedClient(idle));
+    }
+    SharedClient shared = clientsInUse.get(key);
+    if (shared == null) {
+      return null;
+    }
+    shared.userCount++;
+    return shared.client;
+  }
+
+  /** Acquires {@code connected}, or the client that a concurrent request has added meanwhile. */
+  private synchronized QuorateClient addClient(String key, QuorateClient connected) {
+    if (clientsInUse.containsKey(key) || idleClients.putIfAbsent(key, connected) != null) {
+      connected.close();
+    }
+    return requireNonNull(acquireClient(key));
+  }
+
+  /** Returns a client that is to be closed, or null. */
+  private synchronized @Nullable QuorateClient releaseClient(String key, boolean isReusable) {
+    SharedClient shared = requireNonNull(clientsInUse.get(key));
+    if (--shared.userCount > 0) {
+      return null;
+    }
+    clientsInUse.remove(key);
+    if (isClosed || !isReusable) {
+      return shared.client;
+    }
+    idleClients.put(key, shared.client);
+    return idleClients.size() > MAX_IDLE_CLIENT_COUNT
+        ? idleClients.remove(idleClients.keySet().iterator().next())
+        : null;
+  }
+}

@@ -1,0 +1,143 @@
+package org.quorate.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Invite;
+import org.quorate.api.Permission;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.gateway.TestGateway.Reply;
+import org.quorate.node.QuorateNode;
+
+@Timeout(120)
+class GatewayCredentialTest {
+  private static final String SNAPSHOT = "/v1/snapshot?key=calendar/drill";
+
+  private QuorateNode node;
+  private CredentialIssuer issuer;
+  private TestGateway gateway;
+
+  @BeforeEach
+  void startGateway(@TempDir Path directory) throws IOException {
+    node = TestGateway.startNode(directory);
+    issuer = new CredentialIssuer(node.getInvite());
+    gateway = new TestGateway(node.getInvite());
+  }
+
+  @AfterEach
+  void stopGateway() {
+    gateway.close();
+    node.close();
+  }
+
+  @Test
+  void servesCallerWithItsOwnRightsUntilRevoked() throws Exception {
+    Invite ada = createMember("ada");
+
+    assertThat(putRecord(ada, "calendar/drill").status()).isEqualTo(200);
+    assertThat(putRecord(ada, "ban/ada").getField("/reason")).isEqualTo("forbidden");
+    for (String target :
+        List.of("/v1/snapshot?key=ban/ada", "/v1/watch?key=ban/ada", "/v1/status", "/metrics")) {
+      assertThat(sendGet(ada, target).status()).as(target).isEqualTo(403);
+    }
+    issuer.revokeCredentials(gateway.client, "ada");
+
+    Reply inFlight = putRecord(ada, "calendar/drill");
+    assertThat(inFlight.getField("/outcome")).isEqualTo("unknown");
+    assertThat(List.of(inFlight, sendGet(ada, SNAPSHOT)))
+        .allMatch(reply -> reply.status() == 401 && reply.body().contains("is revoked"));
+  }
+
+  @Test
+  void badInviteNeverFallsBackToGatewaysOwnAccess() throws Exception {
+    String text = createMember("ada").encode();
+    Invite foreign = Invite.create(List.of(), Invite.DEFAULT_GENESIS);
+    Invite altered =
+        Invite.fromData(
+            createMember("ada").getData().toBuilder()
+                .setCredential(createMember("ben").getData().getCredential())
+                .build());
+
+    for (String header :
+        List.of(
+            text,
+            "Bearer undefined",
+            "Bearer " + text.substring(0, 99),
+            "Bearer " + foreign.encode(),
+            "Bearer " + altered.encode())) {
+      assertThat(gateway.sendGet(SNAPSHOT, "Authorization", header).status()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void sendsNothingToAddressesInCallersInvite() throws Exception {
+    try (DatagramChannel listener = DatagramChannel.open().bind(TestGateway.LOOPBACK)) {
+      listener.configureBlocking(false);
+      Invite redirected =
+          createMember("ada")
+              .withBootstrapAddresses(List.of("127.0.0.1:" + listener.socket().getLocalPort()));
+
+      assertThat(sendGet(redirected, SNAPSHOT).status()).isEqualTo(200);
+      assertThat(listener.receive(ByteBuffer.allocate(1))).isNull();
+    }
+  }
+
+  @Test
+  void needsNoRightsOfItsOwn() throws Exception {
+    gateway.close();
+    gateway = new TestGateway(issuer.createMemberInvite("gateway", List.of(), null));
+
+    assertThat(gateway.sendGet(SNAPSHOT).status()).isEqualTo(403);
+    assertThat(gateway.sendGet("/health/ready").status()).isEqualTo(200);
+    assertThat(gateway.sendGet("/metrics").status()).isEqualTo(200);
+    assertThat(sendGet(createMember("ada"), SNAPSHOT).status()).isEqualTo(200);
+  }
+
+  @Test
+  void boundsIdleClientsAndClosesThem() throws Exception {
+    long initialCount = countClientThreads();
+
+    for (int index = 0; index < CallerPool.MAX_IDLE_CLIENT_COUNT + 20; index++) {
+      assertThat(sendGet(createMember("member-" + index), SNAPSHOT).status()).isEqualTo(200);
+    }
+
+    assertThat(countClientThreads() - initialCount).isEqualTo(CallerPool.MAX_IDLE_CLIENT_COUNT);
+    gateway.close();
+    assertThat(countClientThreads()).isLessThan(initialCount);
+  }
+
+  private static long countClientThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("quorate-client"))
+        .count();
+  }
+
+  private Invite createMember(String subject) {
+    return issuer.createMemberInvite(
+        subject, List.of(Permission.parse("read,write:calendar/*")), null);
+  }
+
+  private Reply sendGet(Invite invite, String target) throws Exception {
+    return gateway.sendGet(target, "Authorization", "Bearer " + invite.encode());
+  }
+
+  private Reply putRecord(Invite invite, String key) throws Exception {
+    return gateway.sendRequest(
+        "POST",
+        "/v1/transactions",
+        "{\"put\": {\"" + key + "\": \"x\"}}",
+        "Content-Type",
+        "application/json",
+        "Authorization",
+        "Bearer " + invite.encode());
+  }
+}

@@ -1,0 +1,312 @@
+package org.quorate.node.decision;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.node.owner.JobWindow;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockCheckRequest;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Progress;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.Register;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
+
+/** The owner of decision records. It passes each message to its attempt's {@link OpenAttempt}. */
+public final class DecisionOwner {
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 16_384;
+  private static final int MAX_RECOVERY_COUNT = 32;
+  private static final long RECOVERY_SLICE_MILLIS = 10_000;
+
+  private final OwnerContext context;
+  private final Consumer<AttemptOutcome> onOutcome;
+  private final ReceiptTimers receiptTimers;
+  private final RegisterAcceptor acceptor;
+  private final JobWindow recoveries;
+  private final Map<Long, OpenAttempt> attemptsById = new HashMap<>();
+
+  /** Creates a decision owner that passes each outcome it learns to {@code onOutcome}. */
+  public DecisionOwner(OwnerContext context, Consumer<AttemptOutcome> onOutcome) {
+    this.context = context;
+    this.onOutcome = onOutcome;
+    this.receiptTimers = new ReceiptTimers(context);
+    this.acceptor = new RegisterAcceptor(context, receiptTimers);
+    this.recoveries = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
+  }
+
+  /** Notes that {@code request} holds the receipt's lock. */
+  public void handleReceiptLock(
+      Peer sender, LockRequest request, Role role, ByteString receiptKey) {
+    if (!Keys.isReceiptOf(receiptKey, request.getTransactionId())) {
+      // A delegate has locked a member's receipt. Its register is in its own decision record.
+      receiptTimers.restartTimer(role, receiptKey);
+      return;
+    }
+    // A resolver that can send but not receive must not postpone the next one.
+    if (!request.getAbortsTransaction()) {
+      receiptTimers.restartTimer(role, receiptKey);
+    } else if (isTracking(request.getAttemptId())) {
+      return;
+    } else {
+      receiptTimers.ensureTimer(role, receiptKey);
+    }
+    int delayMillis = (request.getAbortsTransaction() ? 2 : 1) * request.getRecoveryDelayMillis();
+    trackAttempt(
+        request.getTransactionId(),
+        request.getAttemptId(),
+        attempt -> attempt.handleProgress(sender, delayMillis, request.getLearner()));
+  }
+
+  public void handleProgress(Peer sender, Message message) {
+    Progress progress = message.getProgress();
+    OpenAttempt attempt = attemptsById.get(progress.getAttemptId());
+    if (attempt != null) {
+      attempt.handleProgress(sender, progress.getRecoveryDelayMillis(), progress.getLearner());
+      attempt.publishMinTimestamp(progress.getMinTimestamp());
+    }
+  }
+
+  public void handleLockCheckRequest(Peer sender, Message message) {
+    LockCheckRequest request = message.getLockCheckRequest();
+    OpenAttempt waiter = attemptsById.get(request.getWaiterAttemptId());
+    if (waiter != null) {
+      waiter.confirmLocks(request.getAttemptId());
+    }
+  }
+
+  public void handleVoteCopy(Peer sender, Message message) {
+    Votes votes = message.getVoteCopy();
+    Decision known = context.recentDecisions().get(votes.getAttemptId());
+    if (known == null) {
+      trackAttempt(
+          votes.getTransactionId(),
+          votes.getAttemptId(),
+          attempt -> attempt.handleVoteCopy(sender, votes));
+    } else if (votes.getNotify()) {
+      AttemptOutcome.Builder outcome =
+          Records.createOutcome(votes.getTransactionId(), votes.getAttemptId(), known).toBuilder();
+      for (Vote vote : votes.getVotesList()) {
+        outcome.addEntries(AttemptOutcome.Entry.newBuilder().setKey(vote.getKey()));
+      }
+      context.peer().send(sender, Message.newBuilder().setOutcomeAnnouncement(outcome));
+    }
+  }
+
+  public void handleRegisterCopy(Peer sender, Message message) {
+    RegisterReply reply = message.getRegisterCopy();
+    trackAttempt(
+        reply.getTransactionId(),
+        reply.getAttemptId(),
+        attempt -> attempt.handleRegisterCopy(reply));
+  }
+
+  public void handleRegisterRequest(Peer sender, Message message) {
+    RegisterRequest request = message.getRegisterRequest();
+    checkRequest(request);
+    long attemptId = request.getAttemptId();
+    if (!isOpen(sender, message, request.getTransactionId(), attemptId, request.getEpoch())) {
+      return;
+    }
+    if (isTracking(attemptId) || attemptsById.size() < MAX_OPEN_ATTEMPT_COUNT) {
+      trackAttempt(
+          request.getTransactionId(),
+          attemptId,
+          attempt -> attempt.handleRegisterRequest(sender, message));
+      return;
+    }
+    // Co-owners' recoveries need this acceptor even if its own table is full.
+    OpenAttempt untracked =
+        new OpenAttempt(context, this, Keys.getReceiptKey(request.getTransactionId()), attemptId);
+    untracked.handleRegisterRequest(sender, message);
+    untracked.close();
+  }
+
+  public void handleOutcomeRequest(Peer sender, Message message) {
+    OutcomeRequest request = message.getOutcomeRequest();
+    if (sender.principal().isMember() && !request.getStartsRecovery()) {
+      subscribeMember(sender, message);
+    } else if (isOpen(
+        sender, message, request.getTransactionId(), request.getAttemptId(), request.getEpoch())) {
+      trackAttempt(
+          request.getTransactionId(),
+          request.getAttemptId(),
+          attempt -> attempt.handleOutcomeRequest(sender, message));
+    }
+  }
+
+  /** Creates no state, because a member may name any pair of a transaction and an attempt. */
+  private void subscribeMember(Peer member, Message message) {
+    OutcomeRequest request = message.getOutcomeRequest();
+    long attemptId = request.getAttemptId();
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    Role role = admitRequest(member, message, receiptKey, request.getEpoch());
+    if (role == null) {
+      return;
+    }
+    AttemptOutcome stored = context.findOutcome(role, context.rows().getRow(receiptKey), attemptId);
+    Decision decision =
+        stored != null && stored.hasDecision()
+            ? stored.getDecision()
+            : context.recentDecisions().get(attemptId);
+    OpenAttempt attempt = attemptsById.get(attemptId);
+    if (decision != null) {
+      context
+          .peer()
+          .sendReply(
+              member,
+              message,
+              Message.newBuilder()
+                  .setOutcomeReply(
+                      Records.createOutcome(request.getTransactionId(), attemptId, decision)));
+    } else if (attempt != null) {
+      attempt.addSubscriber(member, message);
+    }
+  }
+
+  private @Nullable Role admitRequest(
+      Peer sender, Message message, ByteString receiptKey, long epoch) {
+    return context
+        .gate()
+        .admitRequest(sender, message, receiptKey, context.rows().getPosition(receiptKey), epoch);
+  }
+
+  /** Takes charge of a receipt's row after a merge or an activation. */
+  public void adoptRow(LiveRow row) {
+    Role role = context.roles().findActiveRole(row.getPosition());
+    if (row.getRecord().getVersion() > 0) {
+      receiptTimers.cancelTimer(row.getKey());
+    } else if (role != null && row.isPending()) {
+      receiptTimers.ensureTimer(role, row.getKey());
+    }
+  }
+
+  /** Keeps {@code decision} in the register until the receipt answers for it. */
+  public void recordDecision(LiveRow row, long attemptId, Decision decision) {
+    Register register = row.getRegister(attemptId);
+    if (row.getRecord().getVersion() == 0 && !register.hasChosen()) {
+      context.rows().putRegister(row, register.toBuilder().setChosen(decision).build());
+    }
+    adoptRow(row);
+  }
+
+  public boolean isTracking(long attemptId) {
+    return attemptsById.containsKey(attemptId);
+  }
+
+  /** Ends the work on an attempt, and tells the peers that depend on this node for its outcome. */
+  public void finishAttempt(AttemptOutcome outcome) {
+    OpenAttempt attempt = attemptsById.get(outcome.getAttemptId());
+    if (attempt != null) {
+      forgetAttempt(outcome.getAttemptId());
+      attempt.announceOutcome(outcome);
+    }
+  }
+
+  void forgetAttempt(long attemptId) {
+    requireNonNull(attemptsById.remove(attemptId)).close();
+  }
+
+  void applyOutcome(AttemptOutcome outcome) {
+    onOutcome.accept(outcome);
+  }
+
+  public RegisterAcceptor getAcceptor() {
+    return acceptor;
+  }
+
+  Timer submitRecovery(long position, Supplier<Timer> starter) {
+    return recoveries.submitJob(position, starter);
+  }
+
+  private static void checkRequest(RegisterRequest request) {
+    Proposal proposal = request.getProposal();
+    checkArgument(
+        request.getBallot() > 0 || (request.getBallot() == 0 && request.hasProposal()),
+        "invalid ballot %s",
+        request.getBallot());
+    checkArgument(
+        proposal.getWritesCount() + proposal.getConditionsCount() <= Records.MAX_KEY_COUNT
+            && proposal.getBackupsCount() <= Shards.OWNER_COUNT,
+        "proposal exceeds a limit");
+    if (request.hasProposal()) {
+      Records.checkDecision(proposal.getDecision());
+    }
+    proposal.getBackupsList().forEach(Peer::checkEncoding);
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    for (KeyChange write : proposal.getWritesList()) {
+      Change.Replace replace = write.getChange().getReplace();
+      checkArgument(
+          write.getKey().size() <= Limits.MAX_KEY_BYTES
+              && replace.getValue().size() <= Limits.MAX_VALUE_BYTES
+              && Records.isSelfContained(write.getChange()),
+          "proposal has an invalid write");
+      if (Keys.isReceiptKey(write.getKey())) {
+        checkArgument(
+            write.getKey().equals(receiptKey) && replace.getExpectedVersion() == 0,
+            "invalid change of a receipt");
+        Records.parseReceipt(replace.getValue());
+      }
+    }
+  }
+
+  /** Runs {@code action} unless the attempt is decided, not this node's, or past the limit. */
+  private void trackAttempt(
+      ByteString transactionId, long attemptId, Consumer<OpenAttempt> action) {
+    OpenAttempt attempt = attemptsById.get(attemptId);
+    if (attempt == null) {
+      ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
+      if (context.recentDecisions().containsKey(attemptId)
+          || attemptsById.size() >= MAX_OPEN_ATTEMPT_COUNT
+          || context.roles().findLatestRole(context.rows().getPosition(receiptKey)) == null) {
+        return;
+      }
+      attempt = new OpenAttempt(context, this, receiptKey, attemptId);
+      attemptsById.put(attemptId, attempt);
+    }
+    action.accept(attempt);
+  }
+
+  /** Returns false after answering that the attempt's register is elsewhere or decided. */
+  private boolean isOpen(
+      Peer sender, Message message, ByteString transactionId, long attemptId, long epoch) {
+    ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
+    Role role = admitRequest(sender, message, receiptKey, epoch);
+    if (role == null) {
+      return false;
+    }
+    LiveRow row = context.rows().getRow(receiptKey);
+    AttemptOutcome outcome = context.findOutcome(role, row, attemptId);
+    Decision recent = context.recentDecisions().get(attemptId);
+    if (outcome == null && recent != null) {
+      outcome = Records.createOutcome(transactionId, attemptId, recent);
+      recordDecision(row, attemptId, recent);
+    }
+    if (outcome != null) {
+      context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
+    }
+    return outcome == null;
+  }
+}

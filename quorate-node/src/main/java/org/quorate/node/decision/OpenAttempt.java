@@ -1,0 +1,493 @@
+package org.quorate.node.decision;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.Subscribers;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.paxos.OutcomeProof;
+import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockCheckReply;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
+
+/**
+ * A decision owner's state machine for one undecided attempt. It is volatile, and losing it costs
+ * only time. Every state ends with the attempt's outcome.
+ *
+ * <pre>
+ * LIVE       the coordinator's messages restart the timer
+ *   |        the timer expires, or the coordinator gives up: promise the first recovery ballot
+ * SUSPECTED  all owners' empty promises prove ABANDON to anyone who counts them
+ *   |        the learner has a quorum of empty promises, or this owner's rank is due
+ * RECOVERING a {@link Recovery} runs; if it is rejected, the state is SUSPECTED again
+ * </pre>
+ */
+final class OpenAttempt {
+  private enum State {
+    LIVE,
+    SUSPECTED,
+    RECOVERING
+  }
+
+  private static final int MAX_VOTER_COUNT = 2 * Shards.OWNER_COUNT * Records.MAX_KEY_COUNT;
+  private static final long MAX_RANK_DELAY_MILLIS = 500;
+
+  private final OwnerContext context;
+  private final PeerContext peer;
+  private final DecisionOwner owner;
+  private final ByteString transactionId;
+  private final long attemptId;
+  private final ByteString receiptKey;
+  private final long position;
+  private final long startMillis;
+
+  private final OutcomeProof proof = new OutcomeProof();
+  private final Subscribers subscribers;
+  private final ConditionVotes conditionVotes = new ConditionVotes();
+
+  /** The record owners that expect the outcome from this node, and their keys. */
+  private final Map<Peer, Set<ByteString>> keysByVoter = new LinkedHashMap<>();
+
+  private State state = State.LIVE;
+  private int recoveryDelayMillis = OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS;
+  private int rejectionCount;
+  private long highestBallot;
+  private Timer timer = Timer.NONE;
+  private Timer recovery = Timer.NONE;
+  private @Nullable Peer coordinator;
+  private @Nullable Peer learner;
+
+  /** The request with a proposal that has conditions, or null. */
+  private @Nullable Message conditionalRequest;
+
+  /** A lock's owner has asked first. The other decision owners may then have no timer running. */
+  private boolean isKnownOnlyByLock;
+
+  private boolean hasAccepted;
+
+  /** Another owner has accepted the first proposal, so its conditions are met. */
+  private boolean hasSeenAccept;
+
+  /** True once this node has work whose result the other decision owners wait for. */
+  private boolean owesAnnouncement;
+
+  OpenAttempt(OwnerContext context, DecisionOwner owner, ByteString receiptKey, long attemptId) {
+    this.context = context;
+    this.peer = context.peer();
+    this.owner = owner;
+    this.transactionId = Keys.getTransactionId(receiptKey);
+    this.attemptId = attemptId;
+    this.receiptKey = receiptKey;
+    this.position = context.rows().getPosition(receiptKey);
+    this.subscribers = new Subscribers(peer);
+    this.startMillis = peer.getMonotonicMillis();
+    // News from a third peer has taken several hops, so the coordinator's own request is late.
+    scheduleTimeout(recoveryDelayMillis / 3);
+  }
+
+  // The coordinator is alive.
+
+  /** Postpones recovery. Once a value is accepted, recovery can only help. */
+  void handleProgress(Peer sender, int requestedDelayMillis, ByteString encodedLearner) {
+    coordinator = sender;
+    if (!hasAccepted && conditionalRequest == null) {
+      updateLearner(encodedLearner);
+    }
+    handleActivity(requestedDelayMillis);
+  }
+
+  /** Tells the coordinator that no recovery had begun here when {@code writerId} had its locks. */
+  void confirmLocks(long writerId) {
+    Role role = context.roles().findVotingRole(receiptKey, position);
+    LiveRow row = context.rows().getRow(receiptKey);
+    if (role != null
+        && coordinator != null
+        && context.findOutcome(role, row, attemptId) == null
+        && !Ballots.isRecovery(row.getRegister(attemptId).getPromisedBallot())) {
+      LockCheckReply.Builder reply =
+          LockCheckReply.newBuilder().setVoter(role.getVoter()).setWriterAttemptId(writerId);
+      peer.send(coordinator, Message.newBuilder().setRequestId(attemptId).setLockCheckReply(reply));
+    }
+  }
+
+  void publishMinTimestamp(long timestamp) {
+    subscribers.publishMinTimestamp(timestamp);
+  }
+
+  /** Promises or accepts, or keeps a proposal until its conditions are met. */
+  void handleRegisterRequest(Peer sender, Message message) {
+    RegisterRequest request = message.getRegisterRequest();
+    if (!Ballots.isRecovery(request.getBallot())) {
+      coordinator = sender;
+      updateLearner(request.getProposal().getLearner());
+      owesAnnouncement |= isLearner();
+    }
+    if (owesAnnouncement) {
+      addKnownOwners(request.getProposal());
+    }
+    if (request.getProposal().getConditionsCount() > 0 && !hasAccepted) {
+      conditionalRequest = message;
+      acceptIfConditionsMet();
+    } else {
+      answerRegisterRequest(sender, message);
+    }
+    if (Ballots.isRecovery(request.getBallot()) || mayPostponeRecovery()) {
+      restartTimer();
+    }
+  }
+
+  // Counting, as the learner or a backup.
+
+  void handleVoteCopy(Peer sender, Votes votes) {
+    boolean hasNewQuorum = false;
+    for (Vote vote : votes.getVotesList()) {
+      if (votes.getNotify() && keysByVoter.size() < MAX_VOTER_COUNT) {
+        addVoter(sender, vote.getKey());
+      }
+      hasNewQuorum |=
+          votes.getOfferedTimestamp() != 0
+              && conditionVotes.addVote(vote, votes.getOfferedTimestamp());
+      proof.addVote(vote);
+    }
+    if (coordinator == null) {
+      handleActivity(votes.getRecoveryDelayMillis());
+    }
+    if (hasNewQuorum) {
+      acceptIfConditionsMet();
+    }
+    evaluateProof();
+  }
+
+  void handleRegisterCopy(RegisterReply reply) {
+    proof.addRegisterReply(reply);
+    if (reply.getKind() == RegisterReply.Kind.ACCEPTED
+        && reply.getBallot() == Ballots.FIRST_PROPOSAL) {
+      hasSeenAccept = true;
+      acceptIfConditionsMet();
+    }
+    evaluateProof();
+  }
+
+  void addSubscriber(Peer sender, Message message) {
+    subscribers.addSubscriber(sender, message.getRequestId(), message.getOutcomeRequest());
+  }
+
+  void handleOutcomeRequest(Peer sender, Message message) {
+    addSubscriber(sender, message);
+    if (coordinator == null && !message.getOutcomeRequest().hasEvidenceCopyCount()) {
+      isKnownOnlyByLock = true;
+      if (learner == null && message.getOutcomeRequest().getEpoch() == OutcomeQuery.LEARNER_EPOCH) {
+        learner = context.roles().getSelf();
+      }
+    }
+    if (message.getOutcomeRequest().getStartsRecovery() && state == State.LIVE) {
+      handleTimeout();
+    }
+  }
+
+  private void acceptIfConditionsMet() {
+    Message message = conditionalRequest;
+    if (message != null
+        && !hasAccepted
+        && (hasSeenAccept || areConditionsMet(message.getRegisterRequest().getProposal()))) {
+      answerRegisterRequest(requireNonNull(coordinator), message);
+    }
+  }
+
+  private boolean areConditionsMet(Proposal proposal) {
+    long timestamp = proposal.getDecision().getCommitTimestamp();
+    return Iterables.all(
+        proposal.getConditionsList(), condition -> conditionVotes.isMet(condition, timestamp));
+  }
+
+  private void evaluateProof() {
+    Decision decision = proof.findDecision();
+    if (decision != null) {
+      owner.applyOutcome(
+          addressOutcome(
+              Records.createOutcome(transactionId, attemptId, decision),
+              Sets.union(
+                      keysByVoter.getOrDefault(context.roles().getSelf(), ImmutableSet.of()),
+                      conditionVotes.getKeys())
+                  .immutableCopy()));
+    } else if (proof.findEmptyQuorumEpoch() != null
+        && state != State.RECOVERING
+        && rejectionCount == 0) {
+      startRecovery();
+    }
+  }
+
+  // The acceptor's replies.
+
+  private void answerRegisterRequest(Peer proposer, Message message) {
+    RegisterRequest request = message.getRegisterRequest();
+    updateRegister(
+        request.getBallot(),
+        request.hasProposal() ? request.getProposal() : null,
+        reply ->
+            peer.sendCopies(
+                proposer,
+                reply.toBuilder().setRequestId(message.getRequestId()).build(),
+                Math.min(request.getProposal().getReplyCopyCount(), Subscribers.MAX_COPY_COUNT)));
+  }
+
+  /** Updates the register. Once that is durable, it tells {@code onReply} and all who count. */
+  private void updateRegister(long ballot, @Nullable Proposal proposal, Consumer<Message> onReply) {
+    Role role = context.roles().findVotingRole(receiptKey, position);
+    LiveRow row = context.rows().getRow(receiptKey);
+    if (role == null
+        || context.store().isBacklogged()
+        || context.findOutcome(role, row, attemptId) != null) {
+      return;
+    }
+    RegisterReply reply =
+        owner.getAcceptor().updateRegister(role, row, attemptId, ballot, proposal);
+    hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
+    context.store().sync(() -> publishReply(role, proposal, reply, onReply));
+  }
+
+  private void publishReply(
+      Role role, @Nullable Proposal proposal, RegisterReply reply, Consumer<Message> onReply) {
+    Message message = Message.newBuilder().setRegisterReply(reply).build();
+    onReply.accept(message);
+    if (!OutcomeProof.isEvidence(reply)) {
+      return;
+    }
+    subscribers.publishEvidence(message);
+    // A node that recovers gets the replies itself, and announces the outcome.
+    boolean isForRecovery =
+        proposal == null
+            ? reply.getBallot() > Ballots.FIRST_RECOVERY
+            : Ballots.isRecovery(reply.getBallot());
+    if (!isForRecovery) {
+      selectCopyRecipients(role, proposal == null ? ImmutableList.of() : proposal.getBackupsList())
+          .forEach(recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
+    }
+  }
+
+  /** Returns the learner, the backups, and one owner whose accept can stand in for a backup's. */
+  private Set<Peer> selectCopyRecipients(Role role, List<ByteString> backups) {
+    Set<Peer> recipients = new LinkedHashSet<>(Lists.transform(backups, Peer::decode));
+    Peer substitute = Iterables.find(role.getOwners(), other -> !recipients.contains(other), null);
+    if (!backups.isEmpty() && substitute != null) {
+      recipients.add(substitute);
+    }
+    if (learner != null) {
+      recipients.add(learner);
+    }
+    // A member may name any address.
+    return Keys.isMemberId(Keys.getTransactionId(receiptKey))
+        ? ImmutableSet.copyOf(Iterables.filter(role.getOwners(), recipients::contains))
+        : recipients;
+  }
+
+  // The coordinator is silent, or has given up.
+
+  private void handleActivity(int requestedDelayMillis) {
+    recoveryDelayMillis = OwnerContext.clampRecoveryDelay(requestedDelayMillis);
+    if (!hasAccepted && mayPostponeRecovery()) {
+      restartTimer();
+    }
+  }
+
+  /** A member could otherwise keep its locks for good. */
+  private boolean mayPostponeRecovery() {
+    return !Keys.isMemberId(transactionId)
+        || (state == State.LIVE
+            && peer.getMonotonicMillis() - startMillis < OwnerContext.MAX_MEMBER_ATTEMPT_MILLIS);
+  }
+
+  /** A proposal or a promise leads to the outcome within two delays, unless a node fails. */
+  private void restartTimer() {
+    if (state == State.LIVE && !hasAccepted) {
+      scheduleTimeout((conditionalRequest == null ? 1L : 2L) * recoveryDelayMillis);
+    } else {
+      scheduleTimeout(2L * recoveryDelayMillis + computeRankDelayMillis());
+    }
+  }
+
+  private void handleTimeout() {
+    Role role = context.roles().findVotingRole(receiptKey, position);
+    if (role == null) {
+      // The holders of its locks ask the new owners.
+      owner.forgetAttempt(attemptId);
+      return;
+    }
+    LiveRow row = context.rows().getRow(receiptKey);
+    AttemptOutcome known = context.findOutcome(role, row, attemptId);
+    if (known != null) {
+      owner.applyOutcome(known);
+    } else if (state == State.LIVE) {
+      suspectCoordinator(row.getRegister(attemptId).hasAccepted());
+    } else if (state == State.SUSPECTED && !context.store().isBacklogged()) {
+      startRecovery();
+    } else {
+      restartTimer();
+    }
+  }
+
+  private void suspectCoordinator(boolean hasAcceptedValue) {
+    state = State.SUSPECTED;
+    owesAnnouncement |= isLearner();
+    if (hasAcceptedValue || (isKnownOnlyByLock && coordinator == null)) {
+      scheduleTimeout(computeRankDelayMillis());
+      return;
+    }
+    restartTimer();
+    updateRegister(
+        Ballots.FIRST_RECOVERY,
+        null,
+        reply -> {
+          if (coordinator != null && !subscribers.contains(coordinator)) {
+            peer.send(coordinator, reply.toBuilder().setRequestId(attemptId));
+          }
+        });
+  }
+
+  private void startRecovery() {
+    checkState(state != State.RECOVERING, "attempt %s is already being recovered", attemptId);
+    state = State.RECOVERING;
+    owesAnnouncement = true;
+    restartTimer();
+    recovery = owner.submitRecovery(position, this::runRecovery);
+  }
+
+  private Timer runRecovery() {
+    peer.countEvent("recoveries");
+    Recovery run = new Recovery(peer, transactionId, attemptId, owner::applyOutcome, this::backOff);
+    Long emptyEpoch = proof.findEmptyQuorumEpoch();
+    if (emptyEpoch != null && rejectionCount == 0) {
+      run.proposeAbandon(emptyEpoch);
+    } else {
+      run.prepareAbove(
+          Math.max(
+              highestBallot,
+              context.rows().getRow(receiptKey).getRegister(attemptId).getPromisedBallot()));
+    }
+    return run::close;
+  }
+
+  private void backOff(long promisedBallot) {
+    recovery.cancel();
+    state = State.SUSPECTED;
+    highestBallot = promisedBallot;
+    rejectionCount = Math.min(rejectionCount + 1, Shards.OWNER_COUNT);
+    long slowMillis = peer.getSlowRoundTripMillis();
+    scheduleTimeout(slowMillis / 2 + peer.drawDelayMillis(slowMillis * rejectionCount));
+  }
+
+  /** Staggers the owners, the learner first, so that ballots rarely duel. */
+  private long computeRankDelayMillis() {
+    Role role = context.roles().findLatestRole(position);
+    int rank =
+        role == null || isLearner()
+            ? 0
+            : 1 + LongMath.mod((attemptId >>> 8) + role.getOwnerIndex(), role.getOwners().size());
+    return rank * Math.min(recoveryDelayMillis * 2L / 5, MAX_RANK_DELAY_MILLIS);
+  }
+
+  private void scheduleTimeout(long delayMillis) {
+    timer.cancel();
+    timer = context.scheduleAfterBacklog(delayMillis, this::handleTimeout);
+  }
+
+  // The outcome.
+
+  void close() {
+    timer.cancel();
+    recovery.cancel();
+  }
+
+  /** Tells the peers that depend on this node for {@code outcome}. */
+  void announceOutcome(AttemptOutcome outcome) {
+    AttemptOutcome bare = outcome.toBuilder().clearEntries().build();
+    subscribers.publishOutcome(bare);
+    Role role = context.roles().findVotingRole(receiptKey, position);
+    boolean isAnnouncer = owesAnnouncement || !keysByVoter.isEmpty();
+    if (isAnnouncer && role != null) {
+      role.getOwners().forEach(other -> addVoter(other, receiptKey));
+    }
+    for (Peer voter :
+        Sets.difference(keysByVoter.keySet(), ImmutableSet.of(context.roles().getSelf()))) {
+      peer.send(
+          voter,
+          Message.newBuilder()
+              .setOutcomeAnnouncement(
+                  addressOutcome(bare, requireNonNull(keysByVoter.get(voter)))));
+    }
+    if (isAnnouncer && coordinator != null) {
+      peer.send(coordinator, Message.newBuilder().setRequestId(attemptId).setOutcomeReply(bare));
+    }
+  }
+
+  /** Returns {@code outcome} with an entry for each of {@code keys}. */
+  private AttemptOutcome addressOutcome(AttemptOutcome outcome, Set<ByteString> keys) {
+    AttemptOutcome.Builder addressed = outcome.toBuilder();
+    for (ByteString key : keys) {
+      AttemptOutcome.Entry.Builder entry = AttemptOutcome.Entry.newBuilder().setKey(key);
+      Long baseVersion =
+          conditionVotes.findBaseVersion(key, outcome.getDecision().getCommitTimestamp());
+      if (baseVersion != null) {
+        entry.setBaseVersion(baseVersion);
+      }
+      addressed.addEntries(entry);
+    }
+    return addressed.build();
+  }
+
+  /** An owner that has missed the attempt fetches its commit. That is not worth a route lookup. */
+  private void addKnownOwners(Proposal proposal) {
+    for (KeyChange write : proposal.getWritesList()) {
+      ShardRoute route = peer.routes().findRoute(context.rows().getPosition(write.getKey()));
+      if (route != null) {
+        route.owners().forEach(other -> addVoter(other, write.getKey()));
+      }
+    }
+  }
+
+  private void addVoter(Peer voter, ByteString key) {
+    keysByVoter.computeIfAbsent(voter, unused -> new LinkedHashSet<>(2)).add(key);
+  }
+
+  private void updateLearner(ByteString encodedLearner) {
+    if (!encodedLearner.isEmpty()) {
+      learner = Peer.decode(encodedLearner);
+    }
+  }
+
+  private boolean isLearner() {
+    return learner != null && learner.publicKey().equals(context.roles().getSelf().publicKey());
+  }
+}

@@ -1,0 +1,161 @@
+package org.quorate.node.decision;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.JobWindow;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.commit.ReceiptAbort;
+import org.quorate.protocol.transaction.read.CommittedRead;
+
+/**
+ * Commits an aborted receipt for each transaction ID that has gone quiet without one.
+ *
+ * <p>Concurrent attempts split the receipt's locks, so that none gets a quorum. The owners
+ * therefore make one attempt each, in rank order, and none starts while it holds a lock on the
+ * receipt.
+ */
+final class ReceiptTimers {
+  /** Leaves half of the 30 s of promise 4 for handoffs, failed owners and abandoned attempts. */
+  private static final long QUIET_MILLIS = 15_000;
+
+  private static final long MIN_QUIET_MILLIS = 2_000;
+  private static final long POLL_MILLIS = 400;
+
+  /** Exceeds the poll interval plus the time in which the previous rank's lock request arrives. */
+  private static final long RANK_DELAY_MILLIS = 800;
+
+  private static final int MAX_RESOLVER_COUNT = 32;
+  private static final long RESOLVER_SLICE_MILLIS = 20_000;
+
+  private final OwnerContext context;
+  private final JobWindow resolvers;
+  private final Map<ByteString, Timer> timersByReceiptKey = new HashMap<>();
+
+  ReceiptTimers(OwnerContext context) {
+    this.context = context;
+    this.resolvers = new JobWindow(context.peer(), MAX_RESOLVER_COUNT, RESOLVER_SLICE_MILLIS);
+  }
+
+  /** Restarts the timer after a lock request. */
+  void restartTimer(Role role, ByteString receiptKey) {
+    scheduleAbort(role, receiptKey, QUIET_MILLIS);
+  }
+
+  /** Starts the timer of an ID whose latest lock request this node has not seen, unless it runs. */
+  void ensureTimer(Role role, ByteString receiptKey) {
+    if (timersByReceiptKey.containsKey(receiptKey)) {
+      return;
+    }
+    long ageMillis =
+        context.peer().clock().getMillis()
+            - Keys.getCreationMillis(Keys.getTransactionId(receiptKey));
+    scheduleAbort(
+        role,
+        receiptKey,
+        Longs.constrainToRange(QUIET_MILLIS - ageMillis, MIN_QUIET_MILLIS, QUIET_MILLIS));
+  }
+
+  void cancelTimer(ByteString receiptKey) {
+    Timer timer = timersByReceiptKey.remove(receiptKey);
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void replaceTimer(ByteString receiptKey, Timer timer) {
+    cancelTimer(receiptKey);
+    timersByReceiptKey.put(receiptKey, timer);
+  }
+
+  /** Ranks rotate with each abandoned attempt, so that a faulty owner is not always the first. */
+  private void scheduleAbort(Role role, ByteString receiptKey, long delayMillis) {
+    LiveRow row = context.rows().getRow(receiptKey);
+    long position = row.getPosition();
+    int rank =
+        LongMath.mod(
+            position + role.getOwnerIndex() - row.getRegisters().size(), role.getOwners().size());
+    replaceTimer(
+        receiptKey,
+        context
+            .peer()
+            .schedule(
+                delayMillis + rank * RANK_DELAY_MILLIS,
+                () ->
+                    replaceTimer(
+                        receiptKey, resolvers.submitJob(position, () -> startAbort(receiptKey)))));
+  }
+
+  private Timer startAbort(ByteString receiptKey) {
+    LiveRow row = context.rows().getRow(receiptKey);
+    Role role = findResponsibleRole(row);
+    if (role == null || isBlocked(role, row)) {
+      waitUntilUnblocked(receiptKey);
+      return Timer.NONE;
+    }
+    context.peer().countEvent("receipts_resolved_unprompted");
+    // Each register stands for an abandoned attempt, and the first is usually the client's.
+    long delayMillis =
+        context.peer().getSlowRoundTripMillis() * Math.min(2 + row.getRegisters().size(), 8) / 2;
+    return ReceiptAbort.startAttempt(
+        context.peer(),
+        Keys.getTransactionId(receiptKey),
+        OwnerContext.clampRecoveryDelay((int) delayMillis),
+        () ->
+            replaceTimer(
+                receiptKey, context.peer().schedule(POLL_MILLIS, () -> fetchReceipt(receiptKey))));
+  }
+
+  /** The receipt normally arrives with the outcome; this covers its loss. */
+  private void fetchReceipt(ByteString receiptKey) {
+    if (findResponsibleRole(context.rows().getRow(receiptKey)) == null) {
+      cancelTimer(receiptKey);
+      return;
+    }
+    CommittedRead.fetchRecord(
+        context.peer(),
+        receiptKey,
+        record -> {
+          long position = context.rows().getPosition(receiptKey);
+          if (record != null && context.roles().findActiveRole(position) != null) {
+            context.rows().mergeRecord(record);
+          }
+          waitUntilUnblocked(receiptKey);
+        });
+  }
+
+  private void waitUntilUnblocked(ByteString receiptKey) {
+    LiveRow row = context.rows().getRow(receiptKey);
+    Role role = findResponsibleRole(row);
+    if (role == null) {
+      cancelTimer(receiptKey);
+    } else if (isBlocked(role, row)) {
+      replaceTimer(
+          receiptKey, context.peer().schedule(POLL_MILLIS, () -> waitUntilUnblocked(receiptKey)));
+    } else {
+      scheduleAbort(role, receiptKey, 0);
+    }
+  }
+
+  /** Returns the role that still has to write the receipt of {@code row}, or null. */
+  private @Nullable Role findResponsibleRole(LiveRow row) {
+    Role role = context.roles().findLatestRole(row.getPosition());
+    return row.getRecord().getVersion() > 0
+            || role == null
+            || role.isBelowLockWatermark(Keys.getTransactionId(row.getKey()))
+        ? null
+        : role;
+  }
+
+  /** A lock ends by itself, with its attempt's commit or recovery. */
+  private static boolean isBlocked(Role role, LiveRow row) {
+    return !role.isActive() || !row.getLocks().isEmpty();
+  }
+}

@@ -1,0 +1,116 @@
+package org.quorate.node.decision;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.Register;
+import org.quorate.protocol.wire.RegisterReply;
+
+/**
+ * The Paxos acceptor of attempts' registers. The caller syncs before it sends a reply (R2).
+ *
+ * <p>Invariant: a register's accepted ballot never exceeds its promised ballot, which never
+ * decreases.
+ */
+public final class RegisterAcceptor {
+  private final OwnerContext context;
+  private final ReceiptTimers receiptTimers;
+
+  RegisterAcceptor(OwnerContext context, ReceiptTimers receiptTimers) {
+    this.context = context;
+    this.receiptTimers = receiptTimers;
+  }
+
+  /** Promises {@code ballot} if {@code proposal} is null, and otherwise accepts at it. */
+  RegisterReply updateRegister(
+      Role role, LiveRow row, long attemptId, long ballot, @Nullable Proposal proposal) {
+    ByteString transactionId = Keys.getTransactionId(row.getKey());
+    Register stored = row.getRegister(attemptId);
+    checkState(
+        stored.getAcceptedBallot() <= stored.getPromisedBallot(),
+        "accepted ballot %s exceeds promised ballot %s",
+        stored.getAcceptedBallot(),
+        stored.getPromisedBallot());
+    RegisterReply.Builder reply =
+        RegisterReply.newBuilder()
+            .setTransactionId(transactionId)
+            .setAttemptId(attemptId)
+            .setVoter(role.getVoter())
+            .setBallot(ballot);
+    boolean isRecovery = Ballots.isRecovery(ballot);
+    // Empty promises of a later epoch may have proven ABANDON, whatever older promises reported.
+    boolean isOutdated =
+        isRecovery
+            ? proposal != null && proposal.getPromiseEpoch() < stored.getEmptyEpoch()
+            : role.isBelowLockWatermark(transactionId);
+    Register.Builder next = stored.toBuilder();
+    if (ballot < stored.getPromisedBallot() || isOutdated) {
+      reply.setKind(RegisterReply.Kind.REJECTED);
+    } else if (proposal == null) {
+      reply.setKind(RegisterReply.Kind.PROMISED);
+      next.setPromisedBallot(ballot);
+      if (isRecovery && !stored.hasAccepted()) {
+        next.setEmptyEpoch(role.getId().getEpoch());
+      }
+    } else {
+      reply.setKind(RegisterReply.Kind.ACCEPTED);
+      next.setPromisedBallot(ballot)
+          .setAcceptedBallot(ballot)
+          .setAcceptedEpoch(role.getId().getEpoch())
+          .setAccepted(proposal.getDecision())
+          .clearWrites()
+          .addAllWrites(proposal.getWritesList());
+      for (KeyChange write : proposal.getWritesList()) {
+        if (write.getKey().equals(row.getKey())) {
+          storeReceiptLock(row, attemptId, write.getChange());
+        } else {
+          reply.addWritePositions(context.rows().getPosition(write.getKey()));
+        }
+      }
+    }
+    if (!next.build().equals(stored)) {
+      context.rows().putRegister(row, next.build());
+      receiptTimers.ensureTimer(role, row.getKey());
+    }
+    boolean mayBeAdopted = isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED;
+    return reply.setRegister(mayBeAdopted ? next : next.clearWrites()).build();
+  }
+
+  /** Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. */
+  public void migrateRegisters(LiveRow row) {
+    Role role = context.roles().findLatestRole(row.getPosition());
+    for (Register register : ImmutableList.copyOf(row.getRegisters())) {
+      if (role != null && register.hasAccepted() && register.getAcceptedEpoch() == 0) {
+        context
+            .rows()
+            .putRegister(
+                row, register.toBuilder().setAcceptedEpoch(role.getId().getEpoch()).build());
+      }
+    }
+  }
+
+  /** An accept is also the acknowledgement of the receipt's write. */
+  private void storeReceiptLock(LiveRow row, long attemptId, Change change) {
+    Lock stored = row.getLock(attemptId);
+    if (stored == null || !stored.hasChange()) {
+      Lock.Builder lock =
+          stored != null
+              ? stored.toBuilder()
+              : Lock.newBuilder()
+                  .setTransactionId(Keys.getTransactionId(row.getKey()))
+                  .setAttemptId(attemptId);
+      context.rows().putLock(row, lock.setChange(change).build());
+    }
+  }
+}

@@ -1,0 +1,337 @@
+package org.quorate.node.dispatch;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.quorate.api.Limits;
+import org.quorate.api.Principal;
+import org.quorate.api.Right;
+import org.quorate.api.TransactionId;
+import org.quorate.node.owner.MemberQuota;
+import org.quorate.node.state.RowStore;
+import org.quorate.protocol.AttemptIds;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.MemberRights;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Forbidden;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockCheckRequest;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Progress;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.ValueOffer;
+import org.quorate.protocol.wire.WatchRequest;
+
+/**
+ * Decides who may send which message. Nodes and administrators are trusted. A member may send only
+ * the kinds that {@link #checkMessage} lists, and so no reply, vote, repair or handoff.
+ *
+ * <p>Invariant: an admitted message of a member changes only the rows of keys that it may read and
+ * write, and the decision records of its own IDs. No other transaction's outcome depends on those.
+ */
+public final class AccessPolicy {
+  private static final int MAX_UNSETTLED_ATTEMPT_COUNT = 4_096;
+  private static final int MAX_UPLOAD_BYTES = 4 << 20;
+  private static final long UPLOAD_CHARGE_MILLIS = 2_000;
+  private static final int MAX_PROPOSAL_BYTES = 64 * 1_024;
+  private static final int MAX_RECEIPT_BYTES = 16;
+  private static final int MAX_SUBJECT_COUNT = 512;
+
+  private record OpenAttempt(ByteString transactionId, long attemptId) {}
+
+  private record Piece(ByteString digest, int index) {}
+
+  /** Ends the check of a message that is not allowed. */
+  private static final class DeniedException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    DeniedException(String detail) {
+      super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  private final PeerContext context;
+  private final long retentionMillis;
+  private final List<TransactionIdTag> networkTags;
+  private final Map<String, List<TransactionIdTag>> tagsBySubject =
+      new BoundedMap<>(MAX_SUBJECT_COUNT);
+  private final MemberQuota<OpenAttempt> unsettledAttempts;
+  private final MemberQuota<Piece> uploads;
+
+  /** Creates the policy of the network {@code networkId}. */
+  public AccessPolicy(PeerContext context, RowStore rows, String networkId, long retentionMillis) {
+    this.context = context;
+    this.retentionMillis = retentionMillis;
+    networkTags =
+        ImmutableList.of(
+            TransactionIdTag.createBoundTag(networkId),
+            TransactionIdTag.createPortableTag(networkId));
+    unsettledAttempts =
+        new MemberQuota<>(
+            context,
+            MAX_UNSETTLED_ATTEMPT_COUNT,
+            (attempt, ageMillis, idleMillis) ->
+                rows.findPendingRow(Keys.getReceiptKey(attempt.transactionId())) != null);
+    uploads =
+        new MemberQuota<>(
+            context,
+            MAX_UPLOAD_BYTES,
+            (piece, ageMillis, idleMillis) -> idleMillis < UPLOAD_CHARGE_MILLIS);
+  }
+
+  /** Returns false if {@code message} is forbidden, which it answers, or exceeds a quota. */
+  public boolean admitMessage(Peer sender, Message message) {
+    if (!sender.principal().isMember()) {
+      return true;
+    }
+    try {
+      checkMessage(sender.principal(), message);
+    } catch (DeniedException exception) {
+      context.countEvent("messages_forbidden");
+      context.sendReply(
+          sender,
+          message,
+          Message.newBuilder()
+              .setForbidden(Forbidden.newBuilder().setDetail(exception.getMessage())));
+      return false;
+    }
+    return chargeQuotas(sender, message);
+  }
+
+  private void checkMessage(Principal member, Message message) throws DeniedException {
+    switch (message.getBodyCase()) {
+      // The delegate checks the rights of a request. Acknowledgements name no key or value.
+      case ROUTE_REQUEST, ADMISSION_REQUEST, ACKNOWLEDGEMENT_REQUEST -> {}
+      case DELEGATION_REQUEST ->
+          checkOwnId(member, message.getDelegationRequest().getTransactionId());
+      case READ_REQUEST -> checkRead(member, message.getReadRequest());
+      case REPAIR_HINT -> checkReadable(member, message.getRepairHint().getKey());
+      case WATCH_REQUEST -> {
+        for (WatchRequest.Entry entry : message.getWatchRequest().getEntriesList()) {
+          checkReadable(member, entry.getKey());
+        }
+      }
+      case BARRIER_REQUEST -> {
+        for (ByteString key : message.getBarrierRequest().getKeysList()) {
+          checkReadable(member, key);
+        }
+      }
+      case VALUE_OFFER -> {
+        for (ValueOffer.Entry entry : message.getValueOffer().getEntriesList()) {
+          checkLockable(member, entry.getKey());
+        }
+      }
+      case LOCK_REQUEST -> checkLocks(member, message.getLockRequest());
+      case PROGRESS -> {
+        Progress progress = message.getProgress();
+        checkOwnAttempt(
+            member,
+            progress.getTransactionId(),
+            progress.getAttemptId(),
+            progress.getAttemptNonce());
+      }
+      case LOCK_CHECK_REQUEST -> {
+        LockCheckRequest request = message.getLockCheckRequest();
+        checkOwnAttempt(
+            member, request.getTransactionId(), request.getAttemptId(), request.getAttemptNonce());
+      }
+      case REGISTER_REQUEST -> checkProposal(member, message.getRegisterRequest());
+      case OUTCOME_REQUEST -> {
+        // Any other subscription of a member changes nothing; see DecisionOwner.
+        OutcomeRequest request = message.getOutcomeRequest();
+        if (request.getStartsRecovery()) {
+          checkOwnAttempt(
+              member,
+              request.getTransactionId(),
+              request.getAttemptId(),
+              request.getAttemptNonce());
+        }
+      }
+      case OUTCOME_ANNOUNCEMENT -> checkOutcome(member, message.getOutcomeAnnouncement());
+      default -> throw new DeniedException("a member may not send " + message.getBodyCase());
+    }
+  }
+
+  private void checkRead(Principal member, ReadRequest request) throws DeniedException {
+    checkAllowed(request.getEntriesCount() <= Limits.MAX_RECORD_COUNT, "a read has too many keys");
+    for (ReadRequest.Entry entry : request.getEntriesList()) {
+      if (!Keys.isReceiptKey(entry.getKey())) {
+        checkReadable(member, entry.getKey());
+        continue;
+      }
+      // An outbox may hold IDs from the time when its application had a full invite.
+      ByteString id = Keys.getTransactionId(entry.getKey());
+      if (request.getTimestamp() != 0 || Keys.isMemberId(id)) {
+        checkOwnId(member, id);
+      }
+    }
+  }
+
+  private void checkLocks(Principal member, LockRequest request) throws DeniedException {
+    checkOwnAttempt(
+        member, request.getTransactionId(), request.getAttemptId(), request.getAttemptNonce());
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (entry.hasChange() || !Keys.isReceiptOf(entry.getKey(), request.getTransactionId())) {
+        checkChange(member, entry.getKey(), entry.getChange());
+      }
+    }
+  }
+
+  private void checkProposal(Principal member, RegisterRequest request) throws DeniedException {
+    checkOwnAttempt(
+        member, request.getTransactionId(), request.getAttemptId(), request.getAttemptNonce());
+    checkAllowed(!Ballots.isRecovery(request.getBallot()), "only nodes use recovery ballots");
+    Proposal proposal = request.getProposal();
+    checkAllowed(
+        !request.hasProposal() || proposal.getDecision().getCommitTimestamp() > 0,
+        "a coordinator proposes only COMMIT");
+    checkAllowed(proposal.getSerializedSize() <= MAX_PROPOSAL_BYTES, "the proposal is too large");
+    // Recovery delivers these writes with a node's authority.
+    for (KeyChange write : proposal.getWritesList()) {
+      if (Keys.isReceiptOf(write.getKey(), request.getTransactionId())) {
+        Change.Replace replace = write.getChange().getReplace();
+        checkAllowed(
+            replace.hasValue()
+                && replace.getNewVersion() == 0
+                && replace.getValue().size() <= MAX_RECEIPT_BYTES,
+            "the receipt is malformed");
+      } else {
+        checkChange(member, write.getKey(), write.getChange());
+      }
+    }
+  }
+
+  private void checkOutcome(Principal member, AttemptOutcome outcome) throws DeniedException {
+    checkOwnAttempt(
+        member, outcome.getTransactionId(), outcome.getAttemptId(), outcome.getAttemptNonce());
+    checkAllowed(
+        outcome.hasDecision() && outcome.getDecision().getCommitTimestamp() >= 0,
+        "the outcome has no valid decision");
+    for (AttemptOutcome.Entry entry : outcome.getEntriesList()) {
+      if (!Keys.isReceiptOf(entry.getKey(), outcome.getTransactionId())) {
+        checkLockable(member, entry.getKey());
+      }
+    }
+  }
+
+  private void checkOwnAttempt(
+      Principal member, ByteString transactionId, long attemptId, long nonce)
+      throws DeniedException {
+    checkOwnId(member, transactionId);
+    checkAllowed(
+        attemptId == AttemptIds.computeAttemptId(transactionId, nonce),
+        "the attempt belongs to another transaction");
+  }
+
+  private void checkOwnId(Principal member, ByteString transactionId) throws DeniedException {
+    UUID uuid = TransactionId.fromByteArray(transactionId.toByteArray()).uuid();
+    List<TransactionIdTag> tags =
+        tagsBySubject.computeIfAbsent(
+            member.subject(),
+            subject ->
+                ImmutableList.copyOf(Lists.transform(networkTags, tag -> tag.restrictTo(member))));
+    checkAllowed(
+        Iterables.any(tags, tag -> tag.matchesUuid(uuid)),
+        "the transaction ID was not created by this member");
+    long nowMillis = Math.max(context.clock().getIdMillis(), context.clock().getHorizonMillis());
+    checkAllowed(
+        Keys.getCreationMillis(transactionId) - nowMillis <= retentionMillis,
+        "the transaction ID is dated more than the retention period ahead");
+  }
+
+  private static void checkChange(Principal member, ByteString key, Change change)
+      throws DeniedException {
+    checkLockable(member, key);
+    Change.Replace replace = change.getReplace();
+    checkAllowed(
+        replace.getNewVersion() == 0
+            && replace.getExpectedVersion() >= 0
+            && replace.getExpectedVersion() <= MemberRights.MAX_LOCKED_VERSION,
+        "a member may not choose a version");
+  }
+
+  private static void checkLockable(Principal member, ByteString key) throws DeniedException {
+    if (!MemberRights.canLock(member, key)) {
+      throw createDenial(
+          member, member.hasRight(Right.WRITE, key.toStringUtf8()) ? Right.READ : Right.WRITE, key);
+    }
+  }
+
+  private static void checkReadable(Principal member, ByteString key) throws DeniedException {
+    if (!MemberRights.canRead(member, key)) {
+      throw createDenial(member, Right.READ, key);
+    }
+  }
+
+  private static DeniedException createDenial(Principal member, Right right, ByteString key) {
+    String text = key.substring(0, Math.min(key.size(), Limits.MAX_KEY_BYTES)).toStringUtf8();
+    return new DeniedException(MemberRights.describeMissingRight(member, right, text).detail());
+  }
+
+  private static void checkAllowed(boolean isAllowed, String detail) throws DeniedException {
+    if (!isAllowed) {
+      throw new DeniedException(detail);
+    }
+  }
+
+  /** Each attempt that leaves a trace in a decision record may cost the nodes an abort. */
+  private boolean chargeQuotas(Peer sender, Message message) {
+    return switch (message.getBodyCase()) {
+      case LOCK_REQUEST ->
+          admitAttempt(
+              sender,
+              message.getLockRequest().getTransactionId(),
+              message.getLockRequest().getAttemptId(),
+              0);
+      case REGISTER_REQUEST ->
+          admitAttempt(
+              sender,
+              message.getRegisterRequest().getTransactionId(),
+              message.getRegisterRequest().getAttemptId(),
+              message.getSerializedSize());
+      case OUTCOME_ANNOUNCEMENT ->
+          admitAttempt(
+              sender,
+              message.getOutcomeAnnouncement().getTransactionId(),
+              message.getOutcomeAnnouncement().getAttemptId(),
+              0);
+      case OUTCOME_REQUEST ->
+          !message.getOutcomeRequest().getStartsRecovery()
+              || admitAttempt(
+                  sender,
+                  message.getOutcomeRequest().getTransactionId(),
+                  message.getOutcomeRequest().getAttemptId(),
+                  0);
+      case VALUE_OFFER ->
+          Iterables.all(
+              message.getValueOffer().getEntriesList(),
+              entry ->
+                  uploads.admitItem(
+                      sender,
+                      new Piece(entry.getDigest(), entry.getPiece().getIndex()),
+                      LargeValues.MAX_INLINE_BYTES + entry.getPiece().getData().size()));
+      default -> true;
+    };
+  }
+
+  private boolean admitAttempt(
+      Peer sender, ByteString transactionId, long attemptId, int byteCount) {
+    return unsettledAttempts.admitItem(
+        sender, new OpenAttempt(transactionId, attemptId), 1 + byteCount / 2_048);
+  }
+}

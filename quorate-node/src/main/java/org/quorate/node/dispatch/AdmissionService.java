@@ -1,0 +1,143 @@
+package org.quorate.node.dispatch;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.AdmissionReply;
+import org.quorate.protocol.wire.AdmissionRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Tells a client up to which rank a quorum of a shard admits new calls. Co-owners send each other
+ * their limits while they have one, so that any one of them can answer.
+ */
+public final class AdmissionService {
+  private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
+
+  /** Exceeds that interval plus the longest wait in the inbound queue. */
+  private static final long MAX_REPORT_AGE_MILLIS = 1_500;
+
+  private static final int MAX_REPORT_COUNT = 1_024;
+
+  private record Report(AdmissionLimit limit, long arrivalMillis) {}
+
+  private final PeerContext context;
+  private final RoleTable roles;
+  private final LoadShedder shedder;
+  private final Map<ByteString, Report> reportsByOwnerKey = new BoundedMap<>(MAX_REPORT_COUNT);
+  private boolean isAnnouncing;
+
+  /** Creates a service that announces the limits of {@code shedder}. */
+  public AdmissionService(PeerContext context, RoleTable roles, LoadShedder shedder) {
+    this.context = context;
+    this.roles = roles;
+    this.shedder = shedder;
+    shedder.setLimitListener(
+        () -> {
+          if (!isAnnouncing) {
+            announceLimit();
+          }
+        });
+  }
+
+  /** Returns the handler of each kind of message that concerns admission. */
+  public Map<Message.BodyCase, MessageHandler> getHandlers() {
+    return ImmutableMap.of(
+        Message.BodyCase.ADMISSION_REQUEST,
+        this::handleRequest,
+        Message.BodyCase.ADMISSION_LIMIT,
+        (sender, message) -> addReport(sender, message.getAdmissionLimit()),
+        Message.BodyCase.ROUTE_REQUEST,
+        (sender, message) -> warnClient(sender));
+  }
+
+  private void handleRequest(Peer sender, Message message) {
+    AdmissionRequest request = message.getAdmissionRequest();
+    SheddingRanks.checkRank(request.getRank());
+    Limits.checkRecordCount(request.getPositionsCount());
+    AdmissionLimit limit = null;
+    int keyCount = 0;
+    for (long position : request.getPositionsList()) {
+      checkArgument(
+          position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
+      Role role = roles.findActiveRole(position);
+      // The client has asked one owner at random, so the request stands for one to each.
+      keyCount += role == null ? 0 : role.getOwners().size();
+      limit =
+          LoadShedder.selectStricter(
+              limit, role == null ? shedder.findNodeLimit() : findQuorumLimit(role.getOwners()));
+    }
+    shedder.addOffer(request.getRank(), keyCount);
+    limit = LoadShedder.selectStricter(limit, shedder.findSenderLimit(sender));
+    AdmissionReply.Builder reply = AdmissionReply.newBuilder();
+    if (limit != null) {
+      reply.setLimit(limit);
+      if (request.getRank() > limit.getMaxRank()) {
+        context.countEvent("requests_shed");
+      }
+    }
+    context.sendReply(sender, message, Message.newBuilder().setAdmissionReply(reply));
+  }
+
+  /** Returns the highest limit that a quorum of {@code owners} reaches, or null if it has none. */
+  private @Nullable AdmissionLimit findQuorumLimit(List<Peer> owners) {
+    List<AdmissionLimit> limits = new ArrayList<>(owners.size());
+    for (Peer owner : owners) {
+      Report report = reportsByOwnerKey.get(owner.publicKey());
+      if (report != null
+          && context.getMonotonicMillis() - report.arrivalMillis() <= MAX_REPORT_AGE_MILLIS) {
+        limits.add(report.limit());
+      }
+    }
+    limits.sort(SheddingRanks.LIMIT_ORDER);
+    return Iterables.get(limits, owners.size() - Shards.getQuorumSize(owners.size()), null);
+  }
+
+  /** A client that asks for routes has usually just started, and knows of no overload yet. */
+  private void warnClient(Peer client) {
+    AdmissionLimit limit = isAnnouncing ? shedder.findNodeLimit() : null;
+    if (limit != null) {
+      sendLimit(client, limit);
+    }
+  }
+
+  private void announceLimit() {
+    AdmissionLimit limit = shedder.findNodeLimit();
+    isAnnouncing = limit != null;
+    if (limit == null) {
+      return;
+    }
+    Set<Peer> owners = new LinkedHashSet<>();
+    for (Role role : Iterables.filter(roles.getRoles(), Role::isActive)) {
+      owners.addAll(role.getOwners());
+    }
+    owners.forEach(owner -> sendLimit(owner, limit));
+    context.schedule(ANNOUNCEMENT_INTERVAL_MILLIS, this::announceLimit);
+  }
+
+  private void sendLimit(Peer peer, AdmissionLimit limit) {
+    context.send(peer, Message.newBuilder().setAdmissionLimit(limit));
+  }
+
+  private void addReport(Peer owner, AdmissionLimit limit) {
+    reportsByOwnerKey.put(owner.publicKey(), new Report(limit, context.getMonotonicMillis()));
+  }
+}

@@ -1,0 +1,119 @@
+package org.quorate.node.dispatch;
+
+import java.util.Collections;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Rejects the first requests of new calls while this node is behind, so that the work of admitted
+ * calls completes. See journal/admission.md.
+ */
+public final class LoadShedder {
+  private static final int MAX_CO_OWNER_COUNT = 1_024;
+
+  private final Environment environment;
+  private final AdmissionRate nodeRate = new AdmissionRate();
+
+  /** Limits a sender that overloads the node alone, as a gateway can, and spares the others. */
+  private final AdmissionRate senderRate = new AdmissionRate();
+
+  private final Set<Peer> coOwners =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_CO_OWNER_COUNT));
+
+  private Runnable limitListener = () -> {};
+
+  /** Creates a shedder that admits everything. */
+  public LoadShedder(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Measures the load, and returns true if it has answered {@code message} with a rejection. */
+  boolean rejectMessage(Peer sender, Message message) {
+    int rank = message.getSheddingRank();
+    SheddingRanks.checkRank(rank);
+    if (message.hasHeartbeat()) {
+      coOwners.add(sender);
+      environment.network().prioritizeSender(sender);
+    }
+    // Bulk jobs are exempt and keep their own queues long on purpose, so they are not sampled.
+    if (rank != SheddingRanks.EXEMPT
+        || message.hasAdmissionRequest()
+        || coOwners.contains(sender)) {
+      environment.load().addSample(sender, environment.network().getQueueDelayMillis());
+    }
+    if (rank == SheddingRanks.EXEMPT) {
+      return false;
+    }
+    int keyCount = countKeys(message);
+    // An admitted call was counted when it asked.
+    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount);
+    AdmissionLimit limit = selectStricter(findNodeLimit(), findSenderLimit(sender));
+    if (limit == null || rank <= limit.getMaxRank()) {
+      nodeRate.addAdmission(keyCount);
+      senderRate.addAdmission(keyCount);
+      return false;
+    }
+    environment.counters().increment("requests_shed");
+    environment
+        .network()
+        .send(
+            sender,
+            Message.newBuilder().setRequestId(message.getRequestId()).setOverloaded(limit).build());
+    return true;
+  }
+
+  /** Sets the listener that runs at each offer while this node has a limit. */
+  void setLimitListener(Runnable listener) {
+    limitListener = listener;
+  }
+
+  /** See {@link AdmissionRate#addOffer}. */
+  void addOffer(int rank, int keyCount) {
+    if (findNodeLimit() != null) {
+      limitListener.run();
+    }
+    senderRate.updateLimit(
+        environment.getMonotonicMillis(),
+        environment.load().getMaxDelayMillis(),
+        /* totalBusyMillis= */ 0);
+    nodeRate.addOffer(rank, keyCount);
+    senderRate.addOffer(rank, keyCount);
+  }
+
+  /** Returns this node's limit for all senders, or null. */
+  @Nullable AdmissionLimit findNodeLimit() {
+    nodeRate.updateLimit(
+        environment.getMonotonicMillis(),
+        environment.load().getDelayMillis(),
+        environment.scheduler().getBusyMillis());
+    return nodeRate.findLimit();
+  }
+
+  /** Returns the limit for {@code sender} alone, as of the latest offer, or null. */
+  @Nullable AdmissionLimit findSenderLimit(Peer sender) {
+    return environment.load().isMostDelayed(sender) ? senderRate.findLimit() : null;
+  }
+
+  static @Nullable AdmissionLimit selectStricter(
+      @Nullable AdmissionLimit first, @Nullable AdmissionLimit second) {
+    return first == null || (second != null && SheddingRanks.LIMIT_ORDER.compare(second, first) < 0)
+        ? second
+        : first;
+  }
+
+  private static int countKeys(Message message) {
+    int keyCount = message.getReadRequest().getEntriesCount();
+    for (LockRequest.Entry entry : message.getLockRequest().getEntriesList()) {
+      keyCount += Keys.isReceiptKey(entry.getKey()) ? 0 : 1;
+    }
+    return Math.max(keyCount, 1);
+  }
+}

@@ -1,0 +1,5 @@
+/** Validates, admits and routes each incoming message. */
+@NullMarked
+package org.quorate.node.dispatch;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,351 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.JobWindow;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.Subscribers;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
+import org.quorate.protocol.wire.WaitNotice;
+
+/**
+ * What a record owner keeps in memory about the attempts that hold its locks. It asks the decision
+ * owners about overdue ones, and limits how many one sender has, because each orphan costs the
+ * network a recovery.
+ */
+final class LockHolders {
+  private static final int MAX_QUERY_COUNT = 128;
+  private static final long QUERY_SLICE_MILLIS = 3_000;
+  private static final int MAX_ATTEMPTS_PER_SENDER = 1_024;
+
+  /** An overdue attempt counts against its sender for this long after its outcome. */
+  private static final long OVERDUE_CHARGE_MILLIS = 5_000;
+
+  /**
+   * A newer version or a handoff can remove a lock, and its owner may be the only node that knows
+   * the ID. It therefore asks until it gets an answer, unless it waits for more attempts than this.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 16_384;
+
+  /** How often an overdue attempt is checked for a remaining lock. */
+  private static final long LOCK_CHECK_MILLIS = 15_000;
+
+  /** Nearly every outcome has arrived this long after its lock became overdue. */
+  private static final long PROBE_DELAY_MILLIS = 1_000;
+
+  private final OwnerContext context;
+  private final LostShardDetector lostShards;
+  private final JobWindow queries;
+  private final Multiset<ByteString> chargedSenders = HashMultiset.create();
+  private final Consumer<AttemptOutcome> onOutcome;
+  private final Map<Long, Holder> holdersByAttempt = new HashMap<>();
+
+  LockHolders(OwnerContext context, Consumer<AttemptOutcome> onOutcome) {
+    this.context = context;
+    this.queries = new JobWindow(context.peer(), MAX_QUERY_COUNT, QUERY_SLICE_MILLIS);
+    this.onOutcome = onOutcome;
+    this.lostShards = new LostShardDetector(context);
+  }
+
+  /** Notes that {@code request} has locked {@code key}, which shows that its sender is alive. */
+  void addLock(Peer sender, LockRequest request, ByteString key) {
+    Holder holder = addKey(request.getTransactionId(), request.getAttemptId(), key);
+    if (holder.coordinator == null) {
+      holder.coordinator = sender;
+      chargedSenders.add(getAccount(sender));
+    }
+    if (request.getPositionsCount() > 0) {
+      holder.positions = request.getPositionsList();
+    }
+    holder.learner = request.getLearner();
+    holder.startTimestamp = getStartTimestamp(request);
+    // The decision owners take one delay to suspect the coordinator, and one to recover.
+    holder.scheduleOverdue(2L * OwnerContext.clampRecoveryDelay(request.getRecoveryDelayMillis()));
+  }
+
+  /** Starts the wait for the outcome of a stored or merged {@code lock}, unless it has started. */
+  void watchLock(ByteString key, Lock lock, long delayMillis) {
+    Holder holder = addKey(lock.getTransactionId(), lock.getAttemptId(), key);
+    if (holder.timer == Timer.NONE) {
+      holder.scheduleOverdue(delayMillis);
+    }
+  }
+
+  /** Asks for the outcome of {@code attemptId} before it is overdue, because a request waits. */
+  void requestOutcome(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder != null && !holder.learner.isEmpty()) {
+      holder.submitQuery();
+    }
+  }
+
+  /** Returns whether {@code attemptId} is new here and {@code sender} has reached its limit. */
+  boolean exceedsSenderLimit(Peer sender, long attemptId) {
+    return chargedSenders.count(getAccount(sender)) >= MAX_ATTEMPTS_PER_SENDER
+        && !holdersByAttempt.containsKey(attemptId);
+  }
+
+  /**
+   * Returns whether {@code attemptId} is new here while some shard has no quorum. If its ID is in
+   * such a shard and its coordinator vanishes, its lock blocks the key until that shard returns.
+   */
+  boolean isAvoidingOrphan(long attemptId) {
+    return lostShards.hasLostShard() && !holdersByAttempt.containsKey(attemptId);
+  }
+
+  /** Returns the positions that {@code attemptId} has named in its lock requests. */
+  List<Long> getPositions(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    return holder == null ? ImmutableList.of() : holder.positions;
+  }
+
+  /** Notes the timestamp of {@code request}, which a barrier may keep from its locks. */
+  void observeRequest(LockRequest request) {
+    Holder holder = holdersByAttempt.get(request.getAttemptId());
+    if (holder != null) {
+      holder.minCommitTimestamp = Math.max(holder.minCommitTimestamp, request.getTimestamp());
+    }
+  }
+
+  /** Returns a timestamp below which the attempt of {@code lock} never commits. */
+  long getMinCommitTimestamp(Lock lock) {
+    Holder holder = holdersByAttempt.get(lock.getAttemptId());
+    return Math.max(lock.getTimestamp(), holder == null ? 0 : holder.minCommitTimestamp);
+  }
+
+  /** Has all decision owners recover {@code attemptId}, even if its coordinator is alive. */
+  void requestRecovery(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder != null && !holder.startsRecovery) {
+      holder.startsRecovery = true;
+      holder.query.cancel();
+      holder.query = Timer.NONE;
+      holder.submitQuery();
+    }
+  }
+
+  /** Returns the lowest timestamp in the requests of {@code request}'s attempt. */
+  long getStartTimestamp(LockRequest request) {
+    Holder holder = holdersByAttempt.get(request.getAttemptId());
+    return Math.min(
+        request.getTimestamp(), holder == null ? Long.MAX_VALUE : holder.startTimestamp);
+  }
+
+  boolean hasRecordLock(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    return holder != null && !Iterables.all(holder.keys, Keys::isReceiptKey);
+  }
+
+  /** Returns how long {@code attemptId} has held a lock here, or 0 if it holds none. */
+  long getHeldMillis(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    return holder == null ? 0 : context.peer().getMonotonicMillis() - holder.startMillis;
+  }
+
+  boolean isOverdue(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    return holder != null && holder.isOverdue;
+  }
+
+  void notifyCoordinator(long attemptId, WaitNotice notice) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder != null && holder.coordinator != null) {
+      context
+          .peer()
+          .send(
+              holder.coordinator,
+              Message.newBuilder().setRequestId(attemptId).setWaitNotice(notice));
+    }
+  }
+
+  /** Subscribes a waiter to this owner's acknowledgements of one attempt's writes. */
+  void handleAcknowledgementRequest(Peer sender, Message message) {
+    OutcomeRequest request = message.getAcknowledgementRequest();
+    checkArgument(
+        Keys.isReceiptKey(Keys.getReceiptKey(request.getTransactionId())),
+        "invalid transaction ID length %s",
+        request.getTransactionId().size());
+    Decision decision = context.recentDecisions().get(request.getAttemptId());
+    Holder holder = holdersByAttempt.get(request.getAttemptId());
+    if (decision != null) {
+      AttemptOutcome outcome =
+          Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
+      context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
+    } else if (holder != null) {
+      holder.subscribers.addSubscriber(sender, message.getRequestId(), request);
+    }
+  }
+
+  /** Passes the acknowledgements among {@code votes}, which are durable, to the subscribers. */
+  void publishAcknowledgements(long attemptId, List<Vote> votes) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    Iterable<Vote> acknowledgements =
+        Iterables.filter(votes, vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED);
+    if (holder != null && !Iterables.isEmpty(acknowledgements)) {
+      holder.subscribers.publishEvidence(
+          Message.newBuilder()
+              .setVotes(Votes.newBuilder().setAttemptId(attemptId).addAllVotes(acknowledgements))
+              .build());
+    }
+  }
+
+  /** Stops waiting for {@code attemptId}, and returns the keys that it has locked here. */
+  List<ByteString> removeAttempt(long attemptId) {
+    Holder holder = holdersByAttempt.remove(attemptId);
+    if (holder == null) {
+      return ImmutableList.of();
+    }
+    holder.timer.cancel();
+    holder.query.cancel();
+    holder.releaseCharge();
+    return holder.keys;
+  }
+
+  /** Stops waiting for the decided {@code attemptId} if {@code key} had its last lock here. */
+  void removeLock(long attemptId, ByteString key) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder != null && holder.keys.remove(key) && holder.keys.isEmpty()) {
+      removeAttempt(attemptId);
+    }
+  }
+
+  /** A member can draw any number of keys, so all clients of its subject count as one sender. */
+  private static ByteString getAccount(Peer sender) {
+    return sender.principal().isMember()
+        ? ByteString.copyFromUtf8(sender.principal().subject())
+        : sender.publicKey();
+  }
+
+  private Holder addKey(ByteString transactionId, long attemptId, ByteString key) {
+    Holder holder =
+        holdersByAttempt.computeIfAbsent(attemptId, unused -> new Holder(transactionId, attemptId));
+    if (!holder.keys.contains(key)) {
+      holder.keys.add(key);
+    }
+    return holder;
+  }
+
+  private final class Holder {
+    private final ByteString transactionId;
+    private final long attemptId;
+    private final List<ByteString> keys = new ArrayList<>(2);
+    private final long startMillis = context.peer().getMonotonicMillis();
+    private final Subscribers subscribers = new Subscribers(context.peer());
+    private Timer timer = Timer.NONE;
+    private Timer query = Timer.NONE;
+    private @Nullable Peer coordinator;
+    private ByteString learner = ByteString.EMPTY;
+    private List<Long> positions = ImmutableList.of();
+    private long startTimestamp = Long.MAX_VALUE;
+    private long minCommitTimestamp;
+    private boolean startsRecovery;
+    private boolean isOverdue;
+
+    Holder(ByteString transactionId, long attemptId) {
+      this.transactionId = transactionId;
+      this.attemptId = attemptId;
+    }
+
+    private void scheduleOverdue(long delayMillis) {
+      if (!isOverdue) {
+        timer.cancel();
+        timer = context.scheduleAfterBacklog(delayMillis, this::markOverdue);
+      }
+    }
+
+    private void markOverdue() {
+      isOverdue = true;
+      submitQuery();
+      timer = context.peer().schedule(PROBE_DELAY_MILLIS, this::probeDecisionShard);
+    }
+
+    private void probeDecisionShard() {
+      lostShards.probeShard(Keys.getReceiptKey(transactionId));
+      timer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
+    }
+
+    private void submitQuery() {
+      if (query == Timer.NONE) {
+        long position = Keys.computePosition(Keys.getReceiptKey(transactionId));
+        query = queries.submitJob(position, this::startQuery);
+      }
+    }
+
+    private Timer startQuery() {
+      context.peer().countEvent("overdue_lock_queries");
+      OutcomeRequest request =
+          OutcomeRequest.newBuilder()
+              .setTransactionId(transactionId)
+              .setAttemptId(attemptId)
+              .setStartsRecovery(startsRecovery)
+              .build();
+      OutcomeQuery call = new OutcomeQuery(context.peer(), request, onOutcome);
+      if (learner.isEmpty() || startsRecovery) {
+        call.start();
+      } else {
+        call.startThrough(Peer.decode(learner));
+      }
+      // The learner may be gone, so a restarted job goes by the route at once.
+      learner = ByteString.EMPTY;
+      return call::close;
+    }
+
+    private void checkLocks() {
+      timer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
+      if (Iterables.any(keys, this::holdsLock)) {
+        return;
+      }
+      releaseCharge();
+      if (holdersByAttempt.size() > MAX_ATTEMPT_COUNT) {
+        context.peer().countEvent("overdue_attempts_dropped");
+        // The next activation watches its locks anew.
+        removeAttempt(attemptId);
+      }
+    }
+
+    /** Returns whether the attempt has an undecided lock on {@code key} in an active shard. */
+    private boolean holdsLock(ByteString key) {
+      LiveRow row = context.rows().getRow(key);
+      Lock lock = row.getLock(attemptId);
+      return lock != null
+          && lock.getCommitTimestamp() == 0
+          && context.roles().findActiveRole(row.getPosition()) != null;
+    }
+
+    private void releaseCharge() {
+      Peer charged = coordinator;
+      coordinator = null;
+      if (charged != null && isOverdue) {
+        context
+            .peer()
+            .schedule(OVERDUE_CHARGE_MILLIS, () -> chargedSenders.remove(getAccount(charged)));
+      } else if (charged != null) {
+        chargedSenders.remove(getAccount(charged));
+      }
+    }
+  }
+}

@@ -1,0 +1,383 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.node.decision.DecisionOwner;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.VoteOrBuilder;
+import org.quorate.protocol.wire.Votes;
+import org.quorate.protocol.wire.WaitNotice;
+
+/**
+ * Answers lock requests, and answers queued ones again when their row changes.
+ *
+ * <p>Invariant: a grant or an acknowledgement goes out only after its lock is durable (R2).
+ */
+final class LockService {
+  private final OwnerContext context;
+  private final KeyQueues queues;
+  private final LockHolders holders;
+  private final LockVoter voter;
+  private final MemberLocks memberLocks;
+  private final RecordRepairer repairer;
+  private final DecisionOwner decisions;
+
+  LockService(
+      OwnerContext context,
+      KeyQueues queues,
+      LockHolders holders,
+      LockVoter voter,
+      RecordRepairer repairer,
+      DecisionOwner decisions) {
+    this.context = context;
+    this.queues = queues;
+    this.holders = holders;
+    this.voter = voter;
+    this.memberLocks = new MemberLocks(context, holders);
+    this.repairer = repairer;
+    this.decisions = decisions;
+  }
+
+  /**
+   * Checks the limits that clients also enforce.
+   *
+   * @throws IllegalArgumentException if {@code request} is malformed
+   */
+  static void checkRequest(LockRequest request) {
+    ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
+    checkArgument(
+        request.getAttemptId() != 0
+            && request.getPriority() > KeyQueues.READ_PRIORITY
+            && request.getTimestamp() > 0
+            && Longs.max(
+                    request.getTimestamp(), request.getCommitTimestamp(), request.getReadBound())
+                < Records.TIMESTAMP_LIMIT
+            && request.getEntriesCount() <= Records.MAX_KEY_COUNT
+            && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
+            && request.getUpdatePositionsCount() <= Limits.MAX_RECORD_COUNT
+            && request.getBackupsCount() <= Shards.OWNER_COUNT,
+        "malformed lock request");
+    request.getBackupsList().forEach(Peer::checkEncoding);
+    if (!request.getLearner().isEmpty()) {
+      Peer.checkEncoding(request.getLearner());
+    }
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      Change change = entry.getChange();
+      checkArgument(
+          entry.getKey().size() <= Limits.MAX_KEY_BYTES
+              && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,
+          "lock request exceeds a limit");
+      checkArgument(
+          switch (entry.getMode()) {
+            case READ -> !entry.hasChange() && !entry.hasValueReference();
+            case WRITE -> Records.isSelfContained(change);
+            case UPGRADE -> change.hasReplace();
+            case VOTE -> change.hasReplace() || Records.isShared(change);
+            case UNRECOGNIZED -> false;
+          },
+          "invalid change for mode %s",
+          entry.getMode());
+      // A barrier may defer the request to a task in which nothing rejects malformed input.
+      checkArgument(
+          !entry.hasValueReference()
+              || entry.getValueReference().getDigest().size() == ValueCache.DIGEST_BYTES,
+          "the digest of a value reference must have %s bytes",
+          ValueCache.DIGEST_BYTES);
+      if (!entry.getValueReference().getHolder().isEmpty()) {
+        Peer.checkEncoding(entry.getValueReference().getHolder());
+      }
+      checkArgument(
+          !entry.getReserves() || Records.isShared(change), "only a guarded update reserves room");
+      checkArgument(
+          !entry.hasChange() || !entry.getKey().equals(receiptKey), "invalid change of a receipt");
+    }
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    LockRequest request = message.getLockRequest();
+    boolean exceedsSenderLimit = holders.exceedsSenderLimit(sender, request.getAttemptId());
+    VoteCopyBudget budget = new VoteCopyBudget(context.peer().routes(), sender, request);
+    List<Vote> votes = new ArrayList<>(request.getEntriesCount());
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      long position = context.rows().getPosition(entry.getKey());
+      Role role =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
+      boolean isWrite = entry.getMode() == LockRequest.Mode.WRITE;
+      if (role == null || (isWrite && context.store().isBacklogged())) {
+        continue;
+      }
+      boolean isUnlocked =
+          !exceedsSenderLimit
+              && request.getTentative()
+              && !isWrite
+              && !Keys.isReceiptKey(entry.getKey())
+              && holders.isAvoidingOrphan(request.getAttemptId());
+      if (isUnlocked
+          || (exceedsSenderLimit && !isWrite)
+          || !memberLocks.admitLock(sender, request.getAttemptId(), entry)) {
+        votes.add(
+            Vote.newBuilder()
+                .setKey(entry.getKey())
+                .setVoter(role.getVoter())
+                .setKind(isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED)
+                .build());
+        continue;
+      }
+      LiveRow row = context.rows().getRow(entry.getKey());
+      KeyRequest keyRequest = new KeyRequest(sender, message, entry, budget);
+      if (keyRequest.answerIfDecided(role, row)) {
+        return;
+      }
+      votes.add(keyRequest.answerOrQueue(role, row));
+    }
+    sendVotes(sender, message, votes, budget);
+  }
+
+  private void sendVotes(
+      Peer coordinator, Message message, List<Vote> votes, VoteCopyBudget budget) {
+    if (Iterables.any(votes, LockService::hasLock)) {
+      context.store().sync(() -> transmitVotes(coordinator, message, votes, budget));
+    } else if (!votes.isEmpty()) {
+      context.peer().countEvent("lock_requests_denied");
+      transmitVotes(coordinator, message, votes, budget);
+    }
+  }
+
+  private void transmitVotes(
+      Peer coordinator, Message message, List<Vote> votes, VoteCopyBudget budget) {
+    LockRequest request = message.getLockRequest();
+    PeerContext peer = context.peer();
+    Votes.Builder body = Votes.newBuilder().setAttemptId(request.getAttemptId()).addAllVotes(votes);
+    peer.sendReply(
+        coordinator,
+        message,
+        Message.newBuilder().setVotes(body.setNetworkTimeMillis(peer.clock().getMillis())));
+    holders.publishAcknowledgements(request.getAttemptId(), votes);
+    Set<ByteString> recipients = listCopyRecipients(request);
+    if (recipients.isEmpty()) {
+      return;
+    }
+    body.clearNetworkTimeMillis()
+        .setTransactionId(request.getTransactionId())
+        .setRecoveryDelayMillis(request.getRecoveryDelayMillis());
+    if (request.getBackupsCount() > 0) {
+      body.setOfferedTimestamp(Records.getOfferedTimestamp(request));
+    }
+    for (ByteString recipient : recipients) {
+      Votes copy = body.setNotify(recipient.equals(request.getLearner())).build();
+      if (budget.admitCopy(recipient, copy)) {
+        peer.send(Peer.decode(recipient), Message.newBuilder().setVoteCopy(copy));
+      } else {
+        peer.countEvent("vote_copies_dropped");
+      }
+    }
+  }
+
+  /** The learner counts the votes on WRITE entries, and the backups those on conditions. */
+  private static Set<ByteString> listCopyRecipients(LockRequest request) {
+    Set<ByteString> recipients = new LinkedHashSet<>();
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (request.getAbortsTransaction()
+          || (entry.hasChange() && entry.getMode() != LockRequest.Mode.WRITE)) {
+        recipients.addAll(request.getBackupsList());
+      }
+      if (entry.hasChange() && entry.getMode() != LockRequest.Mode.VOTE) {
+        recipients.add(request.getLearner());
+      }
+    }
+    recipients.remove(ByteString.EMPTY);
+    return recipients;
+  }
+
+  private static boolean hasLock(VoteOrBuilder vote) {
+    return vote.getKind() == Vote.Kind.GRANTED || vote.getKind() == Vote.Kind.ACKNOWLEDGED;
+  }
+
+  /** One key of a lock request, and the vote last sent for it. */
+  private final class KeyRequest implements KeyQueues.Waiter {
+    private final Peer sender;
+    private final Message message;
+    private final LockRequest request;
+    private final LockRequest.Entry entry;
+    private final VoteCopyBudget budget;
+    private Vote vote = Vote.getDefaultInstance();
+
+    KeyRequest(Peer sender, Message message, LockRequest.Entry entry, VoteCopyBudget budget) {
+      this.sender = sender;
+      this.message = message;
+      this.request = message.getLockRequest();
+      this.entry = entry;
+      this.budget = budget;
+    }
+
+    boolean answerIfDecided(Role role, LiveRow row) {
+      AttemptOutcome outcome = findOutcome(role, row);
+      if (outcome != null) {
+        context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
+      }
+      return outcome != null;
+    }
+
+    Vote answerOrQueue(Role role, LiveRow row) {
+      queues.removeWaiter(row.getKey(), request.getAttemptId());
+      Lock stored = row.getLock(request.getAttemptId());
+      boolean replacesReadLock = stored != null && !stored.hasChange() && entry.hasChange();
+      updateVote(role, row);
+      if (replacesReadLock || (hasLock(vote) && request.hasCommitTimestamp())) {
+        // Successors need the change, readers the lock's timestamp, and appends its readiness.
+        queues.retryWaiters(row);
+      }
+      if (!isFinal()) {
+        queues.putWaiter(
+            row.getKey(), LockVoter.createTicket(request), message.getSerializedSize(), this);
+      }
+      reportWait(role, row);
+      return hasLock(vote) || !LockVoter.isRecordRead(entry)
+          ? vote
+          : vote.toBuilder().setQueuePosition(Iterables.size(getOlderWaiters())).build();
+    }
+
+    @Override
+    public boolean retry(Role role, LiveRow row) {
+      if (answerIfDecided(role, row)) {
+        return true;
+      }
+      if (vote.getFollowsUnreadyAppend() && !Claims.getUnreadyAppends(row, request).isEmpty()) {
+        return false;
+      }
+      Vote previous = vote;
+      updateVote(role, row);
+      if (vote.getKind() != previous.getKind()) {
+        reportWait(role, row);
+      }
+      int undecidedCount =
+          Iterables.size(
+              Iterables.filter(
+                  vote.getPredecessorsList(), other -> other.getLock().getCommitTimestamp() == 0));
+      boolean isChanged =
+          !vote.equals(previous.toBuilder().setAgeMillis(vote.getAgeMillis()).build());
+      if (isChanged && undecidedCount <= Records.MAX_PREDECESSOR_COUNT) {
+        sendVotes(sender, message, ImmutableList.of(vote), budget);
+      }
+      return isFinal();
+    }
+
+    private void updateVote(Role role, LiveRow row) {
+      boolean hadLock = vote.hasVoter() && hasLock(vote);
+      vote =
+          voter
+              .computeVote(role, row, request, entry, !Iterables.isEmpty(getOlderWaiters()))
+              .build();
+      if (vote.getKind() == Vote.Kind.LAGGING) {
+        // If this owner holds the lock of the missing commit, its outcome is usually on the way.
+        long delayMillis =
+            row.getLocks().isEmpty() ? 0 : context.peer().getSlowRoundTripMillis() / 4;
+        repairer.fetchRecord(
+            row.getKey(), entry.getChange().getReplace().getExpectedVersion(), 0, delayMillis);
+      } else if (hasLock(vote) && !hadLock) {
+        holders.addLock(sender, request, row.getKey());
+        if (Keys.isReceiptKey(row.getKey())) {
+          decisions.handleReceiptLock(sender, request, role, row.getKey());
+        }
+      }
+    }
+
+    /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
+    private void reportWait(Role role, LiveRow row) {
+      List<Lock> blockers;
+      boolean needsOutcomes = vote.getKind() == Vote.Kind.WAITING;
+      boolean isOverdue = entry.getOverdue();
+      if (vote.getFollowsUnreadyAppend()) {
+        blockers = Claims.getUnreadyAppends(row, request).toList();
+        needsOutcomes = row.getLocks().size() <= Records.MAX_PREDECESSOR_COUNT + 1;
+        isOverdue =
+            holders.getHeldMillis(request.getAttemptId()) > 2L * request.getRecoveryDelayMillis();
+      } else if (needsOutcomes || vote.getPredecessorsCount() > 0) {
+        blockers = LockVoter.listBlockingLocks(role, row, request.getAttemptId(), entry);
+      } else {
+        return;
+      }
+      WaitNotice.Builder notice =
+          WaitNotice.newBuilder()
+              .setKey(row.getKey())
+              .setVoter(role.getVoter())
+              .setWaiterAttemptId(request.getAttemptId())
+              .setOverdue(isOverdue);
+      boolean needsLockCheck = vote.getPredecessorsCount() > 0 && request.getPositionsCount() != 1;
+      if (needsLockCheck) {
+        notice.setReceiptPosition(
+            Keys.computePosition(Keys.getReceiptKey(request.getTransactionId())));
+      }
+
+      for (Lock lock : blockers) {
+        notice.setYounger(!LockVoter.isOlder(request, lock));
+        if ((!notice.getYounger() && !lock.getUnconditional())
+            || (needsLockCheck && !lock.hasChange())) {
+          holders.notifyCoordinator(lock.getAttemptId(), notice.build());
+        }
+        if (needsOutcomes) {
+          holders.requestOutcome(lock.getAttemptId());
+        }
+      }
+    }
+
+    private boolean isFinal() {
+      return vote.getKind() != Vote.Kind.WAITING
+          && vote.getKind() != Vote.Kind.LAGGING
+          && vote.getPredecessorsCount() == 0
+          && !vote.getFollowsUnreadyAppend();
+    }
+
+    private Iterable<KeyQueues.Waiter> getOlderWaiters() {
+      return Iterables.filter(
+          queues.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)),
+          waiter ->
+              waiter instanceof KeyRequest other
+                  && other.vote.getKind() == Vote.Kind.WAITING
+                  && (other.request.getMayQueue() || other.entry.getOverdue())
+                  && Claims.competeForRecord(other.entry.getChange(), entry.getChange()));
+    }
+
+    private @Nullable AttemptOutcome findOutcome(Role role, LiveRow row) {
+      if (Keys.isReceiptOf(row.getKey(), request.getTransactionId())) {
+        AttemptOutcome outcome = context.findOutcome(role, row, request.getAttemptId());
+        if (outcome != null) {
+          return outcome;
+        }
+      }
+      Lock own = row.getLock(request.getAttemptId());
+      Decision decision =
+          own != null && own.getCommitTimestamp() != 0
+              ? Records.createCommit(own.getCommitTimestamp())
+              : context.recentDecisions().get(request.getAttemptId());
+      return decision == null
+          ? null
+          : Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
+    }
+  }
+}

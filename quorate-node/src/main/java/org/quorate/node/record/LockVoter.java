@@ -1,0 +1,404 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Escrow;
+import org.quorate.protocol.HeapLimits;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Claim;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * Decides the vote on one key of a lock request, and stores its lock.
+ *
+ * <p>Invariant: of two conflicting locks that this owner grants in one epoch, the later is a read
+ * lock that names the earlier as a predecessor until the earlier has ended (R6).
+ */
+final class LockVoter {
+  private static final int MAX_LOCK_COUNT = 2_048;
+  private static final int MAX_LARGE_LOCK_BYTES = HeapLimits.scaleBytes(20 << 20);
+  private static final int MAX_DECLINED_KEY_COUNT = 1_024;
+
+  private final OwnerContext context;
+  private final LockHolders holders;
+
+  /** The timestamp of the version that a transaction last read from a key without writing. */
+  private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
+
+  LockVoter(OwnerContext context, LockHolders holders) {
+    this.context = context;
+    this.holders = holders;
+    context.peer().environment().load().setSaturationCheck(() -> isFull(/* isLarge= */ false));
+  }
+
+  /** Returns whether {@code request}'s attempt has priority over {@code lock}'s. */
+  static boolean isOlder(LockRequest request, Lock lock) {
+    return createTicket(request)
+            .compareTo(new KeyQueues.Ticket(lock.getPriority(), lock.getAttemptId()))
+        < 0;
+  }
+
+  static KeyQueues.Ticket createTicket(LockRequest request) {
+    return new KeyQueues.Ticket(request.getPriority(), request.getAttemptId());
+  }
+
+  /** Returns the locks of other attempts that keep {@code entry}'s from taking effect. */
+  static List<Lock> listBlockingLocks(
+      Role role, LiveRow row, long attemptId, LockRequest.Entry entry) {
+    if (!row.hasOtherLock(attemptId)) {
+      return ImmutableList.of();
+    }
+    Lock own = findGrantedLock(role, row, attemptId);
+    List<Lock> locks = new ArrayList<>(row.getLocks());
+    if (own != null) {
+      locks.removeIf(lock -> !own.getPredecessorIdsList().contains(lock.getAttemptId()));
+    } else {
+      boolean isShared = Records.isShared(entry.getChange());
+      locks.removeIf(
+          lock ->
+              lock.getAttemptId() == attemptId || (isShared && Records.isShared(lock.getChange())));
+    }
+    return locks;
+  }
+
+  /** Notes that a transaction has read the record of {@code row} and will not write. */
+  void recordDecline(LiveRow row) {
+    declinedTimestamps.put(row.getKey(), row.getRecord().getTimestamp());
+  }
+
+  /**
+   * Decides the vote, and stores the lock of a grant or an acknowledgement.
+   *
+   * @param hasOlderWaiter whether an older request that conflicts with this one is queued
+   */
+  Vote.Builder computeVote(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    Lock stored = row.getLock(request.getAttemptId());
+    if (stored != null
+        && Records.isReservation(stored)
+        && !entry.getReserves()
+        && stored.getGrantEpoch()
+            != 0) { // Others have passed the reservation, so this vote is a first one.
+      context.rows().putLock(row, stored.toBuilder().clearGrantEpoch().build());
+    }
+    if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
+      // Another owner has skipped this read lock, and the vote must not inherit its grant.
+      context.rows().removeLock(row, request.getAttemptId());
+    }
+    Vote.Kind kind = classifyRequest(role, row, request, entry, hasOlderWaiter);
+    Vote.Builder vote =
+        Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
+    if (kind == Vote.Kind.WAITING || kind == Vote.Kind.GRANTED) {
+      vote.setBehindOlder(
+          (kind == Vote.Kind.WAITING && hasOlderWaiter)
+              || Iterables.any(
+                  listBlockingLocks(role, row, request.getAttemptId(), entry),
+                  lock ->
+                      lock.getCommitTimestamp() == 0
+                          && !lock.getUnconditional()
+                          && !isOlder(request, lock)));
+    }
+    if (kind == Vote.Kind.ACKNOWLEDGED) {
+      storeLock(row, createLock(row, request, entry).build());
+      vote.setUnconditional(entry.getUnconditional());
+    } else if (kind == Vote.Kind.GRANTED) {
+      Lock lock = grantLock(role, row, request, entry);
+      if (lock.getGrantTimestamp() > request.getTimestamp()) {
+        vote.setMinTimestamp(lock.getGrantTimestamp());
+      }
+      if (Records.isShared(entry.getChange()) && !entry.getReserves()) {
+        describeSharedLocks(row, request, entry.getChange(), vote);
+      } else if (isRecordRead(entry)) {
+        describeRecord(row, listBlockingLocks(role, row, request.getAttemptId(), entry), vote);
+      }
+    }
+    return vote;
+  }
+
+  private Vote.Kind classifyRequest(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    if (entry.getMode() == LockRequest.Mode.WRITE) {
+      // COMMIT may be chosen already, and then nothing may keep its writes from a quorum.
+      return Vote.Kind.ACKNOWLEDGED;
+    }
+    Change change = entry.getChange();
+    long version = row.getRecord().getVersion();
+    if (change.hasReplace() && version > change.getReplace().getExpectedVersion()) {
+      return Vote.Kind.STALE;
+    }
+    if (Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
+      return Vote.Kind.RECOVERING;
+    }
+    if (role.isBelowLockWatermark(request.getTransactionId())) {
+      return Vote.Kind.EXPIRED;
+    }
+    if (context.peer().clock().getMillis() > request.getExpiresAtMillis()) {
+      return Vote.Kind.LATE;
+    }
+    if (isOverloaded(row, row.getLock(request.getAttemptId()), change)) {
+      return Vote.Kind.OVERLOADED;
+    }
+    if (entry.getMode() == LockRequest.Mode.UPGRADE) {
+      return Records.canReplace(row.getRecord(), change)
+          ? Vote.Kind.ACKNOWLEDGED
+          : Vote.Kind.LAGGING;
+    }
+    if (version < change.getReplace().getExpectedVersion()) {
+      return Vote.Kind.LAGGING;
+    }
+    if (findGrantedLock(role, row, request.getAttemptId()) != null) {
+      // Later locks never revoke a grant.
+      return Vote.Kind.GRANTED;
+    }
+    if (entry.getSkippable() && (hasOlderWaiter || prefersSharedLock(row))) {
+      return Vote.Kind.SKIPPED;
+    }
+    return isRecordRead(entry)
+        ? classifyReadLock(row, request, hasOlderWaiter)
+        : classifyVote(role, row, request, entry, hasOlderWaiter);
+  }
+
+  /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
+  private static boolean prefersSharedLock(LiveRow row) {
+    return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT
+        || Iterables.any(row.getLocks(), lock -> Records.isShared(lock.getChange()))
+        || row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES;
+  }
+
+  private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
+    int exclusiveCount =
+        Iterables.size(
+            Iterables.filter(row.getLocks(), lock -> !Records.isShared(lock.getChange())));
+    if (row.getLock(request.getAttemptId()) != null
+        || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
+      return Vote.Kind.GRANTED;
+    }
+    long timestamp = row.getRecord().getTimestamp();
+    if (declinedTimestamps.getOrDefault(row.getKey(), -1L) == timestamp
+        && timestamp >= request.getSnapshotTimestamp()) {
+      return Vote.Kind.DECLINED;
+    }
+    return request.getMayQueue() ? Vote.Kind.WAITING : Vote.Kind.DENIED;
+  }
+
+  private static Vote.Kind classifyVote(
+      Role role,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      boolean hasOlderWaiter) {
+    if (!listBlockingLocks(role, row, request.getAttemptId(), entry).isEmpty()) {
+      return Vote.Kind.WAITING;
+    }
+    if (row.getLock(request.getAttemptId()) != null) {
+      return Vote.Kind.GRANTED;
+    }
+    if (!Records.isShared(entry.getChange())) {
+      return hasOlderWaiter ? Vote.Kind.WAITING : Vote.Kind.GRANTED;
+    }
+    Claim own = Escrow.createClaim(entry.getChange()).build();
+    if (!hasOlderWaiter && Claims.fitsBesideOlderLocks(row, request, own)) {
+      return Vote.Kind.GRANTED;
+    }
+    if (!Escrow.permitsClaims(Claims.computeCommittedBase(row), ImmutableList.of(own))) {
+      return Vote.Kind.GUARD;
+    }
+    return request.getMayQueue() ? Vote.Kind.WAITING : Vote.Kind.ESCROW_FULL;
+  }
+
+  /** Deletions and their receipts pass the disk limit, because they are how users free space. */
+  private boolean isOverloaded(LiveRow row, @Nullable Lock own, Change change) {
+    boolean addsData =
+        (own == null || !own.hasChange())
+            && (Records.isShared(change) || change.getReplace().hasValue());
+    int addedBytes =
+        LargeValues.getValue(change).size()
+            + (row.getLocks().isEmpty() ? row.getRecord().getValue().size() : 0);
+    return context.store().isBacklogged()
+        || (addsData && context.store().exceedsDiskLimit())
+        || ((own == null || addsData)
+            && (isFull(addedBytes > LargeValues.MAX_INLINE_BYTES)
+                || row.getLocks().size() >= MAX_LOCK_COUNT));
+  }
+
+  /** Large values leave a third of the memory for locks to the other transactions. */
+  private boolean isFull(boolean isLarge) {
+    return context.store().isBacklogged()
+        || context.rows().getLockBytes() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
+  }
+
+  private Lock grantLock(Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    Lock.Builder lock = createLock(row, request, entry);
+    if (request.hasCommitTimestamp()) {
+      confirmLock(row, lock);
+    } else if (row.getLock(request.getAttemptId()) == null && Records.isShared(entry.getChange())) {
+      lock.setProvisional(Claims.isBusy(row));
+    }
+    if (lock.getGrantEpoch() != role.getId().getEpoch()) {
+      // R6: a lock from a merge or an earlier epoch has not held this epoch's readers and rivals.
+      long floor =
+          Keys.isReceiptKey(row.getKey())
+              ? 0
+              : Math.max(
+                  context.readMarks().getMark(row.getPosition()),
+                  ReadService.findLatestTimestamp(row, request.getAttemptId()));
+      List<Lock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
+      checkState(
+          predecessors.isEmpty() || isRecordRead(entry),
+          "the vote for attempt %s passes another lock",
+          request.getAttemptId());
+      lock.setGrantEpoch(role.getId().getEpoch())
+          .setGrantTimestamp(
+              Math.max(request.getTimestamp() + (lock.getProvisional() ? 1 : 0), floor + 1))
+          .clearPredecessorIds()
+          .addAllPredecessorIds(Lists.transform(predecessors, Lock::getAttemptId));
+      // The read bound must not push these above it.
+      for (Lock predecessor : Iterables.filter(predecessors, Lock::getProvisional)) {
+        storeLock(row, confirmLock(row, predecessor.toBuilder()).build());
+      }
+    }
+    if (isRecordRead(entry)) {
+      context.readMarks().raiseMark(row.getPosition(), request.getReadBound());
+    }
+    Lock granted = lock.build();
+    storeLock(row, granted);
+    return granted;
+  }
+
+  /**
+   * Makes a provisional {@code lock} hold readers, and permit no commit below those that passed.
+   */
+  private Lock.Builder confirmLock(LiveRow row, Lock.Builder lock) {
+    if (!lock.getProvisional()) {
+      return lock;
+    }
+    long floor =
+        Math.max(context.readMarks().getMark(row.getPosition()), row.getRecord().getTimestamp());
+    return lock.setProvisional(false)
+        .setGrantTimestamp(Math.max(lock.getGrantTimestamp(), floor + 1));
+  }
+
+  /** Returns the stored lock, or a new one, with what {@code entry} adds to it. */
+  private static Lock.Builder createLock(
+      LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    Lock stored = row.getLock(request.getAttemptId());
+    Lock.Builder lock =
+        stored != null
+            ? stored.toBuilder()
+            : Lock.newBuilder()
+                .setTransactionId(request.getTransactionId())
+                .setAttemptId(request.getAttemptId())
+                .setPriority(request.getPriority());
+    lock.setTimestamp(Math.max(lock.getTimestamp(), request.getTimestamp()));
+    if (entry.getReserves()) {
+      lock.setChange(entry.getChange());
+    } else if (entry.hasChange()) {
+      lock.setChange(entry.getChange())
+          .setMaxTimestamp(
+              Longs.max(
+                  lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
+          .setUnconditional(entry.getUnconditional())
+          .clearUpdatePositions()
+          .addAllUpdatePositions(request.getUpdatePositionsList())
+          .setReady(lock.getReady() || entry.getReady());
+    }
+    return lock;
+  }
+
+  private void storeLock(LiveRow row, Lock lock) {
+    if (lock.getUnconditional()) {
+      context.rows().getPinnedRows().getRecordAges().recordProposal(lock.getAttemptId());
+    }
+    if (Records.isObsolete(lock, row.getRecord())) {
+      context.rows().removeLock(row, lock.getAttemptId());
+    } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
+      context.rows().putLock(row, lock);
+    }
+  }
+
+  private void describeRecord(LiveRow row, List<Lock> predecessors, Vote.Builder vote) {
+    Record.Builder record = row.getRecord().toBuilder().clearKey();
+    if (record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+      vote.setOmittedValueBytes(record.getValue().size());
+      record.clearValue();
+    }
+    vote.setRecord(record)
+        .setAgeMillis(
+            context.rows().getPinnedRows().getRecordAges().getProposalAgeMillis(row.getPosition()))
+        .setExceedsDiskLimit(context.store().exceedsDiskLimit());
+    for (Lock lock : predecessors) {
+      vote.addPredecessors(
+          Vote.Predecessor.newBuilder()
+              .setLock(Records.describeLock(lock))
+              .addAllPositions(holders.getPositions(lock.getAttemptId())));
+    }
+  }
+
+  private static void describeSharedLocks(
+      LiveRow row, LockRequest request, Change change, Vote.Builder vote) {
+    long timestamp = Records.getOfferedTimestamp(request);
+    if (vote.getMinTimestamp() > timestamp) {
+      return;
+    }
+    List<Claim> claims = Claims.listClaims(row, request, timestamp);
+    claims.removeIf(
+        claim -> !mayPrecede(requireNonNull(row.getLock(claim.getAttemptId())), timestamp));
+    Vote.Base base = Escrow.describeBase(row.getRecord());
+    vote.setBase(base)
+        .addAllClaims(
+            request.getExactClaims()
+                ? claims
+                : Claims.compactClaims(base, Escrow.createClaim(change).build(), claims))
+        .setFollowsUnreadyAppend(
+            change.hasAppend() && !Claims.getUnreadyAppends(row, request).isEmpty());
+  }
+
+  /**
+   * Returns whether {@code lock} could commit at or below {@code timestamp}. An update that commits
+   * above it sees the asking one, and checks its own guard. The grant timestamp is no lower bound,
+   * because the votes of an earlier epoch can commit the lock below it.
+   */
+  private static boolean mayPrecede(Lock lock, long timestamp) {
+    return lock.getCommitTimestamp() != 0
+        ? lock.getCommitTimestamp() <= timestamp
+        : !Records.isReservation(lock) && lock.getTimestamp() <= timestamp;
+  }
+
+  private static @Nullable Lock findGrantedLock(Role role, LiveRow row, long attemptId) {
+    Lock lock = row.getLock(attemptId);
+    return lock != null && lock.getGrantEpoch() == role.getId().getEpoch() ? lock : null;
+  }
+
+  static boolean isRecordRead(LockRequest.Entry entry) {
+    return entry.getMode() == LockRequest.Mode.READ && !Keys.isReceiptKey(entry.getKey());
+  }
+}

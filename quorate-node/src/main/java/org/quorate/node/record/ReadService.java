@@ -1,0 +1,336 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.MemberQuota;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordAges;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Record;
+
+/** Answers reads, and holds those that an undecided lock could still affect. */
+final class ReadService {
+  private static final int MAX_REPLY_BYTES = 256 * 1024;
+  private static final int MAX_TIMED_REPLY_BYTES = 4_096;
+
+  private static final int MAX_MEMBER_HELD_COUNT = 512;
+
+  private record HeldKey(ByteString key, KeyQueues.Ticket ticket) {}
+
+  private final OwnerContext context;
+  private final MemberQuota<HeldKey> memberReads;
+  private final KeyQueues queues;
+  private final LockHolders holders;
+
+  ReadService(OwnerContext context, KeyQueues queues, LockHolders holders) {
+    this.context = context;
+    this.queues = queues;
+    this.holders = holders;
+    this.memberReads =
+        new MemberQuota<>(
+            context.peer(),
+            MAX_MEMBER_HELD_COUNT,
+            (held, ageMillis, idleMillis) -> queues.findWaiter(held.key(), held.ticket()) != null);
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    ReadRequest request = message.getReadRequest();
+    long timestamp = request.getTimestamp();
+    checkArgument(
+        timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
+    ReadReply.Builder reply = ReadReply.newBuilder();
+    int replyBytes = 0;
+    for (ReadRequest.Entry entry : request.getEntriesList()) {
+      long position = context.rows().getPosition(entry.getKey());
+      Role role =
+          context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
+      ReadReply.Entry answer =
+          role == null
+              ? null
+              : answerOrHold(sender, message, entry, role, context.rows().getRow(entry.getKey()));
+      if (answer == null) {
+        continue;
+      }
+      if (replyBytes > MAX_REPLY_BYTES) {
+        sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
+        reply = ReadReply.newBuilder();
+        replyBytes = 0;
+      }
+      reply.addEntries(answer);
+      replyBytes += answer.getSerializedSize();
+    }
+    if (reply.getEntriesCount() > 0) {
+      sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
+    }
+  }
+
+  private ReadReply.@Nullable Entry answerOrHold(
+      Peer sender, Message message, ReadRequest.Entry entry, Role role, LiveRow row) {
+    ReadRequest request = message.getReadRequest();
+    long timestamp = request.getTimestamp();
+    if (request.getLatestTimestampsOnly()) {
+      return request.hasBusyPosition()
+          ? describeUnrelatedCommits(role, row, request.getBusyPosition())
+          : createIncompleteAnswer(role, row, findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+    }
+    if (timestamp == 0) {
+      Record record =
+          request.getOmitValues()
+              ? row.getRecord().toBuilder().clearValue().build()
+              : row.getRecord();
+      Lock lock = row.getLock(request.getAttemptId());
+      return ReadReply.Entry.newBuilder()
+          .setVoter(role.getVoter())
+          .setRecord(sender.principal().isMember() ? hideFingerprint(record) : record)
+          .setIncomplete(lock != null && lock.hasChange())
+          .build();
+    }
+    // The ID is even, so that no reader can displace an attempt from the queue.
+    KeyQueues.Ticket ticket =
+        new KeyQueues.Ticket(KeyQueues.READ_PRIORITY, message.getRequestId() << 1);
+    HeldRead earlier = (HeldRead) queues.findWaiter(row.getKey(), ticket);
+    boolean isRenewal = earlier != null && earlier.epoch == role.getId().getEpoch();
+    if (entry.getCheckFreshness() && !isRenewal) {
+      // An export includes read locks that commit below it, so no later reader may pass those.
+      long latest =
+          Math.max(
+              findLatestTimestamp(row, /* ignoredAttemptId= */ 0),
+              context.readMarks().getRaisedFloor());
+      if (latest > timestamp) {
+        // The next round starts after this version has committed.
+        ReadReply.Entry.Builder answer = createIncompleteAnswer(role, row, latest).toBuilder();
+        return latest == row.getRecord().getTimestamp()
+            ? answer.setRecord(row.getRecord().toBuilder().clearValue()).build()
+            : answer.build();
+      }
+    }
+    context.readMarks().raiseMark(row.getPosition(), timestamp);
+    List<Lock> locks = listHoldingLocks(row, timestamp);
+    if (locks.isEmpty()) {
+      return createAnswer(role, row, timestamp, entry.getInlineValue());
+    }
+    if (earlier == null) {
+      context.peer().countEvent("reads_held");
+    }
+    long arrivalMillis =
+        earlier == null ? context.peer().getMonotonicMillis() : earlier.arrivalMillis;
+
+    if (memberReads.admitItem(sender, new HeldKey(row.getKey(), ticket), 1)) {
+      queues.putWaiter(
+          row.getKey(),
+          ticket,
+          entry.getSerializedSize(),
+          new HeldRead(sender, message, entry, role, arrivalMillis));
+    }
+    ReadReply.Entry hold = describeHold(role, row, locks, timestamp);
+    if (hold == null) {
+      locks.removeIf(Lock::hasChange);
+      locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
+    }
+    return hold;
+  }
+
+  /** A receipt's fingerprint would confirm guesses of the values that its request wrote. */
+  private static Record hideFingerprint(Record record) {
+    return Keys.isReceiptKey(record.getKey()) && record.hasValue()
+        ? record.toBuilder()
+            .setValue(
+                Records.parseReceipt(record).toBuilder()
+                    .clearRequestFingerprint()
+                    .build()
+                    .toByteString())
+            .build()
+        : record;
+  }
+
+  /** Returns an answer that the reader can complete with one lock's outcome, if there is one. */
+  private ReadReply.@Nullable Entry describeHold(
+      Role role, LiveRow row, List<Lock> locks, long timestamp) {
+    if (locks.size() > 1
+        || Claims.isBusy(row)
+        || row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+      return null;
+    }
+    return createAnswer(role, row, timestamp, /* inlinesValue= */ false).toBuilder()
+        .setIncomplete(true)
+        .setHoldingLock(Records.describeLock(locks.get(0)))
+        .build();
+  }
+
+  /** Reports the latest version or lock whose attempt may not update {@code busyPosition}. */
+  private ReadReply.Entry describeUnrelatedCommits(Role role, LiveRow row, long busyPosition) {
+    RecordAges.Version version =
+        context.rows().getPinnedRows().getRecordAges().findVersionBeforeUpdates(row, busyPosition);
+    long latest =
+        findLatestTimestamp(
+            version.timestamp(),
+            row,
+            lock -> !lock.getUpdatePositionsList().contains(busyPosition));
+    return createIncompleteAnswer(role, row, latest).toBuilder()
+        .setAgeMillis(latest == version.timestamp() ? version.ageMillis() : 0)
+        .build();
+  }
+
+  private static List<Lock> listHoldingLocks(LiveRow row, long timestamp) {
+    List<Lock> locks = new ArrayList<>(row.getLocks());
+    locks.removeIf(lock -> !holdsRead(row, lock, timestamp));
+    return locks;
+  }
+
+  /** Returns whether {@code lock} could commit at or below {@code timestamp}, as the record is. */
+  private static boolean holdsRead(LiveRow row, Lock lock, long timestamp) {
+    return lock.getCommitTimestamp() == 0
+        && !Records.isReservation(lock)
+        && !lock.getProvisional()
+        && Math.max(lock.getTimestamp(), row.getRecord().getTimestamp()) <= timestamp;
+  }
+
+  /** Returns the highest timestamp at which a commit in {@code row} may have been acknowledged. */
+  static long findLatestTimestamp(LiveRow row, long ignoredAttemptId) {
+    return findLatestTimestamp(
+        row.getRecord().getTimestamp(), row, lock -> lock.getAttemptId() != ignoredAttemptId);
+  }
+
+  private static long findLatestTimestamp(
+      long minTimestamp, LiveRow row, Predicate<Lock> isIncluded) {
+    long latest = minTimestamp;
+    for (Lock lock : row.getLocks()) {
+      if (isIncluded.test(lock)) {
+        latest = Math.max(latest, Math.max(lock.getMaxTimestamp(), lock.getCommitTimestamp()));
+      }
+    }
+    return latest;
+  }
+
+  private ReadReply.Entry createAnswer(
+      Role role, LiveRow row, long timestamp, boolean inlinesValue) {
+    if (row.getRecord().getTimestamp() > timestamp) {
+      return createIncompleteAnswer(role, row, row.getRecord().getTimestamp());
+    }
+    ReadReply.Entry.Builder answer =
+        ReadReply.Entry.newBuilder()
+            .setVoter(role.getVoter())
+            .setRecord(row.getRecord())
+            .setBusy(Claims.isBusy(row));
+    if (row.getRecord().getVersion() > 0) {
+      answer.setAgeMillis(
+          context.rows().getPinnedRows().getRecordAges().getAgeMillis(row.getPosition()));
+    }
+    int valueBytes = row.getRecord().getValue().size();
+    if (valueBytes > LargeValues.MAX_INLINE_BYTES && !inlinesValue) {
+      answer.setRecord(row.getRecord().toBuilder().clearValue()).setOmittedValueBytes(valueBytes);
+    }
+    for (Lock lock : row.getLocks()) {
+      if (lock.getCommitTimestamp() != 0 && lock.getCommitTimestamp() <= timestamp) {
+        answer.addUpdates(
+            Lock.newBuilder()
+                .setAttemptId(lock.getAttemptId())
+                .setCommitTimestamp(lock.getCommitTimestamp())
+                .setChange(lock.getChange()));
+      }
+    }
+    return answer.build();
+  }
+
+  private static ReadReply.Entry createIncompleteAnswer(Role role, LiveRow row, long latest) {
+    return ReadReply.Entry.newBuilder()
+        .setVoter(role.getVoter())
+        .setRecord(Record.newBuilder().setKey(row.getKey()))
+        .setLatestTimestamp(latest)
+        .setBusy(Claims.isBusy(row))
+        .setIncomplete(true)
+        .build();
+  }
+
+  /**
+   * A large reply carries no times. The answer to a retransmitted request then equals the one that
+   * is still in transfer, and the transport does not send it twice.
+   */
+  private void transmitReply(Peer reader, long requestId, ReadReply.Builder reply) {
+    int byteCount = 0;
+    for (ReadReply.Entry entry : reply.getEntriesList()) {
+      byteCount += entry.getSerializedSize();
+    }
+    if (byteCount > MAX_TIMED_REPLY_BYTES) {
+      reply.clearHeldMillis();
+      for (int index = 0; index < reply.getEntriesCount(); index++) {
+        int ageMillis = reply.getEntries(index).getAgeMillis();
+        reply.setEntries(
+            index,
+            reply.getEntries(index).toBuilder()
+                .setAgeMillis(Integer.highestOneBit(ageMillis / 1_000) * 1_000));
+      }
+    } else {
+      reply.setNetworkTimeMillis(context.peer().clock().getMillis());
+    }
+    context.peer().send(reader, Message.newBuilder().setRequestId(requestId).setReadReply(reply));
+  }
+
+  private void sendReply(
+      Peer reader, long requestId, ReadReply.Builder reply, long timestamp, boolean isDurable) {
+    Runnable send = () -> transmitReply(reader, requestId, reply);
+    if (!isDurable && context.readMarks().isDurable(timestamp)) {
+      send.run();
+    } else if (!context.store().isBacklogged()) {
+      context.store().sync(send);
+    }
+  }
+
+  private final class HeldRead implements KeyQueues.Waiter {
+    private final Peer reader;
+    private final long requestId;
+    private final long timestamp;
+    private final boolean inlinesValue;
+    private final long epoch;
+    private final long arrivalMillis;
+
+    /** Checked first, so that most outcomes on a busy record cost no scan of its locks. */
+    private long holdingAttemptId;
+
+    HeldRead(Peer reader, Message message, ReadRequest.Entry entry, Role role, long arrivalMillis) {
+      this.reader = reader;
+      this.requestId = message.getRequestId();
+      this.timestamp = message.getReadRequest().getTimestamp();
+      this.inlinesValue = entry.getInlineValue();
+      this.epoch = role.getId().getEpoch();
+      this.arrivalMillis = arrivalMillis;
+    }
+
+    @Override
+    public boolean retry(Role role, LiveRow row) {
+      if (role.getId().getEpoch() != epoch) {
+        // A handoff may have merged locks that the read's freshness check did not see.
+        return true;
+      }
+      Lock holdingLock = row.getLock(holdingAttemptId);
+      if (holdingLock != null && holdsRead(row, holdingLock, timestamp)) {
+        return false;
+      }
+      List<Lock> locks = listHoldingLocks(row, timestamp);
+      if (!locks.isEmpty()) {
+        holdingAttemptId = locks.get(locks.size() - 1).getAttemptId();
+        return false;
+      }
+      ReadReply.Builder reply =
+          ReadReply.newBuilder()
+              .addEntries(createAnswer(role, row, timestamp, inlinesValue))
+              .setHeldMillis((int) (context.peer().getMonotonicMillis() - arrivalMillis));
+      sendReply(reader, requestId, reply, timestamp, false);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,388 @@
+package org.quorate.node.record;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.node.decision.DecisionOwner;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RowStore;
+import org.quorate.protocol.AttemptIds;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.transaction.read.CommittedRead;
+import org.quorate.protocol.wire.Activity;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * The owner of records: reads, locks, and the outcomes that end them.
+ *
+ * <p>R8: a lock ends only with its attempt's outcome, and after a COMMIT only once this owner has
+ * the new version. A write lock also ends with a newer version. An overdue lock only prompts a
+ * question to the decision owners.
+ */
+public final class RecordOwner {
+  private static final int MIN_BULK_RECORD_COUNT = 32;
+
+  /** A large lock request is probably still queued, and costs far less than a fetch per record. */
+  private static final long BULK_FETCH_DELAY_MILLIS = 2_000;
+
+  private static final long MISSING_VERSION_RETRY_MILLIS = 5_000;
+
+  private final OwnerContext context;
+  private final ReadService reads;
+  private final WatchService watches;
+  private final WriteBarriers barriers;
+  private final ExportService exports;
+  private final ValueCache values;
+  private final KeyQueues queues;
+  private final LockVoter voter;
+  private final LockService locks;
+  private final LockHolders holders;
+  private final ReleaseReporter releases;
+  private final RecordRepairer repairer;
+  private final DecisionOwner decisions;
+  private final ActivityMeter activity = new ActivityMeter();
+
+  /** Creates the record owner and the decision owner of a node. */
+  public RecordOwner(OwnerContext context) {
+    this.context = context;
+    queues = new KeyQueues(context);
+    holders = new LockHolders(context, this::applyOutcome);
+    releases = new ReleaseReporter(context.peer());
+    reads = new ReadService(context, queues, holders);
+    watches = new WatchService(context);
+    barriers = new WriteBarriers(context.peer());
+    exports = new ExportService(context, barriers, holders);
+    values = new ValueCache(context);
+    repairer = new RecordRepairer(context);
+    decisions = new DecisionOwner(context, this::applyOutcome);
+    voter = new LockVoter(context, holders);
+    locks = new LockService(context, queues, holders, voter, repairer, decisions);
+    context.rows().setMergeListener(this::handleMerge);
+    context.roles().addListener(this::handleRoleChange);
+  }
+
+  /** Watches the stored locks, whose IDs need a receipt even if this node has been replaced. */
+  public void start() {
+    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
+      decisions.getAcceptor().migrateRegisters(row);
+      watchUndecidedLocks(row);
+    }
+  }
+
+  /** Returns the handler of each kind of message that an owner receives. */
+  public Map<Message.BodyCase, MessageHandler> getHandlers() {
+    return ImmutableMap.<Message.BodyCase, MessageHandler>builder()
+        .put(Message.BodyCase.LOCK_REQUEST, this::admitLockRequest)
+        .put(
+            Message.BodyCase.BARRIER_REQUEST,
+            (sender, message) -> barriers.handleRequest(sender, message.getBarrierRequest()))
+        .put(Message.BodyCase.ACKNOWLEDGEMENT_REQUEST, holders::handleAcknowledgementRequest)
+        .put(
+            Message.BodyCase.OUTCOME_ANNOUNCEMENT,
+            (sender, message) -> applyOutcome(message.getOutcomeAnnouncement()))
+        .put(Message.BodyCase.PROGRESS, decisions::handleProgress)
+        .put(Message.BodyCase.LOCK_CHECK_REQUEST, decisions::handleLockCheckRequest)
+        .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
+        .put(Message.BodyCase.VOTE_COPY, decisions::handleVoteCopy)
+        .put(Message.BodyCase.REGISTER_COPY, decisions::handleRegisterCopy)
+        .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
+        .put(Message.BodyCase.READ_REQUEST, reads::handleRequest)
+        .put(Message.BodyCase.PIN_REQUEST, exports::handlePinRequest)
+        .put(Message.BodyCase.SCAN_REQUEST, exports::handleScanRequest)
+        .put(Message.BodyCase.WATCH_REQUEST, watches::handleRequest)
+        .put(Message.BodyCase.FETCH_REQUEST, repairer::handleFetchRequest)
+        .put(Message.BodyCase.VALUE_OFFER, values::handleOffer)
+        .put(Message.BodyCase.VALUE_REQUEST, values::handleValueRequest)
+        .put(
+            Message.BodyCase.REPAIR,
+            (sender, message) -> repairer.handleRepair(message.getRepair()))
+        .put(
+            Message.BodyCase.REPAIR_HINT,
+            (sender, message) -> repairer.handleHint(message.getRepairHint()))
+        .buildOrThrow();
+  }
+
+  /** Returns how many locks in this node's active shards are undecided or not folded. */
+  public long countLocks() {
+    long count = 0;
+    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
+      if (context.roles().findActiveRole(row.getPosition()) != null) {
+        count += row.getLocks().size();
+      }
+    }
+    return count;
+  }
+
+  /** Returns the recent commits that held a lock on this node. */
+  public Activity getActivity() {
+    return activity.getActivity(context.peer().clock().getMillis());
+  }
+
+  private void admitLockRequest(Peer sender, Message message) {
+    LockRequest request = message.getLockRequest();
+    LockService.checkRequest(request);
+    holders.observeRequest(request);
+    barriers.runAfterBarriers(
+        message,
+        Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),
+        // The reader waits for a lock that the attempt already has.
+        holders.hasRecordLock(request.getAttemptId()) ? 0 : holders.getStartTimestamp(request),
+        Math.max(request.getTimestamp(), request.getCommitTimestamp()),
+        () -> handleLockRequest(sender, message));
+  }
+
+  private void handleLockRequest(Peer sender, Message received) {
+    Message message = values.resolveReferences(received, () -> handleLockRequest(sender, received));
+    LockRequest request = message.getLockRequest();
+    long abandonedNonce = request.getAbandonedAttemptNonce();
+    long abandonedId =
+        abandonedNonce == 0
+            ? 0
+            : AttemptIds.computeAttemptId(request.getTransactionId(), abandonedNonce);
+    if (abandonedId != 0 && !context.recentDecisions().containsKey(abandonedId)) {
+      applyOutcome(
+          AttemptOutcome.newBuilder()
+              .setTransactionId(request.getTransactionId())
+              .setAttemptId(abandonedId)
+              .setDecision(Records.ABANDON)
+              .build());
+    }
+    Decision decision = context.recentDecisions().get(request.getAttemptId());
+    if (decision != null && Records.isCommit(decision)) {
+      applyLateRequest(request, decision.getCommitTimestamp());
+    }
+    locks.handleRequest(sender, message);
+  }
+
+  /** Applies the writes of a request that its own COMMIT has overtaken, which saves their fetch. */
+  private void applyLateRequest(LockRequest request, long commitTimestamp) {
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      Change change = entry.getChange();
+      Record record = context.rows().getRow(entry.getKey()).getRecord();
+      if (change.hasReplace() && Records.canReplace(record, change)) {
+        Lock lock =
+            Lock.newBuilder().setAttemptId(request.getAttemptId()).setChange(change).build();
+        repairer.mergeOwnedRecord(Records.applyLock(record, lock, commitTimestamp));
+      }
+    }
+  }
+
+  private void applyOutcome(AttemptOutcome outcome) {
+    if (!outcome.getExpired()) {
+      Records.checkDecision(outcome.getDecision());
+    }
+    ByteString receiptKey = OwnerContext.toReceiptKey(outcome.getTransactionId());
+    long attemptId = outcome.getAttemptId();
+    long heldMillis = holders.getHeldMillis(attemptId);
+    boolean isOverdue = holders.isOverdue(attemptId);
+    List<ByteString> lockedKeys = holders.removeAttempt(attemptId);
+    if (outcome.getExpired()) {
+      lockedKeys.forEach(key -> dropExpiredLock(key, attemptId));
+      decisions.finishAttempt(outcome);
+      return;
+    }
+    Decision decision = outcome.getDecision();
+    boolean isNew = context.recentDecisions().put(attemptId, decision) == null;
+    if (isNew && Records.isCommit(decision)) {
+      measureCommit(lockedKeys, attemptId, heldMillis);
+    }
+    if (outcome.getNeedsReport() && !lockedKeys.isEmpty()) {
+      releases.scheduleReport(outcome);
+    }
+    if (outcome.getDeclined()) {
+      lockedKeys.forEach(key -> voter.recordDecline(context.rows().getRow(key)));
+    }
+    Map<ByteString, AttemptOutcome.Entry> entries = new LinkedHashMap<>();
+    lockedKeys.forEach(key -> entries.put(key, AttemptOutcome.Entry.getDefaultInstance()));
+    if (decisions.isTracking(attemptId)) {
+      entries.put(receiptKey, AttemptOutcome.Entry.getDefaultInstance());
+    }
+    for (AttemptOutcome.Entry entry : outcome.getEntriesList()) {
+      if (isNew || entry.hasBaseVersion() || !Keys.isReceiptKey(entry.getKey())) {
+        entries.put(entry.getKey(), entry);
+      }
+    }
+    decisions.finishAttempt(outcome);
+    long fetchDelayMillis =
+        entries.size() >= MIN_BULK_RECORD_COUNT
+            ? BULK_FETCH_DELAY_MILLIS
+            : context.peer().getSlowRoundTripMillis() / 2;
+    entries.forEach(
+        (key, entry) -> {
+          queues.removeWaiter(key, attemptId);
+          if (context.roles().findLatestRole(context.rows().getPosition(key)) != null) {
+            applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
+          }
+        });
+    // A merged lock is overdue at once, so it ends before the next handoff can pass it on.
+    // R11: behind a backlog, the write is probably only not fetched yet.
+    if (isOverdue && !repairer.hasBacklog()) {
+      lockedKeys.forEach(key -> dropUnwrittenLock(key, attemptId));
+    }
+  }
+
+  /** Ends the lock of a COMMIT whose dishonest coordinator has written nothing to {@code key}. */
+  private void dropUnwrittenLock(ByteString key, long attemptId) {
+    LiveRow row = context.rows().getRow(key);
+    Lock lock = row.getLock(attemptId);
+    if (lock != null && lock.getCommitTimestamp() == 0) {
+      new MissingWriteCheck(
+              context.peer(),
+              row.getRecord(),
+              attemptId,
+              () -> {
+                context.rows().removeLock(context.rows().getRow(key), attemptId);
+                holders.removeLock(attemptId, key);
+                handleMerge(context.rows().getRow(key));
+              })
+          .start();
+    }
+  }
+
+  private void measureCommit(List<ByteString> lockedKeys, long attemptId, long heldMillis) {
+    long nowMillis = context.peer().clock().getMillis();
+    for (ByteString key : lockedKeys) {
+      if (!Keys.isReceiptKey(key)) {
+        activity.recordKey(nowMillis, key);
+        continue;
+      }
+      LiveRow row = context.rows().getRow(key);
+      Lock lock = row.getLock(attemptId);
+      Role role = context.roles().findLatestRole(row.getPosition());
+      if (lock != null
+          && Keys.isReceiptOf(key, lock.getTransactionId())
+          && lock.hasChange()
+          && role != null
+          && !isAbortedReceipt(lock)) {
+        activity.recordTransaction(nowMillis, role.getShard(), heldMillis);
+        context.peer().countEvent("commits_as_decision_owner");
+      }
+    }
+  }
+
+  private static boolean isAbortedReceipt(Lock lock) {
+    ByteString value = lock.getChange().getReplace().getValue();
+    return Records.parseReceipt(Record.newBuilder().setValue(value).build()).getAborted();
+  }
+
+  private void applyDecision(
+      LiveRow row, AttemptOutcome outcome, AttemptOutcome.Entry entry, long fetchDelayMillis) {
+    long attemptId = outcome.getAttemptId();
+    Decision decision = outcome.getDecision();
+    RowStore rows = context.rows();
+    Lock lock = row.getLock(attemptId);
+    long timestamp = decision.getCommitTimestamp();
+    Record record = row.getRecord();
+    if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
+      rows.removeLock(row, attemptId);
+    } else if (lock == null || !canApply(record, lock)) {
+      repairer.fetchRecord(row.getKey(), 0, timestamp, fetchDelayMillis);
+      if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
+        // The read lock stays, or this owner would grant the old version to the next attempt.
+        holders.watchLock(row.getKey(), lock, MISSING_VERSION_RETRY_MILLIS);
+      }
+    } else if (lock.getChange().hasReplace()
+        || (entry.hasBaseVersion() && entry.getBaseVersion() == record.getVersion())) {
+      rows.removeLock(row, attemptId);
+      if (rows.installRecord(row, Records.applyLock(record, lock, timestamp))
+          && row.getRecord().getVersion() == record.getVersion() + 1) {
+        rows.getPinnedRows().getRecordAges().recordSoleWriter(row.getPosition(), lock);
+      }
+    } else if (lock.getCommitTimestamp() == 0) {
+      rows.putLock(row, lock.toBuilder().setCommitTimestamp(timestamp).build());
+      repairer.scheduleFold(row);
+    }
+    if (Keys.isReceiptKey(row.getKey())) {
+      decisions.recordDecision(row, attemptId, decision);
+    }
+    releaseRow(row);
+  }
+
+  /** A read lock has no change, and a damaged page may have taken the version under a lock. */
+  private static boolean canApply(Record record, Lock lock) {
+    return lock.hasChange()
+        && (Records.isShared(lock.getChange()) || Records.canReplace(record, lock.getChange()));
+  }
+
+  /** R10: every commit that old is applied at a quorum, so the newest record there settles it. */
+  private void dropExpiredLock(ByteString key, long attemptId) {
+    context.peer().countEvent("expired_locks");
+    CommittedRead.fetchRecord(
+        context.peer(),
+        key,
+        record -> {
+          if (record != null) {
+            repairer.mergeOwnedRecord(record);
+            context.rows().removeLock(context.rows().getRow(key), attemptId);
+          }
+          handleMerge(context.rows().getRow(key));
+        });
+  }
+
+  private void handleRoleChange(Role role) {
+    if (role.isActive()) {
+      context
+          .rows()
+          .getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))
+          .forEach(this::handleMerge);
+    }
+  }
+
+  /** Takes charge of the locks and registers that a merge or an activation brought. */
+  private void handleMerge(LiveRow row) {
+    if (context.roles().findActiveRole(row.getPosition()) == null) {
+      return;
+    }
+    removeAppliedLocks(row);
+    watchUndecidedLocks(row);
+    repairer.scheduleFold(row);
+    if (Keys.isReceiptKey(row.getKey())) {
+      decisions.adoptRow(row);
+    }
+    releaseRow(row);
+  }
+
+  /** Ends the read locks that have only waited for the version that their attempt committed. */
+  private void removeAppliedLocks(LiveRow row) {
+    for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
+      Decision decision = context.recentDecisions().get(lock.getAttemptId());
+      if (decision != null
+          && !lock.hasChange()
+          && decision.getCommitTimestamp() <= row.getRecord().getTimestamp()) {
+        context.rows().removeLock(row, lock.getAttemptId());
+        holders.removeLock(lock.getAttemptId(), row.getKey());
+      }
+    }
+  }
+
+  private void watchUndecidedLocks(LiveRow row) {
+    for (Lock lock : row.getLocks()) {
+      if (lock.getCommitTimestamp() == 0) {
+        boolean isDecided = context.recentDecisions().containsKey(lock.getAttemptId());
+        holders.watchLock(
+            row.getKey(), lock, isDecided ? 0 : OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS / 2);
+      }
+    }
+  }
+
+  private void releaseRow(LiveRow row) {
+    queues.retryWaiters(row);
+    watches.notifyWatchers(row);
+  }
+}

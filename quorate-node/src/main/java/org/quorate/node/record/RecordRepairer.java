@@ -1,0 +1,154 @@
+package org.quorate.node.record;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.transaction.read.SnapshotRead;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Repair;
+import org.quorate.protocol.wire.RepairHint;
+
+/** Brings single records up to date: fetches missed commits and folds committed updates. */
+final class RecordRepairer {
+  /** A false hint costs a few rounds of fetches. Reconciliation covers the hints above this. */
+  private static final int MAX_HINTS_PER_SECOND = 64;
+
+  private final OwnerContext context;
+  private final RecordFetcher fetcher;
+  private final Set<ByteString> foldingKeys = new HashSet<>();
+  private long hintSecond;
+  private int hintCount;
+
+  RecordRepairer(OwnerContext context) {
+    this.context = context;
+    this.fetcher = new RecordFetcher(context, this::mergeOwnedRecord);
+  }
+
+  /**
+   * Fetches {@code key} from the co-owners, after {@code delayMillis}, until it has at least {@code
+   * version} and {@code timestamp}. Reconciliation takes over if a few rounds do not suffice.
+   */
+  void fetchRecord(ByteString key, long version, long timestamp, long delayMillis) {
+    fetcher.fetchRecord(key, version, timestamp, delayMillis);
+  }
+
+  /** Returns whether fetches wait for their budget. */
+  boolean hasBacklog() {
+    return fetcher.hasBacklog();
+  }
+
+  /** Answers the fetch of a co-owner. */
+  void handleFetchRequest(Peer sender, Message message) {
+    fetcher.handleRequest(sender, message);
+  }
+
+  /** Merges the records that a co-owner has folded. */
+  void handleRepair(Repair repair) {
+    repair.getRecordsList().forEach(this::mergeOwnedRecord);
+  }
+
+  /** Fetches the record from the co-owners if {@code hint} names a newer version. */
+  void handleHint(RepairHint hint) {
+    long second = context.peer().getMonotonicMillis() / 1_000;
+    hintCount = second == hintSecond ? hintCount + 1 : 1;
+    hintSecond = second;
+    if (hintCount > MAX_HINTS_PER_SECOND) {
+      context.peer().countEvent("record_fetches_left_to_reconciliation");
+    } else if (context.roles().findActiveRole(context.rows().getPosition(hint.getKey())) != null) {
+      Record record = context.rows().getRow(hint.getKey()).getRecord();
+      if (record.getVersion() < hint.getVersion()) {
+        fetchRecord(hint.getKey(), 0, record.getTimestamp() + 1, 0);
+      }
+    }
+  }
+
+  /** Folds the committed updates of {@code row} soon, unless another owner does. */
+  void scheduleFold(LiveRow row) {
+    Role role = context.roles().findActiveRole(row.getPosition());
+    long newest = findNewestUpdate(row);
+    if (role == null || newest == 0 || !foldingKeys.add(row.getKey())) {
+      return;
+    }
+    ByteString key = row.getKey();
+    // The first owner folds at once. Each other one acts only on updates that are still there.
+    long delayMillis = role.getOwnerIndex() * 3 * context.peer().getSlowRoundTripMillis();
+    context.peer().schedule(delayMillis, () -> startFold(key, newest));
+  }
+
+  private void startFold(ByteString key, long dueTimestamp) {
+    LiveRow row = context.rows().getRow(key);
+    if (row.getRecord().getTimestamp() >= dueTimestamp || findNewestUpdate(row) == 0) {
+      finishFold(key);
+      return;
+    }
+    context.peer().countEvent("folds");
+    new Fold(key).read.startAt(findNewestUpdate(row));
+  }
+
+  private void finishFold(ByteString key) {
+    foldingKeys.remove(key);
+    scheduleFold(context.rows().getRow(key));
+  }
+
+  /** Merges {@code record} if this node has a role that covers it and it is not deleted. */
+  void mergeOwnedRecord(Record record) {
+    ByteString key = record.getKey();
+    Role role = context.roles().findLatestRole(context.rows().getPosition(key));
+    if (role != null
+        && !(Keys.isReceiptKey(key) && role.isBelowDeleteWatermark(Keys.getTransactionId(key)))) {
+      context.rows().mergeRecord(record);
+    }
+  }
+
+  /** Returns the highest timestamp of a committed update that is not folded, or 0. */
+  static long findNewestUpdate(LiveRow row) {
+    long newest = 0;
+    for (Lock lock : row.getLocks()) {
+      newest = Math.max(newest, lock.getCommitTimestamp());
+    }
+    return newest;
+  }
+
+  /** Reads one record from a quorum, and installs the result here and at the co-owners. */
+  private final class Fold {
+    private final ByteString key;
+    private final SnapshotRead read;
+
+    Fold(ByteString key) {
+      this.key = key;
+      this.read = new SnapshotRead(context.peer(), ImmutableList.of(key), this::handleRecords);
+    }
+
+    private void handleRecords(@Nullable Map<ByteString, Record> records) {
+      context.peer().schedule(context.peer().getSlowRoundTripMillis() / 4, () -> finishFold(key));
+      if (records == null) {
+        return;
+      }
+      Record record = requireNonNull(records.get(key));
+      mergeOwnedRecord(record);
+      Role role = context.roles().findActiveRole(context.rows().getPosition(key));
+      if (role == null || !read.isFolded(key)) {
+        return;
+      }
+      Message.Builder repair =
+          Message.newBuilder().setRepair(Repair.newBuilder().addRecords(record));
+      for (int index = 0; index < role.getOwners().size(); index++) {
+        if (index != role.getOwnerIndex()) {
+          context.peer().send(role.getOwners().get(index), repair);
+        }
+      }
+    }
+  }
+}

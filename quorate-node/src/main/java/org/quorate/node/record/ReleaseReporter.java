@@ -1,0 +1,91 @@
+package org.quorate.node.record;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.JobWindow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.paxos.OutcomeQuery;
+import org.quorate.protocol.transaction.read.CommittedRead;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Tells the decision owners of an ID that only record owners may know, because its coordinator has
+ * released an attempt that no decision quorum had answered (promise 4).
+ */
+final class ReleaseReporter {
+  /** Decision owners that know the ID have normally written its receipt by then. */
+  private static final long DELAY_MILLIS = 20_000;
+
+  private static final int MAX_REPORT_COUNT = 16_384;
+  private static final int MAX_RUNNING_COUNT = 32;
+  private static final long SLICE_MILLIS = 5_000;
+
+  private final PeerContext peer;
+  private final JobWindow jobs;
+  private final Map<ByteString, Report> reportsByTransactionId = new HashMap<>();
+
+  ReleaseReporter(PeerContext peer) {
+    this.peer = peer;
+    this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
+  }
+
+  void scheduleReport(AttemptOutcome release) {
+    if (reportsByTransactionId.size() < MAX_REPORT_COUNT) {
+      reportsByTransactionId.computeIfAbsent(
+          release.getTransactionId(), id -> new Report(id, release.getAttemptId()));
+    }
+  }
+
+  /** Reads the receipt first, because a minority that knows the attempt would answer a query. */
+  private final class Report {
+    private final OutcomeRequest request;
+    private final ByteString receiptKey;
+    private Timer job = Timer.NONE;
+    private Timer call = Timer.NONE;
+
+    Report(ByteString transactionId, long attemptId) {
+      request =
+          OutcomeRequest.newBuilder()
+              .setTransactionId(transactionId)
+              .setAttemptId(attemptId)
+              .build();
+      receiptKey = Keys.getReceiptKey(transactionId);
+      peer.schedule(
+          DELAY_MILLIS,
+          () -> job = jobs.submitJob(Keys.computePosition(receiptKey), this::startJob));
+    }
+
+    private Timer startJob() {
+      readReceipt();
+      return () -> call.cancel();
+    }
+
+    private void readReceipt() {
+      call = CommittedRead.fetchRecord(peer, receiptKey, this::handleReceipt)::close;
+    }
+
+    private void handleReceipt(@Nullable Record receipt) {
+      if (receipt == null) {
+        readReceipt();
+      } else if (receipt.getVersion() > 0) {
+        finishReport();
+      } else {
+        peer.countEvent("releases_reported");
+        OutcomeQuery query = new OutcomeQuery(peer, request, outcome -> finishReport());
+        call = query::close;
+        query.start();
+      }
+    }
+
+    private void finishReport() {
+      job.cancel();
+      reportsByTransactionId.remove(request.getTransactionId());
+    }
+  }
+}

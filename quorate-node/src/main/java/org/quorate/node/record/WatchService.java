@@ -1,0 +1,270 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.api.Limits;
+import org.quorate.node.owner.MemberQuota;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.CoalescedTask;
+import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Voter;
+import org.quorate.protocol.wire.WatchReply;
+import org.quorate.protocol.wire.WatchRequest;
+
+/**
+ * Tells watchers about the next commit of a key. Subscriptions are bounded and held in memory only:
+ * a watcher that has none here finds the commit when it renews.
+ *
+ * <p>Each notice brings a read and a new subscription to all owners of its key, so notices are
+ * paced, in turn over the keys. The watchers of a busy key skip versions instead of delaying other
+ * work.
+ */
+final class WatchService {
+  private static final int MAX_SUBSCRIPTION_COUNT = 32_768;
+  private static final int MAX_MEMBER_SUBSCRIPTION_COUNT = 2_048;
+  private static final long MAX_LEASE_MILLIS = 120_000;
+  private static final long EXPIRY_INTERVAL_MILLIS = 10_000;
+
+  /** The owners of a shard together send one notice in this time. See journal/watch.md. */
+  private static final long NOTICE_INTERVAL_MILLIS = 1;
+
+  /** The notices of this much time may be sent at once. */
+  private static final long NOTICE_BURST_MILLIS = 200;
+
+  private record Subscription(Peer watcher, long knownTimestamp, long expiryMillis) {}
+
+  private record WatchedKey(ByteString key, long watchId) {}
+
+  /** The subscriptions to one key in one epoch. */
+  private static final class Watchers {
+    private final ByteString key;
+    private final long position;
+    private final Voter voter;
+    private final Map<Long, Subscription> subscriptionsByWatchId = new LinkedHashMap<>(2);
+
+    /** The watches that get a notice in the current pass over the subscriptions. */
+    private final List<Long> queuedWatchIds = new ArrayList<>();
+
+    private long commitTimestamp;
+
+    Watchers(LiveRow row, Voter voter) {
+      this.key = row.getKey();
+      this.position = row.getPosition();
+      this.voter = voter;
+    }
+
+    boolean isOutdated(long watchId) {
+      Subscription subscription = subscriptionsByWatchId.get(watchId);
+      return subscription != null && subscription.knownTimestamp() < commitTimestamp;
+    }
+  }
+
+  private final OwnerContext context;
+  private final Map<ByteString, Watchers> watchersByKey = new LinkedHashMap<>();
+
+  /** The keys that may have outdated subscriptions, the next one to get a notice first. */
+  private final Set<Watchers> noticeQueue = new LinkedHashSet<>();
+
+  private final MemberQuota<WatchedKey> memberWatches;
+  private final CoalescedTask expiry;
+  private final CoalescedTask pacing;
+  private int subscriptionCount;
+  private long nextNoticeMillis = Long.MIN_VALUE;
+
+  WatchService(OwnerContext context) {
+    this.context = context;
+    this.memberWatches =
+        new MemberQuota<>(
+            context.peer(),
+            MAX_MEMBER_SUBSCRIPTION_COUNT,
+            (watched, ageMillis, idleMillis) -> isSubscribed(watched));
+    Scheduler scheduler = context.peer().environment().scheduler();
+    this.expiry = new CoalescedTask(scheduler, EXPIRY_INTERVAL_MILLIS, this::expireSubscriptions);
+    this.pacing =
+        new CoalescedTask(
+            scheduler, Shards.OWNER_COUNT * NOTICE_INTERVAL_MILLIS, this::sendDueNotices);
+    context.roles().addListener(role -> endMovedSubscriptions());
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    WatchRequest request = message.getWatchRequest();
+    Limits.checkRecordCount(request.getEntriesCount());
+    long expiryMillis =
+        context.peer().getMonotonicMillis() + Math.min(request.getLeaseMillis(), MAX_LEASE_MILLIS);
+    WatchReply.Builder reply = WatchReply.newBuilder();
+    for (WatchRequest.Entry entry : request.getEntriesList()) {
+      ByteString key = entry.getKey();
+      checkArgument(
+          key.size() <= Limits.MAX_KEY_BYTES,
+          "key has %s bytes; the limit is %s",
+          key.size(),
+          Limits.MAX_KEY_BYTES);
+      long position = context.rows().getPosition(key);
+      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+      if (role != null) {
+        reply.addEntries(
+            addSubscription(
+                context.rows().getRow(key),
+                role.getVoter(),
+                request.getWatchId(),
+                new Subscription(sender, entry.getKnownTimestamp(), expiryMillis)));
+      }
+    }
+    if (reply.getEntriesCount() > 0) {
+      context.peer().sendReply(sender, message, Message.newBuilder().setWatchReply(reply));
+    }
+  }
+
+  /** Queues a notice for each watcher that lacks a commit in {@code row}. */
+  void notifyWatchers(LiveRow row) {
+    Watchers watchers = watchersByKey.get(row.getKey());
+    if (watchers != null && findCommitTimestamp(row) > watchers.commitTimestamp) {
+      watchers.commitTimestamp = findCommitTimestamp(row);
+      queueNotices(watchers);
+    }
+  }
+
+  private WatchReply.Entry addSubscription(
+      LiveRow row, Voter voter, long watchId, Subscription subscription) {
+    long timestamp = findCommitTimestamp(row);
+    WatchReply.Entry.Builder reply =
+        WatchReply.Entry.newBuilder().setKey(row.getKey()).setVoter(voter).setTimestamp(timestamp);
+    Watchers watchers = watchersByKey.get(row.getKey());
+    if (watchers == null) {
+      watchers = new Watchers(row, voter);
+    }
+    if (!watchers.subscriptionsByWatchId.containsKey(watchId)) {
+      if (subscriptionCount >= MAX_SUBSCRIPTION_COUNT
+          || !memberWatches.admitItem(
+              subscription.watcher(), new WatchedKey(row.getKey(), watchId), 1)) {
+        context.peer().countEvent("subscriptions_shed");
+        return reply.setRejected(true).build();
+      }
+      subscriptionCount++;
+    }
+    watchers.subscriptionsByWatchId.put(watchId, subscription);
+    watchersByKey.put(row.getKey(), watchers);
+    scheduleExpiry();
+    notifyWatchers(row);
+    // The reply may arrive after a quorum of older ones has ended the watcher's call.
+    if (watchers.isOutdated(watchId)) {
+      queueNotices(watchers);
+    }
+    // The timestamp would start the watcher's read ahead of its queued notice.
+    return (watchers.isOutdated(watchId) ? reply.clearTimestamp() : reply).build();
+  }
+
+  private boolean isSubscribed(WatchedKey watched) {
+    Watchers watchers = watchersByKey.get(watched.key());
+    return watchers != null && watchers.subscriptionsByWatchId.containsKey(watched.watchId());
+  }
+
+  private void queueNotices(Watchers watchers) {
+    noticeQueue.add(watchers);
+    sendDueNotices();
+  }
+
+  private void sendDueNotices() {
+    long nowMillis = context.peer().getMonotonicMillis();
+    nextNoticeMillis = Math.max(nextNoticeMillis, nowMillis - NOTICE_BURST_MILLIS);
+    while (!noticeQueue.isEmpty() && nextNoticeMillis <= nowMillis) {
+      Watchers watchers = noticeQueue.iterator().next();
+      noticeQueue.remove(watchers);
+      if (sendNextNotice(watchers)) {
+        noticeQueue.add(watchers);
+        nextNoticeMillis += watchers.voter.getCount() * NOTICE_INTERVAL_MILLIS;
+      }
+    }
+    pacing.scheduleIf(!noticeQueue.isEmpty());
+  }
+
+  /** Ends one outdated subscription with a notice, and returns false if there is none. */
+  private boolean sendNextNotice(Watchers watchers) {
+    List<Long> watchIds = watchers.queuedWatchIds;
+    while (!watchIds.isEmpty() && !watchers.isOutdated(watchIds.get(watchIds.size() - 1))) {
+      watchIds.remove(watchIds.size() - 1);
+    }
+    if (watchIds.isEmpty()) {
+      Iterables.addAll(
+          watchIds,
+          Iterables.filter(watchers.subscriptionsByWatchId.keySet(), watchers::isOutdated));
+      // Each owner takes another order, so that together they reach all watchers sooner.
+      Collections.shuffle(watchIds, context.peer().environment().random());
+    }
+    if (watchIds.isEmpty()) {
+      return false;
+    }
+    long watchId = watchIds.remove(watchIds.size() - 1);
+    Subscription subscription = requireNonNull(watchers.subscriptionsByWatchId.remove(watchId));
+    subscriptionCount--;
+    sendNotice(
+        subscription.watcher(),
+        watchId,
+        watchers.key,
+        watchers.commitTimestamp,
+        /* isMoved= */ false);
+    return true;
+  }
+
+  /** Makes the watchers of a shard that has left its epoch subscribe at the new owners. */
+  private void endMovedSubscriptions() {
+    for (Iterator<Watchers> iterator = watchersByKey.values().iterator(); iterator.hasNext(); ) {
+      Watchers watchers = iterator.next();
+      Role role = context.roles().findActiveRole(watchers.position);
+      if (role == null || role.getId().getEpoch() != watchers.voter.getEpoch()) {
+        watchers.subscriptionsByWatchId.forEach(
+            (watchId, subscription) ->
+                sendNotice(subscription.watcher(), watchId, watchers.key, 0, /* isMoved= */ true));
+        subscriptionCount -= watchers.subscriptionsByWatchId.size();
+        noticeQueue.remove(watchers);
+        iterator.remove();
+      }
+    }
+  }
+
+  private void sendNotice(
+      Peer watcher, long watchId, ByteString key, long timestamp, boolean isMoved) {
+    context.peer().countEvent("watch_notices");
+    WatchReply.Builder notice =
+        WatchReply.newBuilder()
+            .setMoved(isMoved)
+            .addEntries(WatchReply.Entry.newBuilder().setKey(key).setTimestamp(timestamp));
+    context.peer().send(watcher, Message.newBuilder().setRequestId(watchId).setWatchReply(notice));
+  }
+
+  private void scheduleExpiry() {
+    expiry.scheduleIf(!watchersByKey.isEmpty());
+  }
+
+  private void expireSubscriptions() {
+    long nowMillis = context.peer().getMonotonicMillis();
+    subscriptionCount = 0;
+    for (Watchers watchers : watchersByKey.values()) {
+      watchers.subscriptionsByWatchId.values().removeIf(entry -> entry.expiryMillis() < nowMillis);
+      subscriptionCount += watchers.subscriptionsByWatchId.size();
+    }
+    watchersByKey.values().removeIf(watchers -> watchers.subscriptionsByWatchId.isEmpty());
+    scheduleExpiry();
+  }
+
+  /** Includes guarded updates that are committed and not yet folded into the record. */
+  private static long findCommitTimestamp(LiveRow row) {
+    return Math.max(row.getRecord().getTimestamp(), RecordRepairer.findNewestUpdate(row));
+  }
+}

@@ -1,0 +1,172 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.CoalescedTask;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.BarrierRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Briefly defers lock requests for a reader that has to find its keys unchanged. Barriers affect
+ * progress only: the reader validates its result against the rows.
+ *
+ * <p>A request waits only for the barriers that existed when it arrived, so readers cannot starve
+ * it.
+ */
+final class WriteBarriers {
+  private static final int MAX_BARRIER_COUNT = 256;
+  private static final long MAX_LEASE_MILLIS = 20_000;
+
+  /** Half of the time after which a coordinator counts silent owners as unavailable. */
+  private static final long MAX_DEFERRAL_MILLIS = 4_000;
+
+  /** Beyond this, requests pass the barriers. */
+  private static final int MAX_DEFERRED_BYTES = 4 << 20;
+
+  private static final int DEFERRED_OVERHEAD_BYTES = 300;
+
+  /** An export's barrier has no {@code keys}, and covers all. */
+  private record Barrier(
+      Set<ByteString> keys, long timestamp, @Nullable Long busyPosition, Timer expiry) {}
+
+  private record DeferredRequest(
+      Set<Long> barrierIds, int byteCount, Runnable task, Timer timeout) {}
+
+  private final PeerContext context;
+  private final Map<Long, Barrier> barriersById = new LinkedHashMap<>();
+  private final List<DeferredRequest> requests = new ArrayList<>();
+  private final MemberBarriers memberBarriers = new MemberBarriers();
+  private final CoalescedTask resumption;
+  private int deferredBytes;
+
+  WriteBarriers(PeerContext context) {
+    this.context = context;
+    this.resumption = new CoalescedTask(context.environment().scheduler(), 0, this::resumeRequests);
+  }
+
+  void handleRequest(Peer sender, BarrierRequest request) {
+    checkArgument(request.getKeysCount() > 0, "barrier has no key");
+    Limits.checkRecordCount(request.getKeysCount());
+    request.getKeysList().forEach(key -> Limits.checkKey(key.toStringUtf8()));
+    putBarrier(
+        request.getBarrierId(),
+        ImmutableSet.copyOf(request.getKeysList()),
+        request.getTimestamp(),
+        request.hasBusyPosition() ? request.getBusyPosition() : null,
+        memberBarriers.limitLease(
+            sender.principal(),
+            request.getBarrierId(),
+            request.getLeaseMillis(),
+            context.getMonotonicMillis(),
+            context.clock().getMillis()));
+  }
+
+  /** Adds or renews a barrier on {@code keys}, or on all keys if there are none. */
+  void putBarrier(
+      long barrierId,
+      Set<ByteString> keys,
+      long timestamp,
+      @Nullable Long busyPosition,
+      long leaseMillis) {
+    if (leaseMillis <= 0) {
+      removeBarrier(barrierId);
+    } else if (barriersById.size() < MAX_BARRIER_COUNT || barriersById.containsKey(barrierId)) {
+      Timer expiry =
+          context.schedule(Math.min(leaseMillis, MAX_LEASE_MILLIS), () -> removeBarrier(barrierId));
+      Barrier previous =
+          barriersById.put(barrierId, new Barrier(keys, timestamp, busyPosition, expiry));
+      if (previous != null) {
+        previous.expiry().cancel();
+      }
+    } else {
+      context.countEvent("barriers_rejected");
+    }
+  }
+
+  void removeBarrier(long barrierId) {
+    Barrier barrier = barriersById.remove(barrierId);
+    if (barrier != null) {
+      barrier.expiry().cancel();
+      requests.forEach(request -> request.barrierIds().remove(barrierId));
+      resumption.scheduleIf(!requests.isEmpty());
+    }
+  }
+
+  /**
+   * Runs {@code task}, which handles {@code message}, now or when its barriers have ended.
+   *
+   * <p>A snapshot's barrier lets the attempts that started below it finish, because the reader
+   * waits for their locks. An export's barrier defers whatever could commit above it.
+   *
+   * @param keys the keys that the request may lock
+   * @param startTimestamp the lowest timestamp at which its attempt may commit
+   * @param commitTimestamp the timestamp at which the request offers to commit, or 0
+   */
+  void runAfterBarriers(
+      Message message,
+      Iterable<ByteString> keys,
+      long startTimestamp,
+      long commitTimestamp,
+      Runnable task) {
+    if (barriersById.isEmpty() || deferredBytes > MAX_DEFERRED_BYTES) {
+      task.run();
+      return;
+    }
+    Set<Long> barrierIds = new HashSet<>();
+    barriersById.forEach(
+        (barrierId, barrier) -> {
+          if (barrier.keys().isEmpty()
+              ? Math.max(startTimestamp, commitTimestamp) > barrier.timestamp()
+              : startTimestamp > barrier.timestamp()
+                  && Iterables.any(keys, barrier.keys()::contains)
+                  && !updatesBusyKey(message, barrier)) {
+            barrierIds.add(barrierId);
+          }
+        });
+    if (barrierIds.isEmpty() || Iterables.all(keys, Keys::isReceiptKey)) {
+      task.run();
+      return;
+    }
+    context.countEvent("requests_deferred_by_barriers");
+    Timer timeout =
+        context.schedule(
+            MAX_DEFERRAL_MILLIS,
+            () -> {
+              barrierIds.clear();
+              resumption.scheduleIf(true);
+            });
+    int byteCount = DEFERRED_OVERHEAD_BYTES + message.getSerializedSize();
+    deferredBytes += byteCount;
+    requests.add(new DeferredRequest(barrierIds, byteCount, task, timeout));
+  }
+
+  private static boolean updatesBusyKey(Message message, Barrier barrier) {
+    return barrier.busyPosition() != null
+        && message.getLockRequest().getUpdatePositionsList().contains(barrier.busyPosition());
+  }
+
+  private void resumeRequests() {
+    List<DeferredRequest> ready = new ArrayList<>();
+    requests.removeIf(request -> request.barrierIds().isEmpty() && ready.add(request));
+    for (DeferredRequest request : ready) {
+      request.timeout().cancel();
+      deferredBytes -= request.byteCount();
+      request.task().run();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.quorate.node.revocation;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
+import org.quorate.protocol.Credentials;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.ForwardingNetwork;
+import org.quorate.protocol.wire.CredentialRejection;
+import org.quorate.protocol.wire.CredentialRejection.Cause;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Cuts off peers whose credentials are invalid, expired or revoked. The transport has checked their
+ * signatures. Such a peer gets a rejection in answer to each of its messages, and in place of every
+ * reply or notification that is still due to it.
+ */
+public final class CredentialGate extends ForwardingNetwork {
+  private final Counters counters;
+  private final NetworkClock clock;
+  private final RevocationTable revocations;
+  private @Nullable Cause ownRejection;
+
+  /** Creates a gate in front of the network of {@code environment}. */
+  public CredentialGate(Environment environment, NetworkClock clock, RevocationTable revocations) {
+    super(environment.network());
+    counters = environment.counters();
+    this.clock = clock;
+    this.revocations = revocations;
+  }
+
+  /**
+   * Returns whether the node may handle {@code message}.
+   *
+   * @throws IllegalArgumentException if it is a rejection with a forged proof
+   */
+  public boolean admitMessage(Peer sender, Message message) {
+    Cause cause = findCause(sender.principal());
+    if (message.hasCredentialRejection()) {
+      if (cause == null && !sender.principal().isMember()) {
+        handleOwnRejection(sender.principal(), message.getCredentialRejection());
+      }
+      return false;
+    }
+    if (cause != null) {
+      sendRejection(sender, cause);
+    }
+    return cause == null;
+  }
+
+  @Override
+  public void send(Peer peer, Message message, int expectedReplyBytes) {
+    Cause cause = peer.principal().subject().isEmpty() ? null : findCause(peer.principal());
+    if (cause == null) {
+      super.send(peer, message, expectedReplyBytes);
+    } else {
+      sendRejection(peer, cause);
+    }
+  }
+
+  /** Returns why other nodes have rightly rejected this node's own credential, or null. */
+  public @Nullable Cause getOwnRejection() {
+    return ownRejection;
+  }
+
+  /** One node's word does not stop another, unless a newer full invite stands behind it. */
+  private void handleOwnRejection(Principal sender, CredentialRejection rejection) {
+    if (sender.secretNumber() > getLocalPrincipal().secretNumber()) {
+      ownRejection = rejection.getCause();
+    } else if (ownRejection == null) {
+      if (rejection.hasRevocation()) {
+        revocations.addRevocation(rejection.getRevocation());
+      }
+      ownRejection = findCause(getLocalPrincipal());
+    }
+  }
+
+  private @Nullable Cause findCause(Principal holder) {
+    if (holder.isMember() && holder.subject().isEmpty()) {
+      return Cause.UNKNOWN_ISSUER;
+    } else if (holder.secretNumber() < revocations.getMinSecretNumber()) {
+      return Cause.REPLACED;
+    } else if (holder.kind() == Principal.Kind.ADMINISTRATOR) {
+      return null;
+    }
+    return revocations.findRevocation(holder) != null ? Cause.REVOKED : checkValidityPeriod(holder);
+  }
+
+  /** A node with a wrong clock has to hear other nodes, or it never learns the network time. */
+  private @Nullable Cause checkValidityPeriod(Principal holder) {
+    long nowMillis = clock.getMillis();
+    if (nowMillis >= holder.expiryMillis() && (holder.isMember() || clock.isSynchronized())) {
+      return Cause.EXPIRED;
+    }
+    return holder.isMember()
+            && holder.issuedMillis() > nowMillis + Credentials.MAX_ISSUER_LEAD_MILLIS
+        ? Cause.NOT_YET_VALID
+        : null;
+  }
+
+  private void sendRejection(Peer peer, Cause cause) {
+    counters.increment("credential_rejections");
+    CredentialRejection.Builder rejection = CredentialRejection.newBuilder().setCause(cause);
+    if (cause == Cause.REVOKED && !peer.principal().isMember()) {
+      rejection.setRevocation(requireNonNull(revocations.findRevocation(peer.principal())));
+    }
+    super.send(peer, Message.newBuilder().setCredentialRejection(rejection).build(), 0);
+  }
+}

@@ -1,0 +1,281 @@
+package org.quorate.node.shard.copy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.shard.restart.ForkGuard;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.StageReply;
+import org.quorate.protocol.wire.StageRequest;
+
+/** Runs this node's incoming copies, for staging requests and for joining roles. */
+public final class CopyManager {
+  private static final long ABANDON_MILLIS = 20_000;
+
+  /**
+   * Limits the concurrent whole-shard transfers, which a mass departure would multiply. One more is
+   * reserved for repairs.
+   */
+  private static final int MAX_FIRST_COPY_COUNT = 3;
+
+  private static final int MAX_COPY_COUNT = 256;
+
+  /** With one page for each source, these fit the transport's 12 MiB for incoming transfers. */
+  private static final int MAX_EXTRA_PAGE_COUNT = 20;
+
+  private record CopyId(Route source, long shard) {}
+
+  private final ShardContext context;
+  private final ForkGuard forks;
+  private final OutcomeBackfill backfill;
+  private final LongConsumer onCopyDropped;
+  private final Runnable onCopyAbandoned;
+  private final Map<CopyId, ShardCopy> copies = new LinkedHashMap<>();
+  private final Map<CopyId, Long> byteCountsByCopy = new LinkedHashMap<>();
+  private final Semaphore pagePermits = new Semaphore(MAX_EXTRA_PAGE_COUNT);
+
+  public CopyManager(ShardContext context, LongConsumer onCopyDropped, Runnable onCopyAbandoned) {
+    this.onCopyAbandoned = onCopyAbandoned;
+    this.context = context;
+    this.backfill = new OutcomeBackfill(context);
+    this.forks = context.roles().getForks();
+    this.onCopyDropped = onCopyDropped;
+  }
+
+  /** Returns the shards whose rows a copy relies on. */
+  public Iterable<Long> getShards() {
+    return Iterables.transform(copies.values(), ShardCopy::getShard);
+  }
+
+  public void handleStageRequest(Peer sender, Message message, boolean hasRoom) {
+    StageRequest request = message.getStageRequest();
+    long sourceShard = request.getSource().getRoute().getShard();
+    checkArgument(
+        Shards.isValid(request.getShard())
+            && (request.getShard() == sourceShard || request.getShard() / 2 == sourceShard),
+        "shard %s does not follow shard %s",
+        request.getShard(),
+        sourceShard);
+    CopyId id = new CopyId(request.getSource().getRoute(), request.getShard());
+    RoleId source = Configurations.getRoleId(request.getSource());
+    Role own = context.roles().findRole(source);
+    if (own != null && !context.isSelf(sender)) {
+      own.stagedMillis = context.getMonotonicMillis();
+    }
+    StageReply.Builder reply =
+        StageReply.newBuilder()
+            .setSource(source)
+            .setShard(id.shard())
+            .setIncarnation(context.lineage().getIncarnation());
+    if (!admitSource(sender, id.source())
+        || !hasRoom
+        || context.availability().isDiskStalled()
+        || context.roles().getFences().isReplacedByRevival(source)
+        || (own == null && (context.availability().isDraining() || !reserveSpace(id, request)))) {
+      reply.setRefused(true);
+    } else if (copies.containsKey(id)
+        || (hasCapacity(own, request)
+            && !forks.isDiscarded(id.shard())
+            && discardEarlierGenerations(request))) {
+      ShardCopy copy = startCopy(id, request);
+      reply
+          .setIsCopying(true)
+          .setReady(copy.pollReadiness())
+          .setDefersOutcomes(copy.defersOutcomes());
+    }
+    context.peer().sendReply(sender, message, Message.newBuilder().setStageReply(reply));
+  }
+
+  /** Returns whether the rows here and those of {@code source} belong to one chain (R7). */
+  private boolean admitSource(Peer sender, Route source) {
+    RouteCache routes = context.peer().routes();
+    routes.addRoute(source);
+    if (routes.isFork(source)) {
+      forks.sendChosenRoutes(sender, source.getShard());
+      return false;
+    }
+    // Only a configuration with a quorum asks for copies.
+    forks.deleteForks(source);
+    closeForkedCopies();
+    return !Iterables.any(
+        context.roles().findOverlappingRoles(source.getShard()),
+        role -> role.id.getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
+  }
+
+  /**
+   * Returns whether the shard of {@code request} fits the disk limit, before any of it is copied.
+   */
+  private boolean reserveSpace(CopyId id, StageRequest request) {
+    byteCountsByCopy.keySet().retainAll(copies.keySet());
+    if (copies.containsKey(id)) {
+      return true;
+    }
+    byteCountsByCopy.put(id, request.getByteCount());
+    long missingBytes = 0;
+    for (Map.Entry<CopyId, Long> entry : byteCountsByCopy.entrySet()) {
+      Region region = Region.coverShard(entry.getKey().shard());
+      missingBytes +=
+          Math.max(
+              0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
+    }
+    // The margin covers partly filled pages and some growth.
+    boolean fits = context.store().hasRoomFor(missingBytes + missingBytes / 4);
+    if (!fits) {
+      context.peer().countEvent("copies_refused_for_space");
+      context.availability().declineShards();
+    }
+    return fits;
+  }
+
+  private void closeForkedCopies() {
+    copies.forEach(
+        (id, copy) -> {
+          boolean isFork = context.peer().routes().isFork(id.source());
+          if (isFork) {
+            forks.discardRows(id.source());
+          }
+          if (isFork || forks.isDiscarded(id.shard())) {
+            copy.close();
+            onCopyDropped.accept(copy.getShard());
+          }
+        });
+    copies.values().removeIf(ShardCopy::isClosed);
+  }
+
+  public void handleRoleChange(Role role) {
+    closeForkedCopies();
+    startJoinIfDue(role);
+  }
+
+  /** Starts the final merge if {@code role} has begun to join. */
+  private void startJoinIfDue(Role role) {
+    if (role.getPhase() != RolePhase.ROLE_JOINING
+        || role.state.getActivated()
+        || forks.isDiscarded(role.getShard())) {
+      return;
+    }
+    Configuration source = role.state.getOrigin().getPredecessor();
+    ShardCopy copy =
+        startCopy(
+            new CopyId(source.getRoute(), role.getShard()),
+            StageRequest.newBuilder().setSource(source).build());
+    if (!copy.isJoining()) {
+      copy.startJoin(role);
+    }
+  }
+
+  public void handleTick() {
+    closeForkedCopies();
+    forks.releaseShards(this::pollDeletion);
+    context.roles().getRoles().forEach(this::startJoinIfDue);
+    backfill.handleTick();
+    for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
+      ShardCopy copy = entry.getValue();
+      copy.handleTick();
+      if (!copy.isJoining()
+          && context.getMonotonicMillis() - copy.getRequestedMillis() > ABANDON_MILLIS) {
+        copy.close();
+        onCopyAbandoned.run();
+      }
+    }
+    copies.values().removeIf(ShardCopy::isClosed);
+  }
+
+  /** Stops the copies of the shard of {@code route} from earlier generations. */
+  public void closeEarlierCopies(Route route) {
+    copies.forEach(
+        (id, copy) -> {
+          if (Epochs.getGeneration(id.source().getEpoch()) < Epochs.getGeneration(route.getEpoch())
+              && Shards.containsShard(route.getShard(), id.shard())) {
+            copy.close();
+          }
+        });
+    copies.values().removeIf(ShardCopy::isClosed);
+  }
+
+  /**
+   * Returns whether the local rows may be merged with the source's, and otherwise has them deleted.
+   * Rows that a revival did not merge can hold other values under the same or higher versions.
+   */
+  private boolean discardEarlierGenerations(StageRequest request) {
+    Route source = request.getSource().getRoute();
+    long generation = Epochs.getGeneration(source.getEpoch());
+    if (generation == 0) {
+      return true;
+    }
+    closeEarlierCopies(source);
+    long shard = request.getShard();
+    List<Role> roles = context.roles().findOverlappingRoles(shard);
+    if (Iterables.any(roles, role -> role.includesGeneration(generation, shard))
+        || Iterables.any(
+            copies.keySet(),
+            id ->
+                Shards.containsShard(id.shard(), shard)
+                    && Epochs.getGeneration(id.source().getEpoch()) == generation)) {
+      return true;
+    }
+    for (Role role : roles) {
+      if (context.roles().getFences().isReplacedByRevival(role.id)) {
+        context.roles().retireRole(role);
+      }
+    }
+
+    return pollDeletion(shard);
+  }
+
+  /** Returns whether {@code shard} has no rows, and otherwise asks for their deletion. */
+  private boolean pollDeletion(long shard) {
+    boolean isEmpty = context.rows().isEmpty(shard);
+
+    if (!isEmpty) {
+      onCopyDropped.accept(shard);
+    }
+    return isEmpty;
+  }
+
+  private boolean hasCapacity(@Nullable Role own, StageRequest request) {
+    return copies.size() < MAX_COPY_COUNT
+        && ((own != null && own.holdsState())
+            || Iterables.size(Iterables.filter(copies.values(), ShardCopy::isFirstCopy))
+                < MAX_FIRST_COPY_COUNT + (request.getIsRepair() ? 1 : 0));
+  }
+
+  private ShardCopy startCopy(CopyId id, StageRequest request) {
+    ShardCopy copy = copies.get(id);
+    if (copy != null
+        && copy.defersOutcomes()
+        && request.getRequiresOutcomes()
+        && !copy.isJoining()) {
+      copy.close();
+    }
+    if (copy == null || copy.isClosed()) {
+      copy = ShardCopy.createJoinCopy(context, request.getSource(), id.shard(), pagePermits);
+
+      copies.put(id, copy);
+      copy.start();
+    }
+    if (request.getRequiresOutcomes()) {
+      copy.requireOutcomes();
+    }
+    return copy;
+  }
+}

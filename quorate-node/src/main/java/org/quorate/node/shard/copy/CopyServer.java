@@ -1,0 +1,212 @@
+package org.quorate.node.shard.copy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.BackgroundBudget;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.ChangeCursor;
+import org.quorate.protocol.wire.DeltaReply;
+import org.quorate.protocol.wire.DeltaRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RangeReply;
+import org.quorate.protocol.wire.RangeRequest;
+import org.quorate.protocol.wire.RoleState;
+
+/** Serves this node's rows to peers that copy or reconcile a shard. */
+public final class CopyServer {
+  static final int PAGE_BYTES = 256 * 1024;
+  static final int SMALL_REPLY_BYTES = 4_096;
+  static final int MAX_PROBE_COUNT = 64;
+
+  private static final int MAX_RECENT_REQUEST_COUNT = 256;
+  private static final long MIN_REPEAT_MILLIS = 3_000;
+  private static final long MAX_REPEAT_MILLIS = 10_000;
+
+  private final ShardContext context;
+
+  /** When each large reply was sent. The transport is still delivering it for a while. */
+  private final Map<Long, Long> largeReplyMillis = new BoundedMap<>(MAX_RECENT_REQUEST_COUNT);
+
+  private final Set<Long> queuedRequestIds = new HashSet<>();
+
+  public CopyServer(ShardContext context) {
+    this.context = context;
+    context.rows().getChangeLog().setFilter(this::servesRow);
+  }
+
+  public void handleRangeRequest(Peer sender, Message message) {
+    RangeRequest request = message.getRangeRequest();
+    Role role = findSourceRole(request);
+    checkArgument(
+        request.getProbesCount() <= MAX_PROBE_COUNT,
+        "invalid probe count %s",
+        request.getProbesCount());
+    boolean isEmpty = true;
+    for (RangeRequest.Probe probe : request.getProbesList()) {
+      Region region = Region.decode(probe.getRegion());
+      isEmpty &= region.startPeriod() == region.endPeriod();
+      checkArgument(
+          role == null
+              || (region.start() >= Shards.getStart(role.getShard())
+                  && region.end() <= Shards.getEnd(role.getShard())),
+          "invalid range request for %s",
+          role);
+    }
+    if (role == null || isEmpty) {
+      sendPage(sender, message, BackgroundBudget.BLOCKING);
+    } else if (!isRepeat(message)
+        && queuedRequestIds.size() < MAX_RECENT_REQUEST_COUNT
+        && queuedRequestIds.add(message.getRequestId())) {
+      // A request that finds the queue full is retransmitted.
+      int priority =
+          request.getIsBackfill()
+              ? BackgroundBudget.MOVE
+              : request.getTrackChanges()
+                  ? BackgroundBudget.computePriority(role)
+                  : BackgroundBudget.MAINTENANCE;
+      context
+          .budget()
+          .submitTask(
+              priority,
+              task -> RangeComparison.preloadDifferences(context.rows().getTable(), request, task),
+              () -> {
+                queuedRequestIds.remove(message.getRequestId());
+                sendPage(sender, message, priority);
+              });
+    }
+  }
+
+  private @Nullable Role findSourceRole(RangeRequest request) {
+    return context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
+  }
+
+  private void sendPage(Peer sender, Message message, int priority) {
+    RangeRequest request = message.getRangeRequest();
+    RangeReply.Builder reply = RangeReply.newBuilder().setPriority(priority);
+    Role role = findSourceRole(request);
+    if (role == null) {
+      reply.setRefused(true);
+    } else {
+      if (request.getTrackChanges()) {
+        reply.setCursor(renewCursor(role));
+      }
+      if (!isWithheld(role)) {
+        RangeComparison.compareRegions(context.rows().getTable(), role, request, reply);
+      }
+    }
+    sendReply(sender, message, Message.newBuilder().setRangeReply(reply));
+  }
+
+  public void handleDeltaRequest(Peer sender, Message message) {
+    DeltaRequest request = message.getDeltaRequest();
+    if (request.hasHandoff() && !context.roles().learnHandoff(request.getHandoff())) {
+      return;
+    }
+    if (isRepeat(message) || (context.store().isBacklogged() && !request.getIsRecovery())) {
+      return;
+    }
+    Role role =
+        context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
+
+    if (role == null
+        || !context.rows().getChangeLog().covers(request.getCursor())
+        || !request.getCursor().getMissing().equals(renewCursor(role).getMissing())) {
+      sendReply(
+          sender,
+          message,
+          Message.newBuilder().setDeltaReply(DeltaReply.newBuilder().setRefused(true)));
+      return;
+    }
+    checkArgument(
+        Shards.isValid(request.getShard())
+            && Shards.containsShard(role.getShard(), request.getShard())
+            && Shards.containsPosition(request.getShard(), request.getStart()),
+        "invalid delta request for %s",
+        role);
+    if (request.getIsRecovery() && !role.isActing) {
+      context.readMarks().restoreMarks();
+    }
+    DeltaReply.Builder reply =
+        DeltaReply.newBuilder()
+            .setCursor(renewCursor(role))
+            .setReadTimestamp(context.readMarks().getHighestMark());
+    if (request.getIsRecovery()) {
+      reply.setRoleState(describeState(role));
+    }
+    if (!isWithheld(role)) {
+      DeltaPages.addChangedRows(context.rows(), request, reply);
+    }
+    Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
+    if (request.hasHandoff()) {
+      // The recipient counts this reply towards a sealed majority, so the seal is synced first.
+      context.store().sync(send);
+    } else {
+      send.run();
+    }
+  }
+
+  private ChangeCursor renewCursor(Role role) {
+    ChangeCursor cursor = context.rows().getChangeLog().renewCursor();
+    Region missing = findMissingRows(role);
+    return missing == null ? cursor : cursor.toBuilder().setMissing(missing.encode()).build();
+  }
+
+  private boolean servesRow(int period, long position) {
+    for (Role role : context.roles().getRoles()) {
+      if (Shards.containsPosition(role.getShard(), position)) {
+        Region missing = findMissingRows(role);
+        if (missing == null || !missing.hasPeriod(period)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Region findMissingRows(Role role) {
+    return role.state.getActivated() ? role.missingOutcomes : Region.coverShard(role.getShard());
+  }
+
+  /** Returns the state of {@code role}, with all rows that it may lack as its lost regions. */
+  private RoleState.Builder describeState(Role role) {
+    RoleState.Builder state = role.state.toBuilder();
+    if (state.hasDeferredOutcomes()) {
+      state.addLostRegions(state.getDeferredOutcomes());
+    }
+    long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
+    if (!state.getActivated() || isWithheld(role) || !context.lineage().isTrusted(incarnation)) {
+      state.addLostRegions(Region.coverShard(role.getShard()).encode());
+    }
+    return state;
+  }
+
+  /** Rows that may come from a fork are reported as lost. A refusal would stall a resumption. */
+  private boolean isWithheld(Role role) {
+    return !role.holdsState() && context.roles().getForks().isDiscarded(role.getShard());
+  }
+
+  private boolean isRepeat(Message request) {
+    Long sentMillis = largeReplyMillis.get(request.getRequestId());
+    boolean isSending = context.peer().environment().network().getPendingBytes() > 0;
+    return sentMillis != null
+        && context.getMonotonicMillis() - sentMillis
+            < (isSending ? MAX_REPEAT_MILLIS : MIN_REPEAT_MILLIS);
+  }
+
+  private void sendReply(Peer sender, Message request, Message.Builder reply) {
+    Message built = reply.setRequestId(request.getRequestId()).build();
+    if (built.getSerializedSize() > SMALL_REPLY_BYTES) {
+      largeReplyMillis.put(request.getRequestId(), context.getMonotonicMillis());
+    }
+    context.peer().environment().network().send(sender, built);
+  }
+}

@@ -1,0 +1,107 @@
+package org.quorate.node.shard.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.RolePhase;
+
+/**
+ * Copies old outcomes after a new owner has begun to serve, one shard at a time. They are most of a
+ * shard's rows, and only a late retry reads one.
+ *
+ * <p>Until then the owner neither votes nor answers on their IDs, takes no part in choosing
+ * successors, and does not count towards the deletion of its predecessors' copies.
+ */
+public final class OutcomeBackfill {
+  /** Shards take turns, so that one without a source delays no other. A copy keeps its progress. */
+  private static final long TIME_SLICE_MILLIS = 30_000;
+
+  /**
+   * A short outage is over by then, and its shards have returned to owners that have the outcomes.
+   */
+  private static final long DELAY_MILLIS = 100_000;
+
+  private static final int EXTRA_PAGE_COUNT = 20;
+
+  private final ShardContext context;
+
+  /** When this node began to own each shard without its old outcomes. It outlasts epochs. */
+  private final Map<Long, Long> startMillisByShard = new HashMap<>();
+
+  private @Nullable ShardCopy copy;
+  private long sliceStartMillis;
+  private int sliceCount;
+
+  OutcomeBackfill(ShardContext context) {
+    this.context = context;
+  }
+
+  /** Returns the outcomes of {@code shard} that are at least one whole period old. */
+  static Region findOldOutcomes(ShardContext context, long shard) {
+    int firstPeriod = Region.computePeriod(0);
+    int endPeriod =
+        Math.max(firstPeriod, Region.computePeriod(context.peer().clock().getIdMillis()) - 1);
+    return Region.coverShard(shard).withPeriods(firstPeriod, endPeriod);
+  }
+
+  /** Returns the regions of {@code shard}, except for {@code missingOutcomes}. */
+  static List<Region> listRegions(
+      ShardContext context, long shard, @Nullable Region missingOutcomes) {
+    return missingOutcomes == null
+        ? listRegions(findOldOutcomes(context, shard), /* includesOld= */ true)
+        : listRegions(missingOutcomes, /* includesOld= */ false);
+  }
+
+  /** Returns the records and the outcomes at the positions of {@code old}, divided at its end. */
+  static List<Region> listRegions(Region old, boolean includesOld) {
+    Region records = old.withPeriod(Region.RECORD_PERIOD);
+    Region recent = old.withPeriods(old.endPeriod(), Region.PERIOD_LIMIT);
+    return includesOld ? ImmutableList.of(records, recent, old) : ImmutableList.of(records, recent);
+  }
+
+  void handleTick() {
+    long nowMillis = context.getMonotonicMillis();
+    List<Role> due = new ArrayList<>(context.roles().getRoles());
+    due.removeIf(role -> role.state.getActivated() && !role.state.hasDeferredOutcomes());
+    startMillisByShard.keySet().retainAll(Lists.transform(due, Role::getShard));
+    due.forEach(role -> startMillisByShard.putIfAbsent(role.getShard(), nowMillis));
+    due.removeIf(role -> !role.holdsState() || canWait(role));
+    if (copy != null) {
+      copy.handleTick();
+      if (due.isEmpty() || (due.size() > 1 && nowMillis - sliceStartMillis > TIME_SLICE_MILLIS)) {
+        copy.close();
+      }
+    }
+    if ((copy == null || copy.isClosed()) && !due.isEmpty()) {
+      sliceStartMillis = nowMillis;
+      Role role = due.get(IntMath.mod(sliceCount++, due.size()));
+      copy = ShardCopy.startBackfill(context, role, new Semaphore(EXTRA_PAGE_COUNT));
+    }
+  }
+
+  /** Returns whether the delay still runs, and a quorum of 7 owners has the old outcomes. */
+  private boolean canWait(Role role) {
+    Iterable<Role.OwnerView> whole =
+        Iterables.filter(
+            role.views,
+            view ->
+                !view.isFailed() && !view.lacksOutcomes && view.phase != RolePhase.ROLE_SUSPENDED);
+    // This node's own view is among them.
+    return Iterables.size(whole) - 1 >= Shards.getQuorumSize(Shards.OWNER_COUNT)
+        && context.getMonotonicMillis() - requireNonNull(startMillisByShard.get(role.getShard()))
+            < DELAY_MILLIS;
+  }
+}

@@ -1,0 +1,81 @@
+package org.quorate.node.shard.copy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.RangeRequest;
+
+/** Compares each active shard with a co-owner now and then, so that rarely read records heal. */
+public final class Reconciler {
+  private static final long MIN_INTERVAL_MILLIS = 20_000;
+
+  /** After this many turns without a write by any co-owner, only one turn in this many is used. */
+  private static final int IDLE_ROUND_COUNT = 8;
+
+  private final ShardContext context;
+  private final Role role;
+  private Timer timer;
+  private long sequenceSum;
+  private int idleRoundCount;
+
+  public Reconciler(ShardContext context, Role role) {
+    this.context = context;
+    this.role = role;
+    timer = schedulePull();
+  }
+
+  public void close() {
+    timer.cancel();
+  }
+
+  private Timer schedulePull() {
+    return context
+        .peer()
+        .schedule(
+            MIN_INTERVAL_MILLIS + context.peer().drawDelayMillis(MIN_INTERVAL_MILLIS),
+            this::startPull);
+  }
+
+  private void startPull() {
+    List<Peer> others = new ArrayList<>(role.getOwners());
+    others.remove(role.getOwnerIndex());
+    if (others.isEmpty()) {
+      return;
+    }
+    if (pollIdleRound()
+        || context.store().isBacklogged()
+        || context.peer().environment().load().isOverloaded()) {
+      timer = schedulePull();
+      return;
+    }
+    RangePull pull =
+        new RangePull(
+            context,
+            others.get(context.peer().environment().random().nextInt(others.size())),
+            RangeRequest.newBuilder().setRole(role.id),
+            new PendingRanges(
+                OutcomeBackfill.listRegions(context, role.getShard(), role.missingOutcomes)),
+            new Semaphore(0));
+    timer = pull::close;
+    pull.start(
+        isFinished -> {
+          context.peer().countEvent("reconciliations");
+          timer = schedulePull();
+        });
+  }
+
+  /** Counts a turn, and returns whether it is skipped because no co-owner has written for long. */
+  private boolean pollIdleRound() {
+    long sum = 0;
+    for (Role.OwnerView view : role.views) {
+      sum += view.health.getWriteSequence();
+    }
+    idleRoundCount = sum == sequenceSum ? idleRoundCount + 1 : 0;
+    sequenceSum = sum;
+    return idleRoundCount > IDLE_ROUND_COUNT && idleRoundCount % IDLE_ROUND_COUNT != 0;
+  }
+}

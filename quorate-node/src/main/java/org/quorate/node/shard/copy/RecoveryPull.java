@@ -1,0 +1,96 @@
+package org.quorate.node.shard.copy;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.DeltaReply;
+import org.quorate.protocol.wire.DeltaRequest;
+import org.quorate.protocol.wire.RangeRequest;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.RowRegion;
+
+/** Merges the records, locks and registers that one peer holds, for a resumption or a revival. */
+public final class RecoveryPull {
+  /** A shard waits for these pulls, and their time is that of their round trips. */
+  private static final int EXTRA_PAGE_COUNT = 3;
+
+  private final ShardContext context;
+  private final Peer source;
+  private final RoleId role;
+  private final Consumer<@Nullable RoleState> onEnd;
+  private Timer timer = Timer.NONE;
+  private @Nullable RoleState sourceState;
+
+  /** What the source has lacked at any page, although it may be repaired before the last. */
+  private final Set<RowRegion> lostRegions = new LinkedHashSet<>();
+
+  /** Creates a pull that passes the source's role state to {@code onEnd}, or null if it fails. */
+  public RecoveryPull(
+      ShardContext context, Peer source, RoleId role, Consumer<@Nullable RoleState> onEnd) {
+    this.context = context;
+    this.source = source;
+    this.role = role;
+    this.onEnd = onEnd;
+  }
+
+  public void start() {
+    long start = Shards.getStart(role.getShard());
+    // An owner does not vote on the outcomes that it has deferred, so it resumes without them.
+    Role own = context.roles().findRole(role);
+    PendingRanges ranges =
+        new PendingRanges(
+            OutcomeBackfill.listRegions(
+                context, role.getShard(), own == null ? null : own.missingOutcomes));
+    RangePull pull =
+        new RangePull(
+            context,
+            source,
+            RangeRequest.newBuilder().setRole(role).setTrackChanges(true).setIsRecovery(true),
+            ranges,
+            new Semaphore(EXTRA_PAGE_COUNT));
+    timer = pull::close;
+    pull.start(
+        isFinished -> {
+          if (isFinished) {
+            requestPendingRows(
+                DeltaRequest.newBuilder()
+                    .setRole(role)
+                    .setShard(role.getShard())
+                    .setCursor(pull.getCursor())
+                    .setStart(start)
+                    .setIsRecovery(true));
+          } else {
+            onEnd.accept(null);
+          }
+        });
+  }
+
+  public void close() {
+    timer.cancel();
+  }
+
+  private void requestPendingRows(DeltaRequest.Builder request) {
+    timer =
+        new DeltaPull(
+                context,
+                source,
+                this::mergePage,
+                cursor -> onEnd.accept(cursor == null ? null : sourceState))
+            .start(request);
+  }
+
+  private void mergePage(DeltaReply reply) {
+    reply.getRowsList().forEach(context.rows()::mergeRow);
+    lostRegions.addAll(reply.getRoleState().getLostRegionsList());
+    sourceState =
+        reply.getRoleState().toBuilder().clearLostRegions().addAllLostRegions(lostRegions).build();
+  }
+}

@@ -1,0 +1,225 @@
+package org.quorate.node.shard.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.ChangeCursor;
+import org.quorate.protocol.wire.DeltaRequest;
+import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.RangeRequest;
+import org.quorate.protocol.wire.RoleId;
+
+/**
+ * Keeps this node's rows of a shard up with one peer's: a full comparison, then the peer's changes
+ * since it began, and at last its locks and registers too.
+ *
+ * <p>Invariant: while {@link #cursor} is set, this node holds every record that the source has not
+ * changed since that cursor.
+ */
+final class SourceCopy {
+  private static final long RETRY_MILLIS = 500;
+  private static final long DELTA_INTERVAL_MILLIS = 1_500;
+
+  private final ShardContext context;
+  private final ShardCopy parent;
+  private final Peer source;
+  private final RoleId sourceRole;
+  private final long shard;
+  private @Nullable ChangeCursor cursor;
+
+  /** The cursor of the last finished pull, which precedes every page of the next. */
+  private @Nullable ChangeCursor latestCursor;
+
+  private Timer timer = Timer.NONE;
+
+  private @Nullable RangePull latestPull;
+  private long fullPageMillis = Long.MAX_VALUE;
+  private boolean isResponsive;
+  private boolean isIdle;
+
+  /** The cursor after the final delta; null before it. */
+  private @Nullable ChangeCursor mergedCursor;
+
+  SourceCopy(ShardContext context, ShardCopy parent, Peer source, RoleId sourceRole, long shard) {
+    this.context = context;
+    this.parent = parent;
+    this.source = source;
+    this.sourceRole = sourceRole;
+    this.shard = shard;
+  }
+
+  /** Returns whether the source has answered and the full comparison is still under way. */
+  boolean isComparing() {
+    return isResponsive && cursor == null;
+  }
+
+  /** Returns whether this node has the source's rows, and the source has all that it needs. */
+  boolean isCaughtUp() {
+    return cursor != null && parent.isServedBy(cursor);
+  }
+
+  /** Returns whether the source's final state is merged. */
+  boolean isMerged() {
+    return mergedCursor != null;
+  }
+
+  /** Returns the end of the periods whose outcomes that final state lacks, or 0. */
+  int getMissingEndPeriod() {
+    return mergedCursor == null ? 0 : mergedCursor.getMissing().getEndPeriod();
+  }
+
+  /** Looks for a source that does not answer at its address, or whose final delta is pending. */
+  void lookUpIfSilent() {
+    if (cursor == null ? !isResponsive : parent.isJoining() && !isMerged()) {
+      context.lookUpAddress(source);
+    }
+  }
+
+  /** Starts with an empty region, to find out whether the source serves the shard. */
+  void start() {
+    latestCursor = null;
+    cursor = null;
+    isResponsive = false;
+    pullRanges(
+        new PendingRanges(ImmutableList.of(Region.coverShard(shard).withPeriods(0, 0))),
+        pull -> continueCopy());
+  }
+
+  void close() {
+    timer.cancel();
+  }
+
+  /**
+   * Returns how long this source would take for a page now; the maximum value if busy or unknown.
+   */
+  long getIdlePageMillis() {
+    return isIdle && isComparing() ? fullPageMillis : Long.MAX_VALUE;
+  }
+
+  /** Leaves this source's pages to the others if one of them is more than {@code maxMillis} old. */
+  void abortIfSlow(long maxMillis) {
+    if (latestPull != null && latestPull.getWaitMillis() > maxMillis) {
+      latestPull.abort();
+      fullPageMillis = Long.MAX_VALUE;
+    }
+  }
+
+  /** Takes the next step now if this copy is waiting. */
+  void wakeUp() {
+    if (isIdle) {
+      timer.cancel();
+      continueCopy();
+    }
+  }
+
+  private void continueCopy() {
+    isIdle = false;
+    isResponsive = true;
+    if (cursor != null) {
+      DeltaRequest.Builder request =
+          DeltaRequest.newBuilder()
+              .setRole(sourceRole)
+              .setShard(shard)
+              .setCursor(cursor)
+              .setStart(Shards.getStart(shard));
+      Handoff handoff = parent.getHandoff();
+      // A background delta is given up as soon as the final one is possible.
+      isIdle = handoff == null;
+      timer =
+          new DeltaPull(
+                  context,
+                  source,
+                  parent::mergeDelta,
+                  next -> finishDelta(next, /* isFinal= */ handoff != null))
+              .start(handoff == null ? request : request.setHandoff(handoff));
+      return;
+    }
+    PendingRanges firstCopy = parent.getFirstCopy();
+    if (firstCopy != null && !parent.isServedBy(requireNonNull(latestCursor))) {
+      retryLater();
+    } else if (firstCopy != null && firstCopy.hasQueuedRange()) {
+      pullRanges(firstCopy, pull -> continueCopy());
+    } else if (firstCopy != null) {
+      isIdle = true;
+    } else {
+      compareAll();
+    }
+  }
+
+  private void compareAll() {
+    pullRanges(
+        parent.createRanges(),
+        pull -> {
+          cursor = pull.getCursor();
+          waitForNextDelta(/* isFinalDue= */ parent.getHandoff() != null);
+          parent.handleProgress();
+        });
+  }
+
+  private void pullRanges(PendingRanges ranges, Consumer<RangePull> onSuccess) {
+    RangePull pull =
+        new RangePull(
+            context,
+            source,
+            RangeRequest.newBuilder()
+                .setRole(sourceRole)
+                .setTrackChanges(true)
+                .setIsBackfill(parent.isBackfill()),
+            ranges,
+            parent.getPagePermits());
+    if (latestCursor != null) {
+      pull.setCursor(latestCursor);
+    }
+
+    timer = pull::close;
+    latestPull = pull;
+    pull.start(
+        isFinished -> {
+          if (pull.getFullPageMillis() < Long.MAX_VALUE) {
+            fullPageMillis = pull.getFullPageMillis();
+          }
+          if (isFinished) {
+            latestCursor = pull.getLatestCursor();
+            onSuccess.accept(pull);
+          } else {
+            retryLater();
+          }
+        });
+  }
+
+  private void retryLater() {
+    cursor = null;
+    isResponsive = false;
+    timer = context.peer().schedule(RETRY_MILLIS, this::start);
+    parent.handleProgress();
+  }
+
+  private void waitForNextDelta(boolean isFinalDue) {
+    isIdle = true;
+    timer = context.peer().schedule(isFinalDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
+  }
+
+  private void finishDelta(@Nullable ChangeCursor nextCursor, boolean isFinal) {
+    if (nextCursor == null) {
+      isIdle = false;
+      retryLater();
+      return;
+    }
+    cursor = nextCursor;
+    // A source that lacks outcomes refuses a delta once it has them, which restarts this copy.
+    if (!isFinal || nextCursor.hasMissing()) {
+      waitForNextDelta(/* isFinalDue= */ false);
+    }
+    if (isFinal) {
+      mergedCursor = nextCursor;
+      parent.handleProgress();
+    }
+  }
+}

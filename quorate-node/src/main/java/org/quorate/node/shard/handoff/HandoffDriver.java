@@ -1,0 +1,348 @@
+package org.quorate.node.shard.handoff;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.dht.PeerDirectory;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.shard.health.FailureDetector;
+import org.quorate.node.shard.retention.ClockHistory;
+import org.quorate.node.shard.retention.RetentionClock;
+import org.quorate.node.shard.retention.RetentionSweep;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.ClockInterval;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.Successors;
+
+/**
+ * Starts the handoffs of one active role: plan, confirm by lookup, stage, elect. The first live
+ * owner acts at once and the others after a delay by rank, so that any one of them suffices.
+ */
+public final class HandoffDriver implements StagingRound.Listener {
+  private static final long RANK_DELAY_MILLIS = 6_000;
+
+  /** The same while another owner is staging. A second plan would copy the shard to other peers. */
+  private static final long STAGING_DELAY_MILLIS = 30_000;
+
+  /**
+   * Only the first owners move a healthy shard: they know its surroundings, and one cut link leaves
+   * one.
+   */
+  private static final int MOVING_RANK_COUNT = 3;
+
+  private static final long RETRY_MILLIS = 2_000;
+  private static final long LOOKUP_INTERVAL_MILLIS = 600_000;
+
+  /** Covers the detection of a failure and its grace period. */
+  private static final long CANDIDATES_LIFETIME_MILLIS = 15_000;
+
+  /** A move or split waits for an overload to end, but not for good: it may be what ends it. */
+  private static final long OVERLOAD_DELAY_MILLIS = 120_000;
+
+  private static final long PLAN_INTERVAL_MILLIS = 2_000;
+  private static final long MAX_WATERMARK_RETRY_MILLIS = 60_000;
+
+  private final ShardContext context;
+  private final Role role;
+  private final HandoffPlanner planner;
+  private final RetentionSweep sweep;
+  private final RetentionClock retention;
+
+  private boolean isRunning;
+  private boolean isRefreshing;
+  private boolean isStaging;
+  private boolean hasCancelledRepair;
+  private boolean isClosed;
+  private boolean isAtTarget;
+  private boolean hasDraft;
+  private long neededSinceMillis = Long.MAX_VALUE;
+  private long nextPlanMillis;
+  private long plannedInputHash;
+
+  private long nextLookupMillis;
+  private long nextRefreshMillis = Long.MIN_VALUE;
+  private long candidatesExpiryMillis = Long.MIN_VALUE;
+  private long nextWatermarkMillis;
+  private HandoffPlanner.@Nullable Plan plan;
+  private Runnable stopPhase = () -> {};
+
+  public HandoffDriver(
+      ShardContext context, Role role, RetentionClock retention, HandoffPlanner planner) {
+    this.retention = retention;
+    this.context = context;
+    this.role = role;
+    this.planner = planner;
+    this.sweep = new RetentionSweep(context, role);
+    long nowMillis = context.getMonotonicMillis();
+    nextPlanMillis = nowMillis;
+    nextLookupMillis = nowMillis + context.peer().drawDelayMillis(LOOKUP_INTERVAL_MILLIS);
+    nextWatermarkMillis = nowMillis + getWatermarkRetryMillis();
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  public boolean canSpareQuittingOwner() {
+    return planner.canSpareQuittingOwner();
+  }
+
+  public boolean isAtTarget() {
+    return isAtTarget;
+  }
+
+  public SplitRule.Size estimateSize() {
+    return planner.estimateSize();
+  }
+
+  public void close() {
+    isClosed = true;
+    stopPhase.run();
+    sweep.close();
+  }
+
+  /**
+   * Checks whether a handoff is due.
+   *
+   * @param mayRepair false while too many handoffs run to start any
+   * @param mayMove false while too many run to start one for a healthy shard
+   */
+  public void handleTick(boolean mayRepair, boolean mayMove) {
+    long nowMillis = context.getMonotonicMillis();
+    isAtTarget &= planner.hasFinalOwners();
+    cancelNeedlessRepair();
+    if (isRunning || nowMillis < nextPlanMillis) {
+      return;
+    }
+    int rank = computeRank();
+    if (rank <= 1 && nowMillis >= nextRefreshMillis && planner.expectsRepair()) {
+      refreshCandidates();
+    }
+    if (rank == 0 && nowMillis >= nextWatermarkMillis) {
+      sweep.startIfDue();
+    }
+    boolean isForced = rank == 0 && isWatermarkDue();
+    boolean isLookupDue = rank == 0 && nowMillis >= nextLookupMillis;
+    if (rank >= MOVING_RANK_COUNT && planner.hasFinalOwners()) {
+      isAtTarget = true;
+      neededSinceMillis = Long.MAX_VALUE;
+      return;
+    }
+    if (isAtTarget
+        && !hasDraft
+        && !isForced
+        && !isLookupDue
+        && plannedInputHash == planner.computeInputHash()) {
+      return;
+    }
+    nextPlanMillis = rank == 0 ? nowMillis : nowMillis + PLAN_INTERVAL_MILLIS;
+    HandoffPlanner.Plan draft = draftPlan(rank, isForced);
+    boolean isDue =
+        draft == null
+            ? isLookupDue && mayMove
+            : nowMillis - neededSinceMillis >= computeDelayMillis(draft, rank)
+                && (draft.isRepair() ? mayRepair : mayMove)
+                && planner.isFeasible(draft);
+    if (isDue
+        && !isRefreshing
+        && role.countWholeOwners() >= role.getQuorumSize()
+        && FailureDetector.countSpareOwners(role) >= 0
+        && !context.availability().isDiskFailing()) {
+      isRunning = true;
+      nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
+      reportFailedOwners();
+      if (draft != null && draft.isRepair() && nowMillis < candidatesExpiryMillis) {
+        candidatesExpiryMillis = nowMillis;
+        startStaging(draft);
+        return;
+      }
+      context
+          .directory()
+          .findClosestEligiblePeers(
+              planner.getPoint(),
+              draft == null ? ImmutableList.of() : draft.newOwners(),
+              this::handleLookup);
+    }
+  }
+
+  /** Keeps an owner that returns during its substitute's copy; once, in case it is flapping. */
+  private void cancelNeedlessRepair() {
+    if (!isStaging) {
+      return;
+    }
+    boolean hasReturned = !hasCancelledRepair && planner.hasReturnedOwner(requireNonNull(plan));
+    // Without a quorum, the copy would end just as the missing owners return.
+    if (hasReturned || FailureDetector.countSpareOwners(role) < 0) {
+      context.peer().countEvent("stagings_cancelled");
+      hasCancelledRepair |= hasReturned;
+      stopPhase.run();
+      retryLater();
+    }
+  }
+
+  /** Updates the local table during the failure's detection, so that its repair needs no lookup. */
+  private void refreshCandidates() {
+    long expiryMillis = context.getMonotonicMillis() + CANDIDATES_LIFETIME_MILLIS;
+    nextRefreshMillis = expiryMillis;
+    isRefreshing = true;
+    context
+        .directory()
+        .findClosestEligiblePeers(
+            planner.getPoint(),
+            ImmutableList.of(),
+            unused -> {
+              isRefreshing = false;
+              candidatesExpiryMillis = expiryMillis;
+            });
+  }
+
+  /** Plans with the peers of the local table, which a lookup has yet to confirm. */
+  private HandoffPlanner.@Nullable Plan draftPlan(int rank, boolean isForced) {
+    // Each owner knows other distant peers, so only the first looks among them.
+    int candidateCount = rank == 0 ? PeerDirectory.CANDIDATE_COUNT : PeerDirectory.LOOKUP_SIZE;
+    long nowMillis = context.getMonotonicMillis();
+    plannedInputHash = planner.computeInputHash();
+    List<PeerInfo> closest =
+        context.directory().getClosestEligiblePeers(planner.getPoint(), candidateCount);
+    HandoffPlanner.Plan draft = planner.createPlan(closest, /* isForced= */ false);
+    isAtTarget = (draft == null || rank > 0) && planner.hasFinalOwners();
+    if (draft == null && isForced) {
+      draft = planner.createPlan(closest, /* isForced= */ true);
+    }
+    hasDraft = draft != null;
+    neededSinceMillis = draft == null ? Long.MAX_VALUE : Math.min(neededSinceMillis, nowMillis);
+    return draft;
+  }
+
+  private long computeDelayMillis(HandoffPlanner.Plan draft, int rank) {
+    boolean isPostponed =
+        !draft.isRepair() && Iterables.any(role.views, view -> view.health.isOverloaded());
+    boolean isOtherStaging = context.getMonotonicMillis() - role.stagedMillis < RANK_DELAY_MILLIS;
+    return rank * (isOtherStaging ? STAGING_DELAY_MILLIS : RANK_DELAY_MILLIS)
+        + (isPostponed ? OVERLOAD_DELAY_MILLIS : 0);
+  }
+
+  private void handleLookup(List<PeerInfo> closest) {
+    if (isClosed) {
+      return;
+    }
+    HandoffPlanner.Plan confirmed = planner.createPlan(closest, isWatermarkDue());
+    if (confirmed == null) {
+      neededSinceMillis = Long.MAX_VALUE;
+      retryLater();
+    } else {
+      startStaging(confirmed);
+    }
+  }
+
+  private void startStaging(HandoffPlanner.Plan confirmed) {
+    plan = confirmed;
+    isStaging = true;
+    StagingRound staging = new StagingRound(context, role, confirmed, this);
+    stopPhase = staging::close;
+    staging.start();
+  }
+
+  @Override
+  public void handleStagingFailure(Peer peer) {
+    context.peer().countEvent("stagings_failed");
+    int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), peer);
+    // The failure of an owner's named incarnation says nothing about its next one.
+    if (ownerIndex < 0
+        || !requireNonNull(plan)
+            .successors()
+            .getConfigurations(0)
+            .getIncarnationsList()
+            .contains(role.getConfiguration().getIncarnations(ownerIndex))) {
+      planner.excludePeer(peer);
+    }
+    retryLater();
+  }
+
+  @Override
+  public void handleStaged() {
+    isStaging = false;
+    SuccessorElection election =
+        new SuccessorElection(context, role, this::createProposal, this::retryLater);
+    stopPhase = election::close;
+    election.start();
+  }
+
+  /** Adds the watermarks that {@code elapsed}, as a majority has measured it, allows (R10). */
+  private @Nullable Successors createProposal(ClockInterval elapsed) {
+    ClockHistory history = extendHistory(elapsed);
+    nextWatermarkMillis = context.getMonotonicMillis() + getWatermarkRetryMillis();
+    Configuration current = role.getConfiguration();
+    Successors.Builder successors = Successors.newBuilder();
+    for (Configuration planned : requireNonNull(plan).successors().getConfigurationsList()) {
+      Configuration.Builder successor = planned.toBuilder();
+      if (isLockWatermarkBehind(history)) {
+        successor.setLockWatermarkMillis(history.computeWatermarkMillis());
+      }
+      successor.setDeleteWatermarkMillis(sweep.getDeleteWatermarkMillis());
+      successors.addConfigurations(
+          successor.clearClockHistory().addAllClockHistory(history.intervals()));
+    }
+    Configuration.Builder first = successors.getConfigurations(0).toBuilder();
+    first.setRoute(first.getRoute().toBuilder().setEpoch(role.id.getEpoch()));
+    first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
+    return first
+            .clearRecentRepairs()
+            .build()
+            .equals(current.toBuilder().clearRecentRepairs().build())
+        ? null
+        : successors.build();
+  }
+
+  private boolean isWatermarkDue() {
+    return context.getMonotonicMillis() >= nextWatermarkMillis
+        && (isLockWatermarkBehind(extendHistory(retention.measureElapsed(role)))
+            || sweep.hasRowsToDelete());
+  }
+
+  private ClockHistory extendHistory(ClockInterval elapsed) {
+    return ClockHistory.extendHistory(
+        role.getConfiguration(), elapsed, context.genesis().getRetentionMillis());
+  }
+
+  private boolean isLockWatermarkBehind(ClockHistory history) {
+    return history.computeWatermarkMillis() - role.getConfiguration().getLockWatermarkMillis()
+        >= history.retentionMillis() / 4;
+  }
+
+  private long getWatermarkRetryMillis() {
+    return Math.min(context.genesis().getRetentionMillis() / 8, MAX_WATERMARK_RETRY_MILLIS);
+  }
+
+  private void retryLater() {
+    isStaging = false;
+    isRunning = false;
+    nextPlanMillis =
+        context.getMonotonicMillis()
+            + RETRY_MILLIS / 2
+            + context.peer().drawDelayMillis(RETRY_MILLIS);
+  }
+
+  private void reportFailedOwners() {
+    for (int index = 0; index < role.views.size(); index++) {
+      if (role.views.get(index).isFailed()) {
+        context.directory().reportFailure(role.getOwners().get(index));
+      }
+    }
+  }
+
+  /** Returns how many earlier owners could drive a handoff. */
+  private int computeRank() {
+    int rank = 0;
+    for (Role.OwnerView view : role.views.subList(0, role.getOwnerIndex())) {
+      rank += view.isActivated() && !view.health.isDoubted() && !view.health.isDraining() ? 1 : 0;
+    }
+    return rank;
+  }
+}

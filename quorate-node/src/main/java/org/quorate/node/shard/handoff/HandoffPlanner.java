@@ -1,0 +1,414 @@
+package org.quorate.node.shard.handoff;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.shard.handoff.OwnerSelection.Candidate;
+import org.quorate.node.shard.handoff.OwnerSelection.Health;
+import org.quorate.node.shard.health.FailureDetector;
+import org.quorate.node.shard.health.PeerHealth;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.Successors;
+
+/** Works out whether one active role needs a successor, and which. */
+public final class HandoffPlanner {
+  private static final long EXCLUSION_MILLIS = 20_000;
+  private static final int MAX_CACHED_PEER_COUNT = 64;
+
+  /** A peer is no newcomer after this many eligibility delays: 20 minutes by default. */
+  private static final int PROVEN_DELAY_FACTOR = 40;
+
+  /**
+   * Proposed successors, with the predecessor's watermarks.
+   *
+   * @param mustCopy the peers that have to finish their copy before the successors are chosen
+   * @param skipped the owners that are kept only to fill the configuration
+   * @param newOwners the peers that are not owners yet
+   * @param evictedOwners the owners that are dropped because they are not live
+   * @param isRepair whether it concerns an owner that is not live or has restarted
+   * @param expectsRoom whether it is a move to peers that were chosen for their room
+   */
+  record Plan(
+      Successors successors,
+      Set<ByteString> mustCopy,
+      Set<ByteString> skipped,
+      List<Peer> newOwners,
+      List<Peer> evictedOwners,
+      boolean isRepair,
+      boolean expectsRoom) {}
+
+  private record Located(Peer peer, long position) {}
+
+  private final ShardContext context;
+  private final Role role;
+  private final FailureDetector detector;
+  private final Capacity capacity;
+  private final SplitRule splits;
+  private final ReturnWindow window;
+  private final long point;
+  private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
+  private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
+  private boolean isMovePostponed;
+
+  /** When the shard last had no quitting owner that it could spare. */
+  private long noQuitMillis = Long.MIN_VALUE / 2;
+
+  private long quorumLostMillis = Long.MIN_VALUE / 2;
+
+  public HandoffPlanner(
+      ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
+    this.detector = detector;
+    this.capacity = capacity;
+    this.splits = new SplitRule(context, role);
+    this.window = new ReturnWindow(context, role);
+    this.context = context;
+    this.role = role;
+    this.point = Shards.computePoint(role.getShard());
+  }
+
+  long getPoint() {
+    return point;
+  }
+
+  /** Leaves a peer that failed to copy out of the plans for a while. */
+  void excludePeer(Peer peer) {
+    excludedUntilMillis.put(peer.publicKey(), context.getMonotonicMillis() + EXCLUSION_MILLIS);
+  }
+
+  /**
+   * Returns the plan, or null if nothing has to change.
+   *
+   * @param closest eligible peers near the shard's point
+   * @param isForced asks for a plan even if the owners stay the same
+   */
+  @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
+    List<Candidate> owners = describeOwners();
+    List<Candidate> candidates = new ArrayList<>(owners);
+    List<Candidate> outsiders = describeOutsiders(closest);
+    long failedMillis = measureFailure(owners);
+    boolean awaitsReturn =
+        canSpareQuittingOwner()
+            && context.getMonotonicMillis() - noQuitMillis < FailureDetector.GRACE_MILLIS;
+    // A restarted owner rejoins in seconds, and a move's copy can take minutes.
+    boolean rejoinsFirst =
+        Iterables.all(owners, Candidate::isLive) && Iterables.any(owners, this::isRenamed);
+    if (!rejoinsFirst && !awaitsReturn && !isInGrace(owners, failedMillis)) {
+      candidates.addAll(outsiders);
+    }
+    long provenMillis =
+        LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
+    boolean isHealthy = Iterables.all(owners, Candidate::isLive);
+    List<Candidate> selected =
+        new OwnerSelection(
+                isHealthy && window.isOpen() ? restrictToOriginalOwners(candidates) : candidates,
+                provenMillis)
+            .selectOwners(failedMillis);
+    boolean isRenamed = Iterables.any(owners, this::isRenamed);
+    boolean isSame =
+        selected.size() == owners.size() && Iterables.all(selected, Candidate::isOwner);
+    isMovePostponed =
+        isSame && !selected.equals(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
+    // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
+    boolean maySplit =
+        isHealthy
+            && (isSame
+                || (selected.size() == owners.size()
+                    && countInShard(owners) >= role.getQuorumSize()));
+    if (maySplit && isSplitDue(candidates)) {
+      return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
+    }
+    return isForced || role.isOpenRequested || !isSame || isRenamed
+        ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
+        : null;
+  }
+
+  /** Returns whether every owner is live under its name, and no change is pending. */
+  boolean hasFinalOwners() {
+    if (!canSpareQuittingOwner()) {
+      noQuitMillis = context.getMonotonicMillis();
+    }
+    if (FailureDetector.countSpareOwners(role) < 0) {
+      quorumLostMillis = context.getMonotonicMillis();
+      return false;
+    }
+    for (int index = 0; index < role.views.size(); index++) {
+      if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
+        return false;
+      }
+    }
+    return !isMovePostponed && !role.isOpenRequested;
+  }
+
+  /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
+  long computeInputHash() {
+    long hash = 31 * context.directory().getOfferChangeCount() + context.directory().getNodeCount();
+    hash = 31 * hash + splits.countChangedSamples();
+    excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
+    hash = 31 * hash + excludedUntilMillis.size();
+    for (int index = 0; index < role.views.size(); index++) {
+      hash = 2 * hash + (isSurplus(index) ? 1 : 0);
+    }
+    return hash;
+  }
+
+  /** Returns whether every owner that {@code plan} relies on is answering this node. */
+  boolean isFeasible(Plan plan) {
+    for (int index = 0; index < role.views.size(); index++) {
+      if (role.views.get(index).health.isDoubted()
+          && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether an owner that {@code plan} replaces for not being live is live again. */
+  boolean hasReturnedOwner(Plan plan) {
+    return Iterables.any(
+        plan.evictedOwners(),
+        owner ->
+            classifyOwner(Configurations.findOwnerIndex(role.getOwners(), owner)) == Health.LIVE);
+  }
+
+  /** Returns whether an owner may soon have to be replaced. */
+  boolean expectsRepair() {
+    return detector.hasRecentDoubt(role) && !context.peer().environment().load().isOverloaded();
+  }
+
+  /** Returns whether one of 7 owners is quitting, and all others are reliable. */
+  boolean canSpareQuittingOwner() {
+    boolean isAnyQuitting =
+        context.availability().isQuitting()
+            || Iterables.any(role.views, view -> view.health.isQuitting());
+    return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
+  }
+
+  private int countReliableOwners() {
+    int count = 0;
+    for (int index = 0; index < role.views.size(); index++) {
+      count +=
+          classifyOwner(index) == Health.LIVE && !role.views.get(index).health.isDoubted() ? 1 : 0;
+    }
+    return count;
+  }
+
+  SplitRule.Size estimateSize() {
+    return splits.estimateSize();
+  }
+
+  private boolean isSplitDue(List<Candidate> candidates) {
+    return (!isMovePostponed
+            && Capacity.isOversized(role.getShard(), context.directory().getNodeCount()))
+        || splits.isSplitDue(countInShard(candidates), candidates.size());
+  }
+
+  /** Time without a quorum does not count, because the owners that were cut off return together. */
+  private long measureFailure(List<Candidate> owners) {
+    long failedMillis = 0;
+    for (int index = 0; index < owners.size(); index++) {
+      if (owners.get(index).health() == Health.FAILED && index != role.getOwnerIndex()) {
+        failedMillis =
+            Math.max(
+                failedMillis, role.views.get(index).health.getUselessMillis(detector.getTick()));
+      }
+    }
+    return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
+  }
+
+  /** Returns whether failed owners get time to return: one of 7, or any after a lost quorum. */
+  private boolean isInGrace(List<Candidate> owners, long failedMillis) {
+
+    return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
+        && ((failedMillis < FailureDetector.GRACE_MILLIS
+                && countReliableOwners() == Shards.OWNER_COUNT - 1)
+            || context.getMonotonicMillis() - quorumLostMillis < FailureDetector.GRACE_MILLIS);
+  }
+
+  /** Leaves the original owners, and their substitutes as the first to be replaced. */
+  private List<Candidate> restrictToOriginalOwners(List<Candidate> candidates) {
+    List<Candidate> restricted = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      boolean isOriginal = window.isOriginalOwner(candidate.distance() ^ point);
+      if (isOriginal || candidate.isOwner()) {
+        restricted.add(candidate.withFull(!isOriginal));
+      }
+    }
+    return restricted;
+  }
+
+  private int countInShard(List<Candidate> peers) {
+    return Iterables.size(
+        Iterables.filter(
+            peers, peer -> Shards.containsPosition(role.getShard(), peer.distance() ^ point)));
+  }
+
+  private List<Candidate> describeOutsiders(List<PeerInfo> closest) {
+    List<Candidate> outsiders = new ArrayList<>();
+    for (PeerInfo info : closest) {
+      Located located = locatePeer(info.getPeer());
+      int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), located.peer());
+      if (ownerIndex >= 0 && role.views.get(ownerIndex).isFailed()) {
+        // An owner that moved and lost its store knows no co-owner to tell its new address.
+        context.addresses().recordAddress(role.getOwners().get(ownerIndex), located.peer());
+      } else if (ownerIndex < 0 && !isExcluded(located.peer())) {
+        outsiders.add(
+            new Candidate(
+                located.peer(),
+                info.getIncarnation(),
+                located.position() ^ point,
+                Health.LIVE,
+                /* isOwner= */ false,
+                info.getUptimeSeconds() * 1_000L,
+                !capacity.hasRoom(info, role.getShard())));
+      }
+    }
+    return outsiders;
+  }
+
+  private List<Candidate> describeOwners() {
+    List<Candidate> owners = new ArrayList<>();
+    for (int index = 0; index < role.views.size(); index++) {
+      Role.OwnerView view = role.views.get(index);
+      Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
+      Health health = classifyOwner(index);
+      // A silent owner keeps its name: the last process heard may have been a copy of it.
+      boolean keepsName = health == Health.FAILED || view.isFailed();
+      owners.add(
+          new Candidate(
+              keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
+              keepsName ? role.getConfiguration().getIncarnations(index) : getIncarnation(index),
+              located.position() ^ point,
+              health,
+              /* isOwner= */ true,
+              index == role.getOwnerIndex()
+                  ? context.directory().getSelf().getUptimeSeconds() * 1_000L
+                  : view.health.getUptimeMillis(detector.getTick()),
+              isSurplus(index)
+                  && !Capacity.isOversized(role.getShard(), context.directory().getNodeCount())));
+    }
+    return owners;
+  }
+
+  private Health classifyOwner(int index) {
+    boolean isSelf = index == role.getOwnerIndex();
+    PeerHealth health = role.views.get(index).health;
+    if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
+      return Health.LEAVING;
+    }
+    if (detector.hasFailed(role, index)) {
+      return Health.FAILED;
+    }
+    boolean cannotRejoin = isExcluded(role.getOwners().get(index)) && isRenamed(index);
+    return cannotRejoin || (isSelf ? context.availability().isDraining() : health.isDraining())
+        ? Health.DRAINING
+        : Health.LIVE;
+  }
+
+  private boolean isSurplus(int index) {
+    return index == role.getOwnerIndex()
+        ? capacity.getSurplusShard() == role.getShard()
+        : role.views.get(index).isSurplus;
+  }
+
+  private long getIncarnation(int index) {
+    return index == role.getOwnerIndex()
+        ? context.lineage().getIncarnation()
+        : role.views.get(index).incarnation;
+  }
+
+  private boolean isRenamed(Candidate peer) {
+    return peer.isOwner()
+        && peer.isLive()
+        && isRenamed(Configurations.findOwnerIndex(role.getOwners(), peer.peer()));
+  }
+
+  /** Returns whether an answering owner is suspended, or has a new incarnation or address. */
+  private boolean isRenamed(int index) {
+    Role.OwnerView view = role.views.get(index);
+    Peer named = role.getOwners().get(index);
+    return !view.isFailed()
+        && (getIncarnation(index) != role.getConfiguration().getIncarnations(index)
+            || view.phase == RolePhase.ROLE_SUSPENDED
+            || !context.addresses().resolveAddress(named).isIdenticalTo(named));
+  }
+
+  private Plan buildPlan(List<Candidate> owners, boolean isRepair, long... shards) {
+    List<Peer> newOwners =
+        ImmutableList.copyOf(
+            Iterables.transform(
+                Iterables.filter(owners, owner -> !owner.isOwner()), Candidate::peer));
+    // Such a plan may drop a running owner or raise the quorum, so no other owner may be dead.
+    boolean needsAll =
+        owners.size() != role.views.size()
+            || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
+    Route.Builder route =
+        role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
+    Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
+    configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
+    Set<ByteString> mustCopy = new HashSet<>();
+    Set<ByteString> skipped = new HashSet<>();
+    for (Candidate owner : owners) {
+      route.addOwners(owner.peer().encode());
+      configuration.addIncarnations(owner.incarnation());
+      // Every incarnation that is new to the configuration shows that it runs and has a copy.
+      boolean isNew = !role.getConfiguration().getIncarnationsList().contains(owner.incarnation());
+      if (isNew || isRenamed(owner) || (needsAll && owner.isLive())) {
+        mustCopy.add(owner.peer().publicKey());
+      } else if (owner.health() == Health.FAILED) {
+        skipped.add(owner.peer().publicKey());
+      }
+    }
+    window.updateSuccessor(configuration, isRepair);
+    Successors.Builder successors = Successors.newBuilder();
+    for (long shard : shards) {
+      successors.addConfigurations(configuration.setRoute(route.setShard(shard)).build());
+    }
+    List<Peer> evictedOwners = new ArrayList<>();
+    for (Candidate owner : describeOwners()) {
+      if (!owner.isLive() && !Lists.transform(owners, Candidate::peer).contains(owner.peer())) {
+        evictedOwners.add(owner.peer());
+      }
+    }
+    return new Plan(
+        successors.build(),
+        mustCopy,
+        skipped,
+        newOwners,
+        evictedOwners,
+        isRepair,
+        !isRepair
+            && !window.isOpen()
+            && Iterables.all(owners, owner -> owner.isOwner() || !owner.isFull()));
+  }
+
+  private boolean isExcluded(Peer peer) {
+    return excludedUntilMillis.getOrDefault(peer.publicKey(), Long.MIN_VALUE)
+        > context.getMonotonicMillis();
+  }
+
+  private Located locatePeer(ByteString encoded) {
+    return peersByEncoding.computeIfAbsent(
+        encoded,
+        unused -> {
+          Peer peer = Peer.decode(encoded);
+          return new Located(peer, peer.computePosition());
+        });
+  }
+}

@@ -1,0 +1,93 @@
+package org.quorate.node.shard.handoff;
+
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowTotals;
+import org.quorate.protocol.Shards;
+
+/** Measures the shard of one active role, and decides whether its data or load outgrow it. */
+public final class SplitRule {
+
+  private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
+  private static final int MIN_SPLIT_RECORD_COUNT = 16;
+  private static final long SPLIT_REQUESTS_PER_SECOND = 4_000;
+
+  /** A split adds load at first, so it is not worth it for a burst such as an import. */
+  private static final int SPLIT_BUSY_SAMPLE_COUNT = 12;
+
+  private static final long BUSY_REQUESTS_PER_SECOND = 1_000;
+  private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
+  private static final int BUSY_SPLIT_SIZE_FACTOR = 4;
+
+  /** Estimates for the users' records of a shard. */
+  public record Size(long recordCount, long byteCount) {}
+
+  private final ShardContext context;
+  private final Role role;
+  private Size size = new Size(0, 0);
+  private long sampledMillis = Long.MIN_VALUE / 2;
+  private long sampledRequestCount;
+  private long sampledSequence;
+  private long sampleCount;
+  private long requestsPerSecond;
+  private long growthBytesPerSecond;
+  private int busySampleCount;
+
+  SplitRule(ShardContext context, Role role) {
+    this.context = context;
+    this.role = role;
+  }
+
+  /** Returns a number that rises with each sample that follows requests or writes. */
+  long countChangedSamples() {
+    if (sampledRequestCount != role.getRequestCount()
+        || sampledSequence != context.store().getSyncedSequence()) {
+      estimateSize();
+    }
+    return sampleCount;
+  }
+
+  /** Returns the size at the latest sample. */
+  Size estimateSize() {
+    long nowMillis = context.getMonotonicMillis();
+    long elapsedMillis = nowMillis - sampledMillis;
+    if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
+      return size;
+    }
+    requestsPerSecond = (role.getRequestCount() - sampledRequestCount) * 1_000 / elapsedMillis;
+    busySampleCount = requestsPerSecond > SPLIT_REQUESTS_PER_SECOND ? busySampleCount + 1 : 0;
+    sampledRequestCount = role.getRequestCount();
+    sampledMillis = nowMillis;
+    sampledSequence = context.store().getSyncedSequence();
+    sampleCount++;
+    RowTotals totals =
+        context
+            .rows()
+            .getTable()
+            .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
+    growthBytesPerSecond = (totals.getByteCount() - size.byteCount()) * 1_000 / elapsedMillis;
+    size = new Size(totals.getRowCount(), totals.getByteCount());
+    return size;
+  }
+
+  boolean isSplitDue(int peersInShard, int candidateCount) {
+    if (Shards.getDepth(role.getShard()) == Shards.MAX_DEPTH) {
+      return false;
+    }
+    if (estimateSize().recordCount() < MIN_SPLIT_RECORD_COUNT) {
+      return false;
+    }
+    // Staging scans the shard and copies its changes from every owner, so it avoids busy times.
+    boolean isBusy =
+        requestsPerSecond > BUSY_REQUESTS_PER_SECOND
+            || growthBytesPerSecond > BUSY_BYTES_PER_SECOND;
+    int sizeFactor = isBusy ? BUSY_SPLIT_SIZE_FACTOR : 1;
+    // A split for load helps only where the children can get different owners.
+    return size.byteCount() / sizeFactor > context.genesis().getSplitBytes()
+        || (busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT
+            && candidateCount > Shards.OWNER_COUNT
+            && role.getShard() != Shards.ROOT
+            && peersInShard >= 2);
+  }
+}

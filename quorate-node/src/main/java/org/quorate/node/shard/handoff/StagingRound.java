@@ -1,0 +1,217 @@
+package org.quorate.node.shard.handoff;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.BackgroundBudget;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.RecordTable;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.StageReply;
+import org.quorate.protocol.wire.StageRequest;
+
+/** Asks the owners of planned successors to copy the shard, and waits until they have. */
+final class StagingRound {
+  private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
+  private static final long POLL_INTERVAL_MILLIS = 250;
+
+  /** How long owners that are not essential get once the essential ones are ready. */
+  private static final long STRAGGLER_MILLIS = 3_000;
+
+  private static final long MAX_URGENT_BYTES = 512 * 1024;
+
+  /** Receives the result. */
+  interface Listener {
+    void handleStaged();
+
+    /** The plan cannot go ahead because {@code peer} is silent, restarted or unwilling. */
+    void handleStagingFailure(Peer peer);
+  }
+
+  private final ShardContext context;
+  private final Role role;
+  private final Listener listener;
+  private final boolean expectsRoom;
+  private final boolean isRepair;
+  private final boolean isMove;
+  private final List<Copy> copies = new ArrayList<>();
+  private Timer stragglerTimer = Timer.NONE;
+
+  StagingRound(ShardContext context, Role role, HandoffPlanner.Plan plan, Listener listener) {
+    this.context = context;
+    this.role = role;
+    this.listener = listener;
+    this.expectsRoom = plan.expectsRoom();
+    this.isRepair = plan.isRepair();
+    this.isMove = !plan.isRepair() && !plan.newOwners().isEmpty();
+    for (Configuration successor : plan.successors().getConfigurationsList()) {
+      List<Peer> owners = Configurations.decodeOwners(successor);
+      for (int index = 0; index < owners.size(); index++) {
+        ByteString key = owners.get(index).publicKey();
+        if (!plan.skipped().contains(key)) {
+          copies.add(new Copy(successor, owners.get(index), index, plan.mustCopy().contains(key)));
+        }
+      }
+    }
+  }
+
+  void start() {
+    copies.forEach(Copy::sendRequest);
+  }
+
+  void close() {
+    stragglerTimer.cancel();
+    copies.forEach(copy -> copy.timer.cancel());
+  }
+
+  private void checkProgress(Copy latest) {
+    boolean isAnyPending = false;
+    boolean isSufficient = true;
+    for (Copy copy : copies) {
+      int quorumSize = Shards.getQuorumSize(copy.successor.getIncarnationsCount());
+      if ((copy.isEssential && copy.hasFailed)
+          || countCopies(copy.successor, other -> !other.hasFailed) < quorumSize) {
+        close();
+        listener.handleStagingFailure(latest.peer);
+        return;
+      }
+      isAnyPending |= !copy.isReady && !copy.hasFailed && !isDoubted(copy.peer);
+      isSufficient &=
+          (copy.isReady || !(copy.isEssential || (copy.requiresOutcomes && !copy.hasFailed)))
+              && countCopies(copy.successor, other -> other.isReady) >= quorumSize;
+    }
+    if (isSufficient && !isAnyPending) {
+      finish();
+    } else if (isSufficient && stragglerTimer == Timer.NONE) {
+      stragglerTimer = context.peer().schedule(STRAGGLER_MILLIS, this::finish);
+    }
+  }
+
+  /**
+   * Returns whether the election should not wait for the copies. After it, the new owners can still
+   * become active if more owners fail. Only a small shard qualifies, because that copy has no
+   * budget.
+   */
+  private boolean isUrgent() {
+    int unreliableCount = role.views.size() - role.countActivatedOwners();
+    for (Role.OwnerView view : role.views) {
+      unreliableCount +=
+          view.isActivated()
+                  && !view.isFailed()
+                  && (view.health.isDoubted() || view.health.isDraining())
+              ? 1
+              : 0;
+    }
+    if (!isRepair || unreliableCount < 2 || unreliableCount >= role.getQuorumSize()) {
+      return false;
+    }
+    Region shard = Region.coverShard(role.getShard());
+    int period = Region.computePeriod(context.peer().clock().getIdMillis());
+    RecordTable table = context.rows().getTable();
+    return table.sumRegion(shard.withPeriod(Region.RECORD_PERIOD)).getByteCount()
+            + table.sumRegion(shard.withPeriods(period - 1, Region.PERIOD_LIMIT)).getByteCount()
+        <= MAX_URGENT_BYTES;
+  }
+
+  private boolean isDoubted(Peer peer) {
+    int index = Configurations.findOwnerIndex(role.getOwners(), peer);
+    return index >= 0 && role.views.get(index).health.isDoubted();
+  }
+
+  /**
+   * Until the other owners have the old outcomes, these are the quorum of old IDs and of the next
+   * election. A move is not urgent, so it leaves one to spare.
+   */
+  private boolean hasTooFewWholeOwners(Configuration successor) {
+    return countCopies(
+            successor, copy -> !copy.hasFailed && (copy.requiresOutcomes || !copy.defersOutcomes))
+        < Shards.getQuorumSize(successor.getIncarnationsCount()) + (isMove ? 1 : 0);
+  }
+
+  private int countCopies(Configuration successor, Predicate<Copy> predicate) {
+    return Iterables.size(
+        Iterables.filter(copies, copy -> copy.successor.equals(successor) && predicate.test(copy)));
+  }
+
+  private void finish() {
+    close();
+    listener.handleStaged();
+  }
+
+  private final class Copy {
+    private final Configuration successor;
+    private final Peer peer;
+    private final int ownerIndex;
+    private final boolean isEssential;
+    private boolean isReady;
+    private boolean hasFailed;
+    private boolean defersOutcomes;
+    private boolean requiresOutcomes;
+    private Timer timer = Timer.NONE;
+
+    Copy(Configuration successor, Peer peer, int ownerIndex, boolean isEssential) {
+      this.successor = successor;
+      this.peer = peer;
+      this.ownerIndex = ownerIndex;
+      this.isEssential = isEssential;
+    }
+
+    void sendRequest() {
+      StageRequest.Builder request =
+          StageRequest.newBuilder()
+              .setSource(role.getConfiguration())
+              .setExpectsRoom(expectsRoom)
+              .setRequiresOutcomes(requiresOutcomes)
+              .setShard(successor.getRoute().getShard())
+              .setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
+      request.setByteCount(
+          context
+              .rows()
+              .getTable()
+              .sumRegion(Region.coverShard(request.getShard()))
+              .getByteCount());
+
+      timer =
+          context.call(
+              peer,
+              Message.newBuilder().setStageRequest(request),
+              REQUEST_TIMEOUT_MILLIS,
+              this::handleReply);
+    }
+
+    private boolean permitsElection(StageReply reply) {
+      return reply.getReady() || (reply.getIsCopying() && !requiresOutcomes && isUrgent());
+    }
+
+    /** Keeps asking after the copy is ready: that keeps it current and notices a failure. */
+    private void handleReply(@Nullable Message message) {
+      hasFailed =
+          message == null
+              || message.getStageReply().getRefused()
+              || message.getStageReply().getIncarnation() != successor.getIncarnations(ownerIndex);
+      defersOutcomes = message != null && message.getStageReply().getDefersOutcomes();
+      requiresOutcomes |= defersOutcomes && hasTooFewWholeOwners(successor);
+      isReady =
+          !hasFailed
+              && !(defersOutcomes && requiresOutcomes)
+              && permitsElection(requireNonNull(message).getStageReply());
+      if (!hasFailed) {
+        timer =
+            context.peer().schedule(POLL_INTERVAL_MILLIS * (isReady ? 8 : 1), this::sendRequest);
+      }
+      checkProgress(this);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.quorate.node.shard.restart;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowStore;
+import org.quorate.node.state.StoredRecord;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.CommitListReply;
+import org.quorate.protocol.wire.CommitListRequest;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+
+/** Lists this node's locks and recent commits, for the report of a revival. */
+final class CommitPages {
+  private static final int PAGE_ROW_COUNT = 4_096;
+  private static final int PAGE_BYTES = 64 * 1024;
+
+  private final CommitListRequest request;
+  private final CommitListReply.Builder reply = CommitListReply.newBuilder();
+  private int rowCount;
+  private int byteCount;
+
+  private CommitPages(CommitListRequest request) {
+    this.request = request;
+  }
+
+  /** Returns the page that {@code request} starts at. */
+  static CommitListReply readPage(RowStore rows, CommitListRequest request) {
+    int period = request.getPeriod();
+    Region region = new Region(period, period + 1, request.getStart(), request.getEnd());
+    CommitPages page = new CommitPages(request);
+    long end = rows.getTable().scanPage(region, page::isFull, page::addRecord);
+    if (period == Region.RECORD_PERIOD) {
+      rows.getPendingRows(request.getStart(), end).forEach(page::addLocks);
+    }
+    // An ID is older than its commit, so the preceding period counts too.
+    int minPeriod =
+        Math.max(period + 1, Region.computePeriod(request.getMinTimestamp() / 1_000) - 1);
+    List<Region> later =
+        rows.getTable().listPeriods(region.withPeriods(minPeriod, Region.PERIOD_LIMIT));
+    return page.reply
+        .setCoveredEnd(end)
+        .setNextPeriod(later.isEmpty() ? 0 : later.get(0).startPeriod())
+        .build();
+  }
+
+  private void addLocks(LiveRow row) {
+    for (Lock lock : row.getLocks()) {
+      addEntry(
+          lock.getTransactionId(),
+          Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
+          0);
+    }
+  }
+
+  private boolean isFull() {
+    return rowCount >= PAGE_ROW_COUNT || byteCount >= PAGE_BYTES;
+  }
+
+  private void addRecord(StoredRecord stored) {
+    rowCount++;
+    Record record = stored.parseRecord();
+    boolean isReceipt = Keys.isReceiptKey(record.getKey());
+    if (!isReceipt) {
+      reply.setHighestTimestamp(Math.max(reply.getHighestTimestamp(), record.getTimestamp()));
+    }
+    if (record.getTimestamp() < request.getMinTimestamp()) {
+      return;
+    }
+    if (!isReceipt) {
+      addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp());
+    } else if (!NodeStore.parseValue(Receipt.parser(), record.getValue()).getAborted()) {
+      addEntry(Keys.getTransactionId(record.getKey()), ByteString.EMPTY, record.getTimestamp());
+    }
+  }
+
+  private void addEntry(ByteString transactionId, ByteString key, long timestamp) {
+    CommitListReply.Entry entry =
+        CommitListReply.Entry.newBuilder()
+            .setTransactionId(transactionId)
+            .setKey(key)
+            .setTimestamp(timestamp)
+            .build();
+    reply.addEntries(entry);
+    byteCount += entry.getSerializedSize();
+  }
+}

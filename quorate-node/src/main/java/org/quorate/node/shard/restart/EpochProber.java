@@ -1,0 +1,143 @@
+package org.quorate.node.shard.restart;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.EpochProbe;
+import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.Route;
+
+/**
+ * Tells restored nodes what became of their configurations (R7). The owners of a small
+ * configuration may know no other node, so its successors keep probing them.
+ */
+public final class EpochProber {
+  /** In each interval, one owner of a configuration probes the former owners. */
+  static final long INTERVAL_MILLIS = 1_500;
+
+  private static final int MAX_FORMER_OWNER_COUNT = 2 * Shards.OWNER_COUNT;
+
+  private final ShardContext context;
+  private final RoleTable roles;
+  private long probedInterval;
+
+  public EpochProber(ShardContext context) {
+    this.context = context;
+    this.roles = context.roles();
+  }
+
+  /**
+   * Returns the peers that {@code successor} probes, at their latest addresses. Only the first
+   * child of a split inherits them. A full list keeps its earliest and its latest entries.
+   */
+  public static List<ByteString> listFormerOwners(Configuration predecessor, Route successor) {
+    Route route = predecessor.getRoute();
+    Map<ByteString, ByteString> peersByKey = new LinkedHashMap<>();
+    if (Shards.getStart(successor.getShard()) == Shards.getStart(route.getShard())) {
+      predecessor.getFormerOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
+      if (Configurations.isSmall(route)) {
+        route.getOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
+      }
+      successor.getOwnersList().forEach(peer -> peersByKey.replace(getKey(peer), peer));
+    }
+    List<ByteString> peers = new ArrayList<>(peersByKey.values());
+    while (peers.size() > MAX_FORMER_OWNER_COUNT) {
+      peers.remove(Shards.OWNER_COUNT);
+    }
+    return peers;
+  }
+
+  public void handleTick() {
+    long interval = context.peer().clock().getMillis() / INTERVAL_MILLIS;
+    if (interval == probedInterval) {
+      return;
+    }
+    probedInterval = interval;
+    for (Role role : roles.getRoles()) {
+      ShardRoute replacing = roles.getForks().findReplacingRoute(role);
+      if (replacing != null && (!role.isActing || role.state.getResumed())) {
+        sendProbes(role, replacing.owners());
+      } else if (role.getConfiguration().getFormerOwnersCount() > 0 && isProber(role, interval)) {
+        List<Peer> peers =
+            new ArrayList<>(
+                Lists.transform(role.getConfiguration().getFormerOwnersList(), Peer::decode));
+        // Heartbeats reach the current owners.
+        peers.removeAll(role.getOwners());
+        sendProbes(role, peers);
+      }
+    }
+  }
+
+  public void handleProbe(Peer sender, EpochProbe probe) {
+    RoleId id = probe.getRole();
+    checkArgument(Shards.isValid(id.getShard()), "invalid shard %s", id.getShard());
+    Handoff handoff = roles.findSealingHandoff(id);
+    if (handoff != null) {
+      context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
+    }
+    ShardRoute route = context.peer().routes().findRoute(Shards.getStart(id.getShard()));
+    RoleId known =
+        route == null
+            ? RoleId.newBuilder().setShard(id.getShard()).build()
+            : Branches.getRoleId(route.wire());
+    if (known.equals(id)) {
+      if (route != null && probe.getHasQuorum()) {
+        roles.getForks().deleteForks(route.wire());
+      }
+      return;
+    }
+    if (route != null && (probe.getIsReply() || known.getEpoch() >= id.getEpoch())) {
+      context.peer().send(sender, Message.newBuilder().setReplacingRoute(route.wire()));
+    }
+    if (!probe.getIsReply()) {
+      context
+          .peer()
+          .send(sender, Message.newBuilder().setEpochProbe(createProbe(known).setIsReply(true)));
+    }
+  }
+
+  private void sendProbes(Role role, List<Peer> peers) {
+    for (Peer peer : peers) {
+      if (!context.isSelf(peer)) {
+        context.peer().send(peer, Message.newBuilder().setEpochProbe(createProbe(role.id)));
+      }
+    }
+  }
+
+  private EpochProbe.Builder createProbe(RoleId id) {
+    Role role = roles.findRole(id);
+    return EpochProbe.newBuilder()
+        .setRole(id)
+        .setHasQuorum(
+            role != null && role.isActive() && role.countActivatedOwners() >= role.getQuorumSize());
+  }
+
+  /** The owners that have not failed probe in rotation. */
+  private static boolean isProber(Role role, long interval) {
+    Role.OwnerView own = role.views.get(role.getOwnerIndex());
+    List<Role.OwnerView> liveViews = new ArrayList<>(role.views);
+    liveViews.removeIf(view -> view != own && view.isFailed());
+    return liveViews.get(LongMath.mod(interval, liveViews.size())) == own;
+  }
+
+  private static ByteString getKey(ByteString encodedPeer) {
+    return Peer.decode(encodedPeer).publicKey();
+  }
+}

@@ -1,0 +1,165 @@
+package org.quorate.node.shard.restart;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.DiscardedShards;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Resumption;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.Successors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the state of a fork out of the chosen chain (R7). A fork's roles stop as soon as the chosen
+ * route is known, and are deleted with their rows once that route is known to have a quorum.
+ */
+public final class ForkGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForkGuard.class);
+  private static final ByteString KEY = NodeStore.createMetadataKey("discarded-shards");
+
+  private final PeerContext context;
+  private final NodeStore store;
+  private final RoleTable roles;
+  private final Set<Long> discardedShards;
+
+  public ForkGuard(PeerContext context, NodeStore store, RoleTable roles) {
+    this.context = context;
+    this.store = store;
+    this.roles = roles;
+    discardedShards =
+        new TreeSet<>(store.getMessage(KEY, DiscardedShards.parser()).getShardsList());
+  }
+
+  /** Returns whether the configuration of {@code state}, or a successor, is known to be a fork. */
+  public boolean isFork(RoleState state) {
+    return isFork(state.getConfiguration(), state.getSuccessors());
+  }
+
+  public boolean isFork(Configuration configuration, Successors successors) {
+    return context.routes().isFork(configuration.getRoute())
+        || Iterables.any(
+            successors.getConfigurationsList(),
+            successor -> context.routes().isFork(successor.getRoute()));
+  }
+
+  /** Returns a route that has replaced {@code role} by handoffs that it has not seen, or null. */
+  @Nullable ShardRoute findReplacingRoute(Role role) {
+    for (long position :
+        new long[] {Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()) - 1}) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route != null
+          && !route.equals(role.route)
+          && (isFork(role.state)
+              || (!role.state.hasSuccessors() && route.getEpoch() > role.id.getEpoch()))) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  /** Tells {@code peer}, which belongs to a fork, the chosen routes of {@code shard}. */
+  public void sendChosenRoutes(Peer peer, long shard) {
+    context.countEvent("forks_refused");
+    for (long position : new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1}) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route != null) {
+        context.send(peer, Message.newBuilder().setReplacingRoute(route.wire()));
+      }
+    }
+  }
+
+  /** Deletes the roles and rows of the forks of {@code chosen}, which has a quorum. */
+  public void deleteForks(Route chosen) {
+    for (RoleState state : roles.listStates()) {
+      Route route = state.getConfiguration().getRoute();
+      if (Shards.overlaps(route.getShard(), chosen.getShard()) && isFork(state)) {
+        context.countEvent("forks_deleted");
+        LOGGER.warn(
+            "Deleting epoch {} of shard \"{}\" and its commits: restored nodes forked it from the network",
+            route.getEpoch(),
+            Shards.formatPrefix(route.getShard()));
+        discardRows(route);
+        roles.deleteState(state);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the rows of {@code role} may have commits that the chain of {@code later} never
+   * made. A resumed role cannot rule that out until a successor has named this node.
+   */
+  public boolean mayHaveDiverged(Role role, Route later) {
+    List<Resumption> resumptions = role.route.wire().getResumptionsList();
+    return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.id.getEpoch())
+        && (role.state.getResumed()
+            || (!resumptions.isEmpty()
+                && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
+        && !hasChosenRoleAfter(role.getShard(), role.id.getEpoch());
+  }
+
+  /** Discards the rows of {@code role}, which is about to retire, if they may have diverged. */
+  public void handleRetirement(Role role) {
+    ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
+    if (isFork(role.state)) {
+      discardRows(role.route.wire());
+    } else if (mayHaveDiverged(role, (route == null ? role.route : route).wire())) {
+      addDiscardedShard(role.getShard());
+    }
+  }
+
+  /** Has the rows that came from the configuration {@code fork} deleted before the next copy. */
+  public void discardRows(Route fork) {
+    long resumedEpoch =
+        fork.getResumptionsList().stream().mapToLong(Resumption::getEpoch).max().orElse(0);
+    if (!hasChosenRoleAfter(fork.getShard(), resumedEpoch)) {
+      addDiscardedShard(fork.getShard());
+    }
+  }
+
+  /** Returns whether some rows of {@code shard} have to be deleted before it is copied. */
+  public boolean isDiscarded(long shard) {
+    return Iterables.any(discardedShards, discarded -> Shards.overlaps(discarded, shard));
+  }
+
+  /** Allows copies again of the discarded shards that satisfy {@code isEmpty}. */
+  public void releaseShards(Predicate<Long> isEmpty) {
+    if (discardedShards.removeIf(isEmpty)) {
+      writeShards();
+    }
+  }
+
+  private boolean hasChosenRoleAfter(long shard, long epoch) {
+    return Iterables.any(
+        roles.findOverlappingRoles(shard),
+        role ->
+            role.id.getEpoch() > epoch
+                && (role.isActing || role.state.getActivated())
+                && !isFork(role.state));
+  }
+
+  private void addDiscardedShard(long shard) {
+    if (discardedShards.add(shard)) {
+      writeShards();
+    }
+  }
+
+  private void writeShards() {
+    store.putMessage(KEY, DiscardedShards.newBuilder().addAllShards(discardedShards).build());
+  }
+}

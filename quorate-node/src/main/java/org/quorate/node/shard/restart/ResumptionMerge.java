@@ -1,0 +1,102 @@
+package org.quorate.node.shard.restart;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.shard.copy.RecoveryPull;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.RowRegion;
+
+/**
+ * Merges the state of each answering co-owner into a suspended role (R7). If this store has lost a
+ * vote that no peer witnessed, another member of that vote's quorum supplies it.
+ */
+final class ResumptionMerge {
+  private final ShardContext context;
+  private final Role role;
+  private final Runnable onMerged;
+  private final BitSet mergedOwners = new BitSet();
+  private final Map<Integer, RecoveryPull> pullsByOwnerIndex = new TreeMap<>();
+  private final List<RoleState> mergedStates = new ArrayList<>();
+
+  ResumptionMerge(ShardContext context, Role role, Runnable onMerged) {
+    this.context = context;
+    this.role = role;
+    this.onMerged = onMerged;
+  }
+
+  /** Returns whether the owner at {@code ownerIndex} is merged, and otherwise pulls from it. */
+  boolean pollOwner(int ownerIndex) {
+    if (!mergedOwners.get(ownerIndex) && !pullsByOwnerIndex.containsKey(ownerIndex)) {
+      RecoveryPull pull =
+          new RecoveryPull(
+              context,
+              role.getOwners().get(ownerIndex),
+              role.id,
+              state -> finishPull(ownerIndex, state));
+      pullsByOwnerIndex.put(ownerIndex, pull);
+      pull.start();
+    }
+    return mergedOwners.get(ownerIndex);
+  }
+
+  /**
+   * Returns whether each region that this store has lost is merged from a majority of owners that
+   * have it intact. Such a majority includes another voter of each commit that this node voted on.
+   */
+  boolean hasRepairedLostRegions() {
+    for (RowRegion encoded : role.state.getLostRegionsList()) {
+      Region lost = Region.decode(encoded);
+      long intactCount =
+          mergedStates.stream()
+              .filter(
+                  state ->
+                      state.getLostRegionsList().stream()
+                          .map(Region::decode)
+                          .noneMatch(lost::overlaps))
+              .count();
+      if (intactCount < role.getQuorumSize()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void close() {
+    pullsByOwnerIndex.values().forEach(RecoveryPull::close);
+  }
+
+  private void finishPull(int ownerIndex, @Nullable RoleState source) {
+    pullsByOwnerIndex.remove(ownerIndex);
+    if (source == null || role.state.getRetired()) {
+      return;
+    }
+    RoleState.Builder merged =
+        role.state.toBuilder()
+            .setPromisedBallot(
+                Math.max(role.state.getPromisedBallot(), source.getPromisedBallot()));
+    if (source.hasAccepted() && source.getAcceptedBallot() > merged.getAcceptedBallot()) {
+      merged.setAcceptedBallot(source.getAcceptedBallot()).setAccepted(source.getAccepted());
+    }
+    context.roles().updateState(role, merged);
+    if (source.hasSuccessors()) {
+      context
+          .roles()
+          .learnHandoff(
+              Handoff.newBuilder()
+                  .setPredecessor(role.getConfiguration())
+                  .setSuccessors(source.getSuccessors())
+                  .build());
+    }
+    mergedOwners.set(ownerIndex);
+    mergedStates.add(source);
+    onMerged.run();
+  }
+}

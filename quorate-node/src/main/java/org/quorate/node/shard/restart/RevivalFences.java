@@ -1,0 +1,107 @@
+package org.quorate.node.shard.restart;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.Fence;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.Route;
+
+/**
+ * Stops the roles that a revival replaces from voting, and keeps their rows while it needs them.
+ */
+public final class RevivalFences {
+  /** How long a fenced role outlasts its last use, unless the revived shard gains owners first. */
+  private static final long FENCE_HOLD_MILLIS = 600_000;
+
+  private final PeerContext context;
+  private final RoleTable roles;
+
+  public RevivalFences(PeerContext context, RoleTable roles) {
+    this.context = context;
+    this.roles = roles;
+  }
+
+  /**
+   * Returns the role that holds the state of {@code id} or is fenced for it, or null.
+   *
+   * @param isRecovery whether the role may be in any phase, because no quorum is counted
+   */
+  public @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
+    Role own = roles.findRole(id);
+    if (own != null) {
+      return own.holdsState() || isRecovery ? own : null;
+    }
+    for (Role role : roles.getRoles()) {
+      for (Fence fence : role.state.getFencesList()) {
+        if (fence.getRoute().getShard() == id.getShard()
+            && fence.getRoute().getEpoch() == id.getEpoch()) {
+          role.fencedMillis = context.getMonotonicMillis();
+          return role;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the known routes of later generations at the two ends of the shard of {@code id}. */
+  public List<Route> findRevivedRoutes(RoleId id) {
+    checkArgument(Shards.isValid(id.getShard()), "invalid shard %s", id.getShard());
+    List<Route> revived = new ArrayList<>(0);
+    for (long position :
+        new long[] {Shards.getStart(id.getShard()), Shards.getEnd(id.getShard()) - 1}) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route != null
+          && Epochs.getGeneration(route.getEpoch()) > Epochs.getGeneration(id.getEpoch())
+          && !revived.contains(route.wire())) {
+        revived.add(route.wire());
+      }
+    }
+    return revived;
+  }
+
+  /** Returns whether a revival has replaced the whole shard of {@code id}. */
+  public boolean isReplacedByRevival(RoleId id) {
+    List<Route> revived = findRevivedRoutes(id);
+    return revived.size() == 2
+        || Iterables.any(revived, route -> Shards.containsShard(route.getShard(), id.getShard()));
+  }
+
+  /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
+  void fenceRole(Role role, Fence fence) {
+    RoleState.Builder state = role.state.toBuilder().clearFences().addFences(fence);
+    for (Fence other : role.state.getFencesList()) {
+      if (!Shards.overlaps(other.getRoute().getShard(), fence.getRoute().getShard())) {
+        state.addFences(other);
+      }
+    }
+    roles.updateState(role, state);
+    role.fencedMillis = context.getMonotonicMillis();
+    roles.setActing(role, role.isActing && !role.isFenced());
+  }
+
+  /**
+   * Returns whether a revival may still need the rows of {@code role}: it is unfinished, or has not
+   * yet been active at a majority of more owners than its first one.
+   */
+  public boolean isHeldForRevival(Role role, boolean isDraining) {
+    for (Fence fence : role.state.getFencesList()) {
+      Route revived = fence.getRoute();
+      long knownEpoch = roles.getKnownEpoch(Shards.getStart(revived.getShard()));
+      if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)) {
+        return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
+      }
+    }
+    return false;
+  }
+}

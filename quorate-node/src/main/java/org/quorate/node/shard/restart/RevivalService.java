@@ -1,0 +1,205 @@
+package org.quorate.node.shard.restart;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.shard.copy.CopyManager;
+import org.quorate.node.shard.copy.RecoveryPull;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Fence;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.Route;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's part in reviving a shard: as a source of rows, and as the new owner. */
+public final class RevivalService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RevivalService.class);
+  private static final int MAX_SOURCE_COUNT = 256;
+  private static final int MAX_MERGE_COUNT = 256;
+  private static final long CONFIRM_TIMEOUT_MILLIS = 30_000;
+
+  private final ShardContext context;
+  private final RoleTable roles;
+  private final CopyManager copies;
+  private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
+
+  public RevivalService(ShardContext context, CopyManager copies) {
+    this.context = context;
+    this.roles = context.roles();
+    this.copies = copies;
+  }
+
+  public void handleRequest(Peer sender, Message message) {
+    ReviveRequest request = message.getReviveRequest();
+    Route route = request.getConfiguration().getRoute();
+    checkArgument(
+        (Configurations.decodeOwners(request.getConfiguration()).size() == 1
+                || request.getStep() == ReviveRequest.Step.OPEN)
+            && Epochs.getGeneration(route.getEpoch()) > 0
+            && request.getSourcesCount() <= MAX_SOURCE_COUNT,
+        "invalid revival of shard %s",
+        route.getShard());
+    Result result =
+        switch (request.getStep()) {
+          case CHECK -> checkRevival(route);
+          case FENCE -> fenceRoles(route);
+          case ACTIVATE -> pollActivation(request);
+          case CONFIRM -> confirmMerge(route);
+          case OPEN -> requestOpening(request.getConfiguration());
+          case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
+        };
+    Message.Builder reply =
+        Message.newBuilder().setReviveReply(ReviveReply.newBuilder().setResult(result));
+    context.store().sync(() -> context.peer().sendReply(sender, message, reply));
+  }
+
+  public void handleCommitListRequest(Peer sender, Message message) {
+    context
+        .peer()
+        .sendReply(
+            sender,
+            message,
+            Message.newBuilder()
+                .setCommitListReply(
+                    CommitPages.readPage(context.rows(), message.getCommitListRequest())));
+  }
+
+  private Result requestOpening(Configuration configuration) {
+    Role role = roles.findRole(Configurations.getRoleId(configuration));
+    if (role == null) {
+      return Result.FAILED;
+    }
+    role.isOpenRequested = role.getConfiguration().getAwaitsImport();
+    return Result.PENDING;
+  }
+
+  private Result checkRevival(Route route) {
+    if (roles.getKnownEpoch(Shards.getStart(route.getShard())) >= route.getEpoch()) {
+      return Result.SUPERSEDED;
+    }
+    for (Role role : roles.findOverlappingRoles(route.getShard())) {
+      if (role.isActive() && role.countActivatedOwners() >= role.getQuorumSize()) {
+        return Result.HAS_QUORUM;
+      }
+      for (Fence fence : role.state.getFencesList()) {
+        Route other = fence.getRoute();
+        if (Shards.overlaps(other.getShard(), route.getShard())
+            && other.getEpoch() >= route.getEpoch()
+            && !other.equals(route)) {
+          return Result.SUPERSEDED;
+        }
+      }
+    }
+    return Result.DONE;
+  }
+
+  private Result fenceRoles(Route route) {
+    Result result = checkRevival(route);
+    if (result == Result.DONE) {
+      copies.closeEarlierCopies(route);
+      context.readMarks().restoreMarks();
+      for (Role role : roles.findOverlappingRoles(route.getShard())) {
+        roles.getFences().fenceRole(role, Fence.newBuilder().setRoute(route).build());
+      }
+    }
+    return result;
+  }
+
+  private Result confirmMerge(Route route) {
+    for (Role role : roles.findOverlappingRoles(route.getShard())) {
+      if (Iterables.any(role.state.getFencesList(), fence -> fence.getRoute().equals(route))) {
+        roles
+            .getFences()
+            .fenceRole(role, Fence.newBuilder().setRoute(route).setMerged(true).build());
+      }
+    }
+    context.peer().routes().addRoute(route);
+    return Result.DONE;
+  }
+
+  private Result pollActivation(ReviveRequest request) {
+    Configuration configuration = request.getConfiguration();
+    Route route = configuration.getRoute();
+    Result known = mergeResults.get(route);
+    if (known != null) {
+      return known;
+    }
+    if (!context.isSelf(Peer.decode(route.getOwners(0)))
+        || configuration.getIncarnations(0) != context.lineage().getIncarnation()) {
+      return Result.FAILED;
+    }
+    List<Peer> sources = new ArrayList<>(Lists.transform(request.getSourcesList(), Peer::decode));
+    sources.removeIf(context::isSelf);
+    mergeResults.put(route, Result.PENDING);
+    mergeSources(configuration, sources, 0);
+    return Result.PENDING;
+  }
+
+  /** Merges one source after another, so that each sends only what the earlier ones lacked. */
+  private void mergeSources(Configuration configuration, List<Peer> sources, int sourceIndex) {
+    if (sourceIndex == sources.size()) {
+      activateConfiguration(configuration, sources);
+      return;
+    }
+    Consumer<@Nullable RoleState> onEnd =
+        state -> {
+          if (state != null) {
+            mergeSources(configuration, sources, sourceIndex + 1);
+          } else {
+            mergeResults.put(configuration.getRoute(), Result.FAILED);
+          }
+        };
+    new RecoveryPull(
+            context, sources.get(sourceIndex), Configurations.getRoleId(configuration), onEnd)
+        .start();
+  }
+
+  private void activateConfiguration(Configuration configuration, List<Peer> sources) {
+    Route route = configuration.getRoute();
+    Result result = fenceRoles(route);
+    if (result != Result.DONE) {
+      mergeResults.put(route, result);
+      return;
+    }
+    // Stands in for the read marks of the lost owners.
+    context.readMarks().raiseFloor(context.peer().clock().getTimestamp());
+    roles.createRevivedRole(
+        configuration,
+        () -> {
+          context.peer().countEvent("shards_revived");
+          LOGGER.warn("Revived shard \"{}\"", Shards.formatPrefix(route.getShard()));
+          mergeResults.put(route, Result.DONE);
+          confirmMerge(route);
+          ReviveRequest.Builder confirmation =
+              ReviveRequest.newBuilder()
+                  .setStep(ReviveRequest.Step.CONFIRM)
+                  .setConfiguration(configuration);
+          for (Peer source : sources) {
+            context.call(
+                source,
+                Message.newBuilder().setReviveRequest(confirmation),
+                CONFIRM_TIMEOUT_MILLIS,
+                reply -> {});
+          }
+        });
+  }
+}

@@ -1,0 +1,248 @@
+package org.quorate.node.shard.restart;
+
+import com.google.common.collect.Iterables;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.protocol.wire.WriteMark;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when a restarted node resumes a role instead of rejoining through a handoff (R7). */
+public final class RoleResumer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleResumer.class);
+
+  /** A reply counts for this long. */
+  private static final long REPLY_VALIDITY_MILLIS = 5_000;
+
+  /** How long silent owners get to answer, and successors to send two probes. */
+  private static final long GRACE_MILLIS = 2 * EpochProber.INTERVAL_MILLIS + 500;
+
+  /** A report of a later epoch expires, because its sender's cache may predate a restore. */
+  private static final long REPORT_VALIDITY_MILLIS = 60_000;
+
+  /** The resumption of a role that has been needed since {@code startMillis}. */
+  private record Attempt(long startMillis, ResumptionMerge merge) {}
+
+  private final ShardContext context;
+  private final Map<RoleId, Attempt> attempts = new HashMap<>();
+
+  public RoleResumer(ShardContext context) {
+    this.context = context;
+    context
+        .roles()
+        .addListener(
+            role -> {
+              if (role.state.getRetired()) {
+                endAttempt(role.id);
+              }
+            });
+  }
+
+  public void handleTick() {
+    context.roles().getRoles().forEach(this::suspendIfReplaced);
+    context.roles().getRoles().forEach(this::resumeIfNeeded);
+  }
+
+  /** Applies the second rollback check to a mark that a co-owner has witnessed in {@code role}. */
+  public void handleWitness(Role role, WriteMark witnessed) {
+    long named = getNamedIncarnation(role);
+    StartLineage lineage = context.lineage();
+    if (named == lineage.getIncarnation()
+        || !lineage.isTrusted(named)
+        || !lineage.isContradicted(named, witnessed)) {
+      return;
+    }
+    context.peer().countEvent("rollbacks_witnessed");
+    LOGGER.warn("A co-owner of {} has seen writes that this store lacks", role);
+    lineage.distrustEarlierStarts();
+    context.store().sync(() -> {});
+    for (Role other : context.roles().getRoles()) {
+      if (other.isActing && getNamedIncarnation(other) != lineage.getIncarnation()) {
+        context.roles().setActing(other, false);
+      }
+    }
+  }
+
+  /**
+   * Notes the suspended roles that are at least two epochs older than the route that a member has
+   * cached for {@code target}. One epoch is not enough: its predecessor may still be needed.
+   */
+  public void recordReportedEpoch(RouteRequest.Target target) {
+    long epoch = target.getKnownEpoch();
+    for (Role role : context.roles().getRoles()) {
+      if (!role.isActing
+          && epoch >= role.id.getEpoch() + 2
+          && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
+          && Shards.containsPosition(role.getShard(), target.getPosition())) {
+        role.reportedOutlivedMillis = context.getMonotonicMillis();
+      }
+    }
+  }
+
+  /** Returns whether {@code role} is needed but only an operator can make it resume. */
+  public boolean requiresAdoption(Role role) {
+    return !role.isActing
+        && !role.isFenced()
+        && !context.lineage().isTrusted(getNamedIncarnation(role))
+        && role.countActivatedOwners() < role.getQuorumSize()
+        && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
+  }
+
+  /** Stops a role of a fork, and a resumed role whose configuration had already ended. */
+  private void suspendIfReplaced(Role role) {
+    if (role.isActing
+        && (context.roles().getForks().isFork(role.state)
+            || (role.state.getResumed() && isOutlived(role)))) {
+      context.peer().countEvent("forks_stopped");
+      LOGGER.warn("Stopping {}, because the network has replaced it", role);
+      context.roles().setActing(role, false);
+    }
+  }
+
+  private void resumeIfNeeded(Role role) {
+    if (!isNeeded(role)) {
+      endAttempt(role.id);
+      return;
+    }
+    Attempt attempt = attempts.computeIfAbsent(role.id, id -> startAttempt(role));
+    lookUpLaterRoute(role);
+    boolean isMerged = true;
+    for (int index = 0; index < role.views.size(); index++) {
+      Role.OwnerView view = role.views.get(index);
+      if (hasReplied(view) && view.phase != RolePhase.ROLE_ABSENT) {
+        isMerged &= attempt.merge().pollOwner(index);
+      }
+    }
+    if (!isMerged
+        || !attempt.merge().hasRepairedLostRegions()
+        || context.getMonotonicMillis() - attempt.startMillis() < computeWaitMillis(role)) {
+      return;
+    }
+    if (isReportedOutlived(role)) {
+      context.peer().countEvent("resumptions_deferred");
+      return;
+    }
+    context.peer().countEvent("roles_resumed");
+    LOGGER.info("Resuming {}, which has too few running owners", role);
+    endAttempt(role.id);
+    context.readMarks().restoreMarks();
+    context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
+    if (!role.state.hasSuccessors()) {
+      context.roles().updateState(role, role.state.toBuilder().setResumed(true));
+    }
+    context.roles().setActing(role, true);
+  }
+
+  /**
+   * Returns whether {@code role} may resume, and a majority has answered but cannot run a handoff.
+   */
+  private boolean isNeeded(Role role) {
+    return !role.isActing
+        && !role.isFenced()
+        && !context.roles().getFences().isReplacedByRevival(role.id)
+        && context.lineage().isTrusted(getNamedIncarnation(role))
+        && !context.roles().getForks().isFork(role.state)
+        && !context.roles().getForks().isDiscarded(role.getShard())
+        && !isOutlived(role)
+        && 1 + countReplies(role, view -> true) >= role.getQuorumSize()
+        && countReplies(
+                role,
+                view -> view.isActivated() && !view.lacksOutcomes && !view.health.isDiskFailing())
+            < role.getQuorumSize();
+  }
+
+  /** Returns how long peers that have not answered get to contradict {@code role}. */
+  private long computeWaitMillis(Role role) {
+    boolean isComplete = 1 + countReplies(role, view -> true) == role.views.size();
+    boolean isNewNetwork =
+        role.id.getEpoch() == RoleTable.FIRST_EPOCH
+            && context.lineage().isFirstRestartOf(getNamedIncarnation(role));
+    if (isNewNetwork) {
+      return 0;
+    }
+    boolean needsProbe =
+        Configurations.isSmall(role.route.wire())
+            && !role.state.hasSuccessors()
+            && !context.lineage().isAdopted(getNamedIncarnation(role));
+    if ((needsProbe && !isComplete)
+        || context.roles().getForks().findReplacingRoute(role) != null) {
+      return 3 * GRACE_MILLIS;
+    }
+    if (countReplies(role, view -> view.isActivated() || view.phase == RolePhase.ROLE_JOINING)
+        >= role.getQuorumSize()) {
+      // The joining owners are about to make a running majority.
+      return 2 * GRACE_MILLIS;
+    }
+    return isComplete && role.isRouteChecked && !needsProbe ? 0 : GRACE_MILLIS;
+  }
+
+  private Attempt startAttempt(Role role) {
+    return new Attempt(
+        context.getMonotonicMillis(),
+        new ResumptionMerge(context, role, () -> resumeIfNeeded(role)));
+  }
+
+  private void endAttempt(RoleId id) {
+    Attempt attempt = attempts.remove(id);
+    if (attempt != null) {
+      attempt.merge().close();
+    }
+  }
+
+  private int countReplies(Role role, Predicate<Role.OwnerView> predicate) {
+    return Iterables.size(
+        Iterables.filter(role.views, view -> hasReplied(view) && predicate.test(view)));
+  }
+
+  private boolean hasReplied(Role.OwnerView view) {
+    return context.getMonotonicMillis() - view.repliedMillis <= REPLY_VALIDITY_MILLIS;
+  }
+
+  /** One later epoch is not enough: every node that knew its handoff may have failed. */
+  private boolean isOutlived(Role role) {
+    ShardRoute replacing = context.roles().getForks().findReplacingRoute(role);
+    return replacing != null && replacing.getEpoch() >= role.id.getEpoch() + 2;
+  }
+
+  /**
+   * A sealed role only serves copies, and an adopted store is expected to be behind its clients.
+   */
+  private boolean isReportedOutlived(Role role) {
+    return context.getMonotonicMillis() - role.reportedOutlivedMillis <= REPORT_VALIDITY_MILLIS
+        && !role.state.hasSuccessors()
+        && !context.lineage().isAdopted(getNamedIncarnation(role));
+  }
+
+  /**
+   * If every owner was lost or restored, only the DHT knows that the shard has other owners. The
+   * lookup repeats, because a node that has just started has few contacts.
+   */
+  private void lookUpLaterRoute(Role role) {
+    long nowMillis = context.getMonotonicMillis();
+    if (context.directory().countRoutingEntries() == 0
+        || nowMillis - role.routeLookupMillis < EpochProber.INTERVAL_MILLIS) {
+      return;
+    }
+    role.routeLookupMillis = nowMillis;
+    long position = Shards.computePoint(role.getShard());
+    context
+        .directory()
+        .resolveRoute(
+            position, context.roles().getKnownEpoch(position), () -> role.isRouteChecked = true);
+  }
+
+  private static long getNamedIncarnation(Role role) {
+    return role.getConfiguration().getIncarnations(role.getOwnerIndex());
+  }
+}

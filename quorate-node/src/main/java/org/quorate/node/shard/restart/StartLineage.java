@@ -1,0 +1,130 @@
+package org.quorate.node.shard.restart;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.wire.Lineage;
+import org.quorate.protocol.wire.WriteMark;
+
+/** The starts that this store has seen, and the two rollback checks of R7. */
+public final class StartLineage {
+  private static final int MAX_START_COUNT = 256;
+  private static final ByteString KEY = NodeStore.createMetadataKey("lineage");
+
+  private final NodeStore store;
+  private final List<Lineage.Start> starts;
+  private final long incarnation;
+
+  /**
+   * Records the start of {@code incarnation}. Nothing may have been synced since the store opened.
+   *
+   * @param isAuthentic false if the store was copied or restored
+   */
+  public StartLineage(NodeStore store, long incarnation, boolean isAuthentic) {
+    this.store = store;
+    this.incarnation = incarnation;
+    starts = new ArrayList<>(store.getMessage(KEY, Lineage.parser()).getStartsList());
+    if (!starts.isEmpty()) {
+      Lineage.Start last = starts.remove(starts.size() - 1);
+      starts.add(
+          last.toBuilder()
+              .setMark(last.getMark().toBuilder().setSequence(store.getSyncedSequence()))
+              .build());
+    }
+    if (starts.size() == MAX_START_COUNT) {
+      starts.remove(0);
+    }
+    starts.add(
+        Lineage.Start.newBuilder()
+            .setMark(WriteMark.newBuilder().setIncarnation(incarnation))
+            .build());
+    if (isAuthentic) {
+      writeStarts();
+    } else {
+      distrustEarlierStarts();
+    }
+  }
+
+  /** Makes every start in {@code store} resumable, at an operator's request. */
+  public static void adoptStarts(NodeStore store) {
+    Lineage.Builder adopted = Lineage.newBuilder();
+    for (Lineage.Start start : store.getMessage(KEY, Lineage.parser()).getStartsList()) {
+      adopted.addStarts(start.toBuilder().setDistrusted(false).setAdopted(true));
+    }
+    store.putMessage(KEY, adopted.build());
+  }
+
+  /** Returns whether {@code store} was adopted and has not started since. */
+  public static boolean isAwaitingAdoptedStart(NodeStore store) {
+    List<Lineage.Start> starts = store.getMessage(KEY, Lineage.parser()).getStartsList();
+    return !starts.isEmpty() && starts.get(starts.size() - 1).getAdopted();
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public WriteMark getCurrentMark() {
+    return WriteMark.newBuilder()
+        .setIncarnation(incarnation)
+        .setSequence(store.getSyncedSequence())
+        .build();
+  }
+
+  /** Returns whether the only earlier start is that of {@code other}. */
+  boolean isFirstRestartOf(long other) {
+    return starts.size() == 2 && starts.get(0).getMark().getIncarnation() == other;
+  }
+
+  /** Returns whether this store has seen the start of {@code other}. */
+  public boolean contains(long other) {
+    return findStart(other) != null;
+  }
+
+  /** Returns whether no rollback check has failed since {@code other} started. */
+  public boolean isTrusted(long other) {
+    Lineage.Start start = findStart(other);
+    return start != null && !start.getDistrusted();
+  }
+
+  /** Returns whether an operator has adopted the start of {@code other}. */
+  boolean isAdopted(long other) {
+    Lineage.Start start = findStart(other);
+    return start != null && start.getAdopted();
+  }
+
+  /**
+   * Returns whether a co-owner has seen a write that this store lacks.
+   *
+   * @param named the incarnation that the witness's configuration names
+   */
+  boolean isContradicted(long named, WriteMark witnessed) {
+    if (witnessed.getIncarnation() == 0
+        || witnessed.getIncarnation() == incarnation
+        || isAdopted(named)) {
+      return false;
+    }
+    Lineage.Start start = findStart(witnessed.getIncarnation());
+    return start == null || start.getMark().getSequence() < witnessed.getSequence();
+  }
+
+  /** Forbids resuming the roles of all earlier starts, after later restarts too. */
+  void distrustEarlierStarts() {
+    for (int index = 0; index < starts.size() - 1; index++) {
+      starts.set(
+          index, starts.get(index).toBuilder().setDistrusted(true).setAdopted(false).build());
+    }
+    writeStarts();
+  }
+
+  private Lineage.@Nullable Start findStart(long other) {
+    return Iterables.find(starts, start -> start.getMark().getIncarnation() == other, null);
+  }
+
+  private void writeStarts() {
+    store.putMessage(KEY, Lineage.newBuilder().addAllStarts(starts).build());
+  }
+}

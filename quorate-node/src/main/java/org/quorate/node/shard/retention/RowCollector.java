@@ -1,0 +1,276 @@
+package org.quorate.node.shard.retention;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.quorate.node.shard.BackgroundBudget;
+import org.quorate.node.shard.Role;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordTable;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.StoredRecord;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.RoleState;
+
+/** Deletes rows that no role or copy needs, and decision records below the second watermark. */
+public final class RowCollector {
+  private static final int PAGE_ROW_COUNT = 512;
+  private static final long PAGE_INTERVAL_MILLIS = 20;
+  private static final long PRELOADED_BYTES = 192 * 1024;
+
+  /** Paces range deletes, because a checkpoint erases their pages in one transaction. */
+  private static final int MAX_ROWS_PER_MILLISECOND = 100;
+
+  /** A shard that has just left often returns, and then only the differences have to move. */
+  private static final long START_DELAY_MILLIS = 5_000;
+
+  /** How long the handoff back to a node may take to start, once that node is eligible again. */
+  private static final long RETURN_MILLIS = 60_000;
+
+  /** A copy of more rows than this takes seconds. */
+  private static final int LARGE_ROW_COUNT = 100_000;
+
+  private final ShardContext context;
+  private final Supplier<Iterable<Long>> copiedShards;
+
+  /** The second watermark up to which each range has been purged. */
+  private final Map<Region, Long> purgedWatermarks = new BoundedMap<>(4_096);
+
+  /** The shards that this node has lost and expects back, whose records are not deleted yet. */
+  private final Multiset<Long> retainedShards = TreeMultiset.create();
+
+  private boolean isRunning;
+  private boolean isRequested;
+
+  public RowCollector(ShardContext context, Supplier<Iterable<Long>> copiedShards) {
+    this.context = context;
+    this.copiedShards = copiedShards;
+  }
+
+  /**
+   * Keeps the shards that an earlier incarnation handed off, as when it quit, and deletes others.
+   */
+  public void start() {
+    for (RoleState state : context.roles().listStates()) {
+      if (state.getRetired()) {
+        retainRecords(state.getConfiguration().getRoute().getShard());
+      }
+    }
+    requestCollection();
+  }
+
+  public void requestCollection() {
+    isRequested = true;
+    if (!isRunning) {
+      isRunning = true;
+      context.peer().schedule(START_DELAY_MILLIS, this::startPass);
+    }
+  }
+
+  /**
+   * Keeps the records of {@code shard} for a while if this node was replaced by a more distant
+   * peer, as during an outage, or if the shard is large. The handoff back then moves only the
+   * differences.
+   */
+  public void retainRecords(long shard) {
+    long point = Shards.computePoint(shard);
+    long distance = context.roles().getSelf().computePosition() ^ point;
+    ShardRoute route = context.peer().routes().findRoute(point);
+    boolean isLarge =
+        context.rows().getTable().sumRegion(Region.coverShard(shard)).getRowCount()
+            > LARGE_ROW_COUNT;
+    if (isLarge
+        || (route != null
+            && route.getShard() == shard
+            && Iterables.any(
+                route.owners(), owner -> (owner.computePosition() ^ point) >= distance))) {
+      retainedShards.add(shard);
+      context
+          .peer()
+          .schedule(
+              context.genesis().getEligibilityMillis() + RETURN_MILLIS,
+              () -> {
+                retainedShards.remove(shard);
+                requestCollection();
+              });
+    }
+  }
+
+  /** Requests a collection that includes any retained records of {@code shard}. */
+  public void releaseRecords(long shard) {
+    retainedShards.removeIf(retained -> Shards.overlaps(retained, shard));
+    requestCollection();
+  }
+
+  private void startPass() {
+    isRequested = false;
+    if (context.availability().isLeaving() || context.store().exceedsDiskLimit()) {
+      retainedShards.clear();
+    }
+    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
+      if (isGarbage(row.getKey(), row.getPosition())) {
+        context.rows().deleteRow(row.getKey());
+      }
+    }
+    collectFrom(0);
+  }
+
+  /** Collects the positions from {@code start} on, one needed or unneeded range at a time. */
+  private void collectFrom(long start) {
+    if (start == Shards.POSITION_LIMIT) {
+      isRunning = false;
+      if (isRequested) {
+        requestCollection();
+      }
+      return;
+    }
+    Region range =
+        new Region(Region.RECORD_PERIOD, Region.PERIOD_LIMIT, start, findBoundaryAbove(start));
+    long watermark = findDeleteWatermark(start);
+    RecordTable table = context.rows().getTable();
+    Deque<Region> periods = new ArrayDeque<>();
+    if (!isNeeded(start)) {
+      periods.addAll(table.listPeriods(range));
+    } else if (watermark > purgedWatermarks.getOrDefault(range, 0L)) {
+      purgedWatermarks.put(range, watermark);
+      periods.addAll(table.listPeriods(range.withOutcomesUpTo(watermark)));
+    }
+    submitPage(periods, range.end());
+  }
+
+  private void submitPage(Deque<Region> periods, long end) {
+    if (periods.isEmpty()) {
+      collectFrom(end);
+      return;
+    }
+    Iterable<Region> scanned =
+        Iterables.filter(Iterables.limit(periods, 1), period -> !canDeleteRange(period));
+    context
+        .budget()
+        .submitTask(
+            BackgroundBudget.MAINTENANCE,
+            task -> context.rows().getTable().preloadRegions(scanned, PRELOADED_BYTES, task),
+            () -> collectPage(periods, end));
+  }
+
+  private void collectPage(Deque<Region> periods, long end) {
+    int rowCount = 0;
+    while (!periods.isEmpty() && rowCount < PAGE_ROW_COUNT && !context.store().isBacklogged()) {
+      rowCount +=
+          1
+              + (canDeleteRange(periods.element())
+                  ? deleteRange(periods.remove())
+                  : deleteGarbage(periods));
+    }
+    context
+        .peer()
+        .schedule(
+            PAGE_INTERVAL_MILLIS + rowCount / MAX_ROWS_PER_MILLISECOND,
+            () -> submitPage(periods, end));
+  }
+
+  /** Returns whether {@code period} has only outcomes, which are all expired or all unneeded. */
+  private boolean canDeleteRange(Region period) {
+    if (period.startPeriod() == Region.RECORD_PERIOD
+        || findBoundaryAbove(period.start()) < period.end()) {
+      return false;
+    }
+    return !isNeeded(period.start())
+        || period.endPeriod() <= Region.computePeriod(findDeleteWatermark(period.start()));
+  }
+
+  private long findDeleteWatermark(long position) {
+    Role active = context.roles().findActiveRole(position);
+    return active == null ? 0 : active.getConfiguration().getDeleteWatermarkMillis();
+  }
+
+  private int deleteRange(Region period) {
+    int rowCount = context.rows().getTable().sumRegion(period).getRowCount();
+    if (rowCount > 0) {
+      countDeletedRows(isNeeded(period.start()), rowCount);
+      context.rows().deleteOutcomes(period);
+    }
+    return rowCount;
+  }
+
+  private void countDeletedRows(boolean isExpired, int rowCount) {
+    context
+        .peer()
+        .environment()
+        .counters()
+        .add(isExpired ? "decision_records_deleted" : "rows_collected", rowCount);
+  }
+
+  /** Takes one page off the first of {@code periods}, and returns its number of rows. */
+  private int deleteGarbage(Deque<Region> periods) {
+    Region region = periods.remove();
+    List<StoredRecord> page = new ArrayList<>();
+    long pageEnd =
+        context.rows().getTable().scanPage(region, () -> page.size() >= PAGE_ROW_COUNT, page::add);
+    if (pageEnd < region.end()) {
+      periods.addFirst(new Region(region.startPeriod(), region.endPeriod(), pageEnd, region.end()));
+    }
+    List<Long> neededShards = ImmutableList.copyOf(getNeededShards());
+    for (StoredRecord stored : page) {
+      ByteString key = stored.parseRecord().getKey();
+      boolean isNeeded = containsPosition(neededShards, stored.getPosition());
+      if (!isNeeded || context.isDeletedReceipt(key)) {
+        countDeletedRows(isNeeded, 1);
+        context.rows().deleteRow(key);
+      }
+    }
+    return page.size();
+  }
+
+  /** Locks and registers are not retained, because nothing would settle them. */
+  private boolean isGarbage(ByteString key, long position) {
+    return !containsPosition(getUsedShards(), position) || context.isDeletedReceipt(key);
+  }
+
+  private boolean isNeeded(long position) {
+    return containsPosition(getNeededShards(), position);
+  }
+
+  private static boolean containsPosition(Iterable<Long> shards, long position) {
+    return Iterables.any(shards, shard -> Shards.containsPosition(shard, position));
+  }
+
+  /** Returns the next position at which a needed shard starts or ends. */
+  private long findBoundaryAbove(long position) {
+    long boundary = Shards.POSITION_LIMIT;
+    for (long shard : getNeededShards()) {
+      long edge = Shards.getStart(shard) > position ? Shards.getStart(shard) : Shards.getEnd(shard);
+      if (edge > position) {
+        boundary = Math.min(boundary, edge);
+      }
+    }
+    return boundary;
+  }
+
+  private Iterable<Long> getNeededShards() {
+    return Iterables.concat(
+        getUsedShards(),
+        Iterables.filter(retainedShards, shard -> !context.roles().getForks().isDiscarded(shard)));
+  }
+
+  private Iterable<Long> getUsedShards() {
+    Iterable<Role> roles =
+        Iterables.filter(
+            context.roles().getRoles(),
+            role ->
+                role.state.getActivated()
+                    || !context.roles().getForks().isDiscarded(role.getShard()));
+    return Iterables.concat(Iterables.transform(roles, Role::getShard), copiedShards.get());
+  }
+}

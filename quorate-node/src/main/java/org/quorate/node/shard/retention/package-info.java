@@ -1,0 +1,5 @@
+/** Advances the retention watermarks (R10), and deletes the rows that no role needs. */
+@NullMarked
+package org.quorate.node.shard.retention;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,273 @@
+package org.quorate.protocol.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.AdmissionLimit;
+
+/**
+ * One call's wait for overloaded owners, during which it holds no lock. It first waits in its
+ * client's {@link CallWindow}, and then until its rank, which falls with its age, is within the
+ * owners' limit. It is refused only if either wait would take too long. See journal/admission.md.
+ */
+public final class Admission {
+  /** A call's rank is its first one, divided by 1 plus its age in these units. */
+  private static final long AGING_MILLIS = 125;
+
+  /**
+   * The longest wait in the window, and the longest expected one for the owners; at most a quarter
+   * of the timeout. A call that is within the owners' mean limit waits for up to twice as long.
+   */
+  private static final long MAX_WAIT_MILLIS = 5_000;
+
+  /** A young call that is far above the limit asks again after about this long. */
+  private static final long MAX_FIRST_DELAY_MILLIS = 1_000;
+
+  /** A refusal takes once to twice this long, so that a caller's retry loop backs off. */
+  private static final long MIN_REFUSAL_MILLIS = 250;
+
+  /** A longer call waits for a lock, a lost shard or its function, and makes room for others. */
+  private static final int MAX_WINDOW_ROUND_TRIP_COUNT = 5;
+
+  private enum State {
+    NEW,
+    QUEUED,
+    /** In the window. The owners may reject its requests by their rank. */
+    RANKED,
+    /** A query has found it within the limit of every shard. */
+    ADMITTED,
+    EXEMPT
+  }
+
+  private final PeerContext context;
+  private final int firstRank;
+  private final long maxWaitMillis;
+  private final Runnable onRefused;
+  private State state;
+  private long startMillis;
+  private boolean wasDeferred;
+  private @Nullable AdmissionLimit rejection;
+  private Collection<ByteString> keys = ImmutableList.of();
+  private @Nullable Runnable step;
+  private Timer wait = Timer.NONE;
+  private Timer windowEntry = Timer.NONE;
+  private Timer windowTimer = Timer.NONE;
+
+  /**
+   * Creates the admission of a new call.
+   *
+   * @param firstRank from {@link SheddingRanks#computeRank}, or exempt
+   * @param onRefused runs in place of the waiting step if the call is shed
+   */
+  public Admission(PeerContext context, int firstRank, long timeoutMillis, Runnable onRefused) {
+    this.context = context;
+    this.firstRank = firstRank;
+    this.maxWaitMillis =
+        firstRank == SheddingRanks.EXEMPT ? 0 : Math.min(timeoutMillis / 4, MAX_WAIT_MILLIS);
+    this.onRefused = onRefused;
+    this.startMillis = context.getMonotonicMillis();
+    this.state = firstRank == SheddingRanks.EXEMPT ? State.EXEMPT : State.NEW;
+  }
+
+  /** Returns the admission of a call that never waits and is never rejected. */
+  public static Admission createExempt(PeerContext context) {
+    return new Admission(context, SheddingRanks.EXEMPT, 0, () -> {});
+  }
+
+  /** Runs {@code next}, which sends requests for {@code nextKeys}, now or once it is admitted. */
+  public void runWhenAdmitted(Collection<ByteString> nextKeys, Runnable next) {
+    cancelStep();
+    keys = nextKeys;
+    step = next;
+    if (state == State.NEW) {
+      state = State.QUEUED;
+      windowEntry = context.requester().getCalls().submitCall(1, this::enterWindow);
+      if (state == State.QUEUED) {
+        windowTimer = context.schedule(maxWaitMillis, this::refuseCall);
+      }
+    } else if (state != State.QUEUED) {
+      checkLimit();
+    }
+  }
+
+  /** Drops the waiting step. */
+  public void cancelStep() {
+    wait.cancel();
+    step = null;
+  }
+
+  /** Exempts the rest of the call, so that none of the owners' work for it is wasted. */
+  public void exemptCall() {
+    if (state == State.QUEUED) {
+      leaveWindow();
+    }
+    state = State.EXEMPT;
+  }
+
+  /** Ends the call, and makes room for another. */
+  public void close() {
+    cancelStep();
+    if (state != State.QUEUED && windowEntry != Timer.NONE && !wasDeferred) {
+      context.requester().getCalls().adaptLimit(context.environment().load().isOverloaded());
+    }
+    leaveWindow();
+  }
+
+  /** Makes the next step wait, because some owners had no room for the call's locks. */
+  public void recordFullOwners() {
+    // No mean limit justifies a longer wait, as the locks may never fit.
+    int meanMaxRank = getAgeMillis() < maxWaitMillis / 2 ? SheddingRanks.MAX_RANK : 0;
+    recordRejection(AdmissionLimit.newBuilder().setMeanMaxRank(meanMaxRank).build());
+  }
+
+  /** Returns the rank of a request that is sent now. */
+  int getRank() {
+    return switch (state) {
+      case EXEMPT -> SheddingRanks.EXEMPT;
+      case ADMITTED -> SheddingRanks.ADMITTED;
+      case RANKED -> computeRank(getAgeMillis());
+      case NEW, QUEUED -> firstRank;
+    };
+  }
+
+  /** Makes the next step wait, because owners with {@code limit} have rejected a round. */
+  void recordRejection(AdmissionLimit limit) {
+    if (firstRank != SheddingRanks.EXEMPT) {
+      context.requester().getPolicy().setOverloaded(true);
+    }
+    state = State.RANKED;
+    rejection = limit;
+  }
+
+  private void enterWindow(Timer entry) {
+    windowEntry = entry;
+    windowTimer.cancel();
+    state = State.RANKED;
+    startMillis = context.getMonotonicMillis();
+    if (step != null) {
+      checkLimit();
+    }
+  }
+
+  private void leaveWindow() {
+    windowTimer.cancel();
+    windowEntry.cancel();
+    windowEntry = Timer.NONE;
+  }
+
+  private void checkLimit() {
+    if (state == State.RANKED && rejection != null) {
+      deferStep(rejection);
+    } else if (state == State.RANKED && context.requester().hasRecentOverload()) {
+      queryOwners();
+    } else {
+      runStep();
+    }
+  }
+
+  private void queryOwners() {
+    List<Long> positions = new ArrayList<>(Collections2.transform(keys, Keys::computePosition));
+    positions.removeIf(position -> context.routes().findRoute(position) == null);
+    if (positions.isEmpty()) {
+      runStep();
+      return;
+    }
+    context.countEvent("admission_queries");
+    int rank = getRank();
+    AdmissionQuery query =
+        new AdmissionQuery(
+            context,
+            positions.subList(0, Math.min(positions.size(), Limits.MAX_RECORD_COUNT)),
+            rank,
+            limit -> handleLimit(rank, limit));
+    wait = query::close;
+    query.start();
+  }
+
+  private void handleLimit(int rank, @Nullable AdmissionLimit limit) {
+
+    if (limit != null && rank > limit.getMaxRank()) {
+      deferStep(limit);
+    } else {
+      state = limit != null && state == State.RANKED ? State.ADMITTED : state;
+      runStep();
+    }
+  }
+
+  /** A pause of the owners lowers their limit at once, so only its mean justifies a refusal. */
+  private void deferStep(AdmissionLimit limit) {
+    recordDeferral();
+    rejection = null;
+    windowTimer.cancel();
+    long ageMillis = getAgeMillis();
+    if (ageMillis >= 2 * maxWaitMillis
+        || computeRank(Math.max(ageMillis, maxWaitMillis))
+            > Math.max(limit.getMaxRank(), limit.getMeanMaxRank())) {
+      long delayMillis =
+          Math.min(MIN_REFUSAL_MILLIS + context.drawDelayMillis(MIN_REFUSAL_MILLIS), maxWaitMillis);
+      wait = context.schedule(Math.max(delayMillis - ageMillis, 0), this::refuseCall);
+      return;
+    }
+    context.countEvent("calls_deferred");
+    long dueAgeMillis = AGING_MILLIS * firstRank / Math.max(limit.getMaxRank(), 1) - AGING_MILLIS;
+    long nextAgeMillis =
+        Longs.constrainToRange(
+            dueAgeMillis, ageMillis, ageMillis + Math.max(ageMillis, MAX_FIRST_DELAY_MILLIS));
+    // The margin keeps the ranks of returning calls from gathering at the limit.
+    nextAgeMillis += context.drawDelayMillis(AGING_MILLIS + nextAgeMillis / 2);
+    wait =
+        context.schedule(Math.min(nextAgeMillis, 2 * maxWaitMillis) - ageMillis, this::checkLimit);
+  }
+
+  private void recordDeferral() {
+    if (!wasDeferred) {
+      wasDeferred = true;
+      context.requester().getCalls().adaptLimit(/* isOverloaded= */ true);
+    }
+  }
+
+  private void runStep() {
+    Runnable next = requireNonNull(step);
+    step = null;
+    if (state != State.EXEMPT) {
+      windowTimer.cancel();
+      windowTimer =
+          context.schedule(
+              MAX_WINDOW_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
+              () -> {
+                if (state != State.EXEMPT) {
+                  recordDeferral();
+                }
+                leaveWindow();
+              });
+    }
+    next.run();
+  }
+
+  private void refuseCall() {
+    context.countEvent("calls_shed");
+    cancelStep();
+    exemptCall();
+    onRefused.run();
+  }
+
+  private int computeRank(long ageMillis) {
+    return (int)
+        Math.max(firstRank * AGING_MILLIS / (AGING_MILLIS + ageMillis), SheddingRanks.MIN_RANK);
+  }
+
+  private long getAgeMillis() {
+    return context.getMonotonicMillis() - startMillis;
+  }
+}

@@ -1,0 +1,109 @@
+package org.quorate.protocol.rpc;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.AdmissionReply;
+import org.quorate.protocol.wire.AdmissionRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Asks one owner of each shard up to which rank a quorum admits new calls. That takes no lock, and
+ * costs the nodes a small fraction of what a rejected first round does.
+ */
+final class AdmissionQuery extends RetransmittedCall {
+  private final PeerContext context;
+  private final int rank;
+  private final Consumer<@Nullable AdmissionLimit> callback;
+  private final long requestId;
+  private final Set<Long> unansweredPositions = new LinkedHashSet<>();
+  private final SetMultimap<ByteString, Long> positionsByOwnerKey = HashMultimap.create();
+  private @Nullable AdmissionLimit lowestLimit;
+
+  /** Creates a query whose {@code callback} gets the lowest limit, or null if no shard has one. */
+  AdmissionQuery(
+      PeerContext context,
+      Collection<Long> positions,
+      int rank,
+      Consumer<@Nullable AdmissionLimit> callback) {
+    super(context.environment().scheduler(), context.requester().getPolicy()::computeDelayMillis);
+    this.context = context;
+    this.rank = rank;
+    this.callback = callback;
+    this.requestId = context.requester().registerHandler(this::handleReply);
+    unansweredPositions.addAll(positions);
+  }
+
+  /** All shards use one random order of the owners, so that those with equal owners share one. */
+  @Override
+  protected void sendRequests() {
+    HashFunction hash = Hashing.murmur3_32_fixed(context.environment().random().nextInt());
+    Comparator<Peer> order =
+        Comparator.comparing((Peer owner) -> positionsByOwnerKey.containsKey(owner.publicKey()))
+            .thenComparingInt(
+                owner -> hash.hashBytes(owner.publicKey().asReadOnlyByteBuffer()).asInt());
+    Map<Peer, AdmissionRequest.Builder> requestsByOwner = new LinkedHashMap<>();
+    for (long position : unansweredPositions) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route != null) {
+        Peer owner = Collections.min(route.owners(), order);
+
+        requestsByOwner
+            .computeIfAbsent(owner, unused -> AdmissionRequest.newBuilder().setRank(rank))
+            .addPositions(position);
+      }
+    }
+    requestsByOwner.forEach(
+        (owner, request) -> {
+          positionsByOwnerKey.putAll(owner.publicKey(), request.getPositionsList());
+          context.send(
+              owner, Message.newBuilder().setRequestId(requestId).setAdmissionRequest(request));
+        });
+  }
+
+  /** The route may be stale or the shard down, which only the call's own round can tell. */
+  @Override
+  protected void prepareRetransmission() {
+    if (getSendCount() == Shards.getQuorumSize(Shards.OWNER_COUNT)) {
+      finishQuery();
+    }
+  }
+
+  @Override
+  protected void releaseResources() {
+    context.requester().unregisterHandler(requestId);
+  }
+
+  private void handleReply(Peer sender, Message message) {
+    AdmissionReply reply = message.getAdmissionReply();
+    if (reply.hasLimit()
+        && (lowestLimit == null || reply.getLimit().getMaxRank() < lowestLimit.getMaxRank())) {
+      lowestLimit = reply.getLimit();
+    }
+    unansweredPositions.removeAll(positionsByOwnerKey.get(sender.publicKey()));
+    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {
+      context.requester().getPolicy().setOverloaded(lowestLimit != null);
+      finishQuery();
+    }
+  }
+
+  private void finishQuery() {
+    close();
+    callback.accept(lowestLimit);
+  }
+}

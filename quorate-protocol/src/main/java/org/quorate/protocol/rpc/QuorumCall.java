@@ -1,0 +1,420 @@
+package org.quorate.protocol.rpc;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Voter;
+
+/**
+ * Sends a request to the owners of some keys until each key has a quorum of positive replies. It
+ * sends one message per peer, follows route changes and retransmits. A subclass builds the
+ * requests, interprets the replies and closes the call.
+ */
+public abstract class QuorumCall<T> extends RetransmittedCall {
+  /** Owners admit a member's lead of 30 s, of which slow links and skew may take 10 s. */
+  private static final long MAX_ADMITTED_CLOCK_ERROR_MILLIS = 20_000;
+
+  /** A call with no new reply for this long counts as unavailable. */
+  private static final long STALL_MILLIS = 8_000;
+
+  /** The same for a shard on which an earlier call has stalled. See journal/recovery.md. */
+  private static final long REPEATED_STALL_MILLIS = 1_500;
+
+  private static final int MIN_REPEATED_STALL_SEND_COUNT = 2;
+
+  private static final long MAX_LATE_SAMPLE_MILLIS = 1_000;
+
+  /** One key of a call. */
+  public static final class Target<T> {
+    private final ByteString key;
+    private final long position;
+    private final QuorumTally<T> tally;
+    private @Nullable ShardRoute route;
+    private long oldestReplyEpoch = Long.MAX_VALUE;
+
+    private Target(ByteString key, Predicate<T> isPositive) {
+      this.key = key;
+      this.position = Keys.computePosition(key);
+      this.tally = new QuorumTally<>(isPositive);
+    }
+
+    public ByteString getKey() {
+      return key;
+    }
+
+    public QuorumTally<T> getTally() {
+      return tally;
+    }
+
+    /** Returns the epoch of the route that the request last took, or 0. */
+    public long getEpoch() {
+      return route == null ? 0 : route.getEpoch();
+    }
+
+    private boolean hasReply() {
+      return tally.countReplies(reply -> true) > 0;
+    }
+
+    /** Returns the owners that the request last went to. */
+    public List<Peer> getOwners() {
+      return route == null ? ImmutableList.of() : route.owners();
+    }
+  }
+
+  protected final PeerContext context;
+  private final Map<ByteString, Target<T>> targets = new LinkedHashMap<>();
+  private final Set<Peer> sampledPeers = new HashSet<>();
+
+  private final RejectionTally rejections = new RejectionTally();
+
+  /** Null if the owners may not reject the requests. */
+  private @Nullable Admission admission;
+
+  private long requestId;
+  private long progressMillis;
+  private final long clockOffsetMillis;
+  private int quorumCount;
+  private Timer uploadEntry = Timer.NONE;
+
+  protected QuorumCall(PeerContext context, Collection<ByteString> keys, Predicate<T> isPositive) {
+    super(context.environment().scheduler(), context.requester().getPolicy()::computeDelayMillis);
+    this.context = context;
+    clockOffsetMillis = context.clock().getMillis() - context.getMonotonicMillis();
+    for (ByteString key : keys) {
+      targets.put(key, new Target<>(key, isPositive));
+    }
+  }
+
+  /** Returns the request for one peer that owns {@code owned}. */
+  protected abstract Message.Builder buildRequest(List<Target<T>> owned);
+
+  /** Handles a reply other than a route update. */
+  protected abstract void handleReply(Peer sender, Message reply);
+
+  /** Returns the size of the usual reply for {@code owned}. */
+  protected int estimateReplyBytes(List<Target<T>> owned) {
+    return 0;
+  }
+
+  /** Returns how long the owners may work on a request before they answer. */
+  protected long getExpectedSilenceMillis() {
+    return RetryPolicy.BACKOFF_MILLIS;
+  }
+
+  /** Runs when the owners of some key have rejected the call. It should wait for its admission. */
+  protected void handleOverload() {}
+
+  /** Lets overloaded owners reject the requests, unless {@code admission} is exempt. */
+  public final void setAdmission(Admission admission) {
+    this.admission = admission.getRank() == SheddingRanks.EXEMPT ? null : admission;
+  }
+
+  /** Returns the request ID, and accepts replies to it from now on. */
+  public final long getRequestId() {
+    if (requestId == 0) {
+      requestId = context.requester().registerHandler(this::receiveMessage);
+    }
+    return requestId;
+  }
+
+  /** Sends the first requests; those of an upload, once the client's other uploads leave room. */
+  @Override
+  public final void start() {
+    if (countUploadBytes() > 0) {
+      uploadEntry =
+          context
+              .requester()
+              .getUploads()
+              .submitCall(countUploadBytes(), entry -> sendFirstRequests());
+    } else {
+      sendFirstRequests();
+    }
+  }
+
+  /** Returns the size of the values that the owners keep in memory for this call. */
+  protected int countUploadBytes() {
+    return 0;
+  }
+
+  private void sendFirstRequests() {
+    progressMillis = context.getMonotonicMillis();
+    super.start();
+  }
+
+  /** Sends the requests once more, in datagrams of their own, to mask loss and jitter. */
+  public final void sendDuplicates() {
+    sendDuplicates(targets.values());
+  }
+
+  /** Does so for {@code selected} alone. */
+  protected final void sendDuplicates(Collection<Target<T>> selected) {
+    context.schedule(
+        1,
+        () -> {
+          if (!isClosed() && getSendCount() > 0 && !context.requester().hasRecentOverload()) {
+            sendToOwners(selected, /* onlyRerouted= */ false);
+          }
+        });
+  }
+
+  @Override
+  protected final void releaseResources() {
+    uploadEntry.cancel();
+    context.requester().unregisterHandler(requestId);
+  }
+
+  public final Collection<Target<T>> getTargets() {
+    return targets.values();
+  }
+
+  /**
+   * Returns the target of {@code key}.
+   *
+   * @throws IllegalArgumentException if a peer answered for a key that was not requested
+   */
+  public final Target<T> getTarget(ByteString key) {
+    Target<T> target = targets.get(key);
+    if (target == null) {
+      throw new IllegalArgumentException("reply for a key that was not requested");
+    }
+    return target;
+  }
+
+  /** Returns whether every key has a quorum of positive replies. */
+  public final boolean isComplete() {
+    return quorumCount == targets.size();
+  }
+
+  /** Returns whether {@code owner} has rejected the latest request, and served no earlier one. */
+  public final boolean isRejectedBy(Peer owner) {
+    return rejections.isRejectedBy(owner);
+  }
+
+  /** Returns whether nothing has moved for so long that the owners count as unavailable. */
+  protected final boolean isStalled() {
+    long nowMillis = context.getMonotonicMillis();
+    long silentMillis = nowMillis - progressMillis;
+    boolean isStalled = silentMillis > STALL_MILLIS;
+    for (Target<T> target : targets.values()) {
+      ShardRoute route = target.route;
+      if (route == null || target.tally.hasQuorum(reply -> true)) {
+        continue;
+      }
+      if (silentMillis > STALL_MILLIS) {
+        context.routes().recordOutage(route.getShard(), nowMillis);
+      }
+      isStalled |=
+          silentMillis > REPEATED_STALL_MILLIS
+              && getSendCount() >= MIN_REPEATED_STALL_SEND_COUNT
+              && context.routes().hasRecentOutage(route.getShard(), nowMillis);
+    }
+    return isStalled;
+  }
+
+  /**
+   * Returns whether the network time was set back during this call by so much that owners may
+   * ignore the timestamps in its requests.
+   */
+  protected final boolean isClockCorrected() {
+    long expectedMillis = context.getMonotonicMillis() + clockOffsetMillis;
+    return expectedMillis - context.clock().getMillis() > MAX_ADMITTED_CLOCK_ERROR_MILLIS;
+  }
+
+  /** Adds a reply to the tally of {@code target}. */
+  protected final void addReply(Target<T> target, Voter voter, T reply) {
+    boolean hadQuorum = target.tally.hasQuorum();
+    target.oldestReplyEpoch = Math.min(target.oldestReplyEpoch, voter.getEpoch());
+    if (target.tally.addReply(voter, reply)) {
+      progressMillis = context.getMonotonicMillis();
+      context.epochObserver().accept(target.key, voter.getEpoch());
+    }
+    if (!hadQuorum && target.tally.hasQuorum()) {
+      quorumCount++;
+
+      if (target.route != null) {
+        context.routes().clearOutage(target.route.getShard());
+      }
+      if (target.route != null && !sampledPeers.isEmpty()) {
+        context
+            .requester()
+            .getShardLatencies()
+            .addSample(target.route.getShard(), getElapsedMillis());
+      }
+    }
+  }
+
+  /** Feeds the round-trip estimate from each peer's first reply, and the clock from the first. */
+  protected final void sampleTimes(Peer sender, long networkMillis, long heldMillis) {
+    long roundTripMillis = Math.max(getElapsedMillis() - heldMillis, 0);
+    // A late reply may follow an outage, but ignoring all of them would hide a queue at the owners.
+    boolean isAmbiguous = getSendCount() > 2 && roundTripMillis > MAX_LATE_SAMPLE_MILLIS;
+    if (networkMillis == 0 || isAmbiguous || !sampledPeers.add(sender)) {
+      return;
+    }
+    context.requester().getRoundTrip().addSample(roundTripMillis);
+    context.requester().getShardLatencies().addOwnerSample(sender, roundTripMillis);
+    if (sampledPeers.size() == 1 && getSendCount() == 1) {
+      context.resolver().observeNetworkTime(sender, networkMillis, roundTripMillis);
+    }
+  }
+
+  @Override
+  protected final void sendRequests() {
+    sendToOwners(/* onlyRerouted= */ false);
+  }
+
+  @Override
+  protected final void prepareRetransmission() {
+    if (context.environment().network().getPendingBytes() > 0 && isUploading()) {
+      progressMillis = context.getMonotonicMillis();
+    }
+    checkRejections(/* hasTimedOut= */ true);
+    if (!isClosed()) {
+      handleTimeout();
+    }
+  }
+
+  /** Runs before each retransmission, and may close the call. */
+  protected void handleTimeout() {}
+
+  /** Returns whether this call's requests may be large enough to be still in transfer. */
+  protected boolean isUploading() {
+    return false;
+  }
+
+  private void receiveMessage(Peer sender, Message reply) {
+    if (reply.hasRouteUpdate()) {
+      reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
+      sendRerouted();
+      return;
+    }
+    if (admission != null) {
+      rejections.addReply(sender, reply);
+      if (admission.getRank() != SheddingRanks.EXEMPT
+          && Iterables.all(targets.values(), this::isServedByQuorum)) {
+        admission.exemptCall();
+      }
+    }
+    if (!reply.hasOverloaded()) {
+      handleReply(sender, reply);
+    }
+    checkRejections(/* hasTimedOut= */ false);
+  }
+
+  private boolean isServedByQuorum(Target<T> target) {
+    return rejections.countServing(target.getOwners())
+        >= Shards.getQuorumSize(target.getOwners().size());
+  }
+
+  private void checkRejections(boolean hasTimedOut) {
+    if (admission == null || isClosed() || rejections.isEmpty()) {
+      return;
+    }
+    for (Target<T> target : targets.values()) {
+      AdmissionLimit limit = rejections.findLimit(target.getOwners(), hasTimedOut);
+      if (limit != null) {
+        admission.recordRejection(limit);
+        handleOverload();
+        return;
+      }
+    }
+  }
+
+  /** Sends the requests again now, because their content has changed. */
+  protected final void resendRequests() {
+    sendToOwners(/* onlyRerouted= */ false);
+  }
+
+  private void sendRerouted() {
+    if (!isClosed() && getSendCount() > 0) {
+      sendToOwners(/* onlyRerouted= */ true);
+    }
+  }
+
+  /**
+   * A route lookup costs the nodes about 40 datagrams, and an owner that is only behind would have
+   * sent a newer route itself. The lookup therefore waits for longer than any inbound queue (R11).
+   * After an outage a call stalls sooner than that, so its first retransmission starts a lookup.
+   */
+  private boolean isRouteInDoubt(Target<T> target, ShardRoute route) {
+    long nowMillis = context.getMonotonicMillis();
+    long minSilentMillis =
+        context.requester().hasRecentOverload() ? STALL_MILLIS / 2 : getExpectedSilenceMillis();
+    boolean isSilent =
+        getSendCount() > (target.hasReply() ? 2 : 1)
+            && nowMillis - progressMillis >= minSilentMillis;
+    boolean mayStallNext =
+        getSendCount() == MIN_REPEATED_STALL_SEND_COUNT
+            && context.routes().hasRecentOutage(route.getShard(), nowMillis);
+    return (isSilent || mayStallNext)
+        && !target.tally.hasQuorum(reply -> true)
+        && !Iterables.any(target.getOwners(), rejections::isRejectedBy);
+  }
+
+  private void sendToOwners(boolean onlyRerouted) {
+    sendToOwners(targets.values(), onlyRerouted);
+  }
+
+  private void sendToOwners(Collection<Target<T>> selected, boolean onlyRerouted) {
+    Map<Peer, List<Target<T>>> targetsByPeer = new LinkedHashMap<>();
+    for (Target<T> target : selected) {
+      if (target.tally.hasQuorum()) {
+        continue;
+      }
+      ShardRoute route = context.routes().findRoute(target.position);
+      if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
+        long knownEpoch = route == null ? 0 : route.getEpoch();
+        context.resolver().resolveRoute(target.position, knownEpoch, this::sendRerouted);
+        if (route != null) {
+          context.requester().getShardLatencies().removeShard(route.getShard());
+        }
+      }
+      if (route == null || (onlyRerouted && route == target.route)) {
+        continue;
+      }
+      // An owner answers in its current epoch, so one that has the request needs it again only if
+      // the replies so far are from an earlier epoch.
+      boolean hasOlderReplies = target.oldestReplyEpoch < route.getEpoch();
+      List<Peer> skipped =
+          onlyRerouted && !hasOlderReplies ? target.getOwners() : ImmutableList.of();
+      if (target.route != null && route.getEpoch() > target.route.getEpoch()) {
+        progressMillis = context.getMonotonicMillis();
+      }
+      target.route = route;
+      for (int index = 0; index < route.owners().size(); index++) {
+        Peer owner = route.owners().get(index);
+        if (!skipped.contains(owner) && !target.tally.hasPositiveReply(route.getEpoch(), index)) {
+          targetsByPeer.computeIfAbsent(owner, unused -> new ArrayList<>(2)).add(target);
+        }
+      }
+    }
+    targetsByPeer.forEach(this::sendToOwner);
+  }
+
+  private void sendToOwner(Peer owner, List<Target<T>> owned) {
+    Message.Builder request = buildRequest(owned).setRequestId(getRequestId());
+    if (admission != null && !rejections.isServedBy(owner)) {
+      request.setSheddingRank(admission.getRank());
+      rejections.removeRejection(owner);
+    }
+    context.environment().network().send(owner, request.build(), estimateReplyBytes(owned));
+  }
+}

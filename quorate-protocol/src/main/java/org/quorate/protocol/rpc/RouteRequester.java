@@ -1,0 +1,221 @@
+package org.quorate.protocol.rpc;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.BootstrapPeers;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.protocol.wire.RouteUpdate;
+
+/** Sends a client's route requests to any nodes that answer, and caches the routes they return. */
+public final class RouteRequester {
+  private static final int PEERS_PER_REQUEST = 2;
+
+  /** A new client asks this many nodes of its invite, and keeps using the first that answers. */
+  private static final int PEERS_PER_FIRST_REQUEST = 4;
+
+  private static final int RECENT_PEER_COUNT = 8;
+
+  /** How often a listing goes to the invite's nodes, which hold the map, before it tries others. */
+  private static final int INVITE_LISTING_SEND_COUNT = 4;
+
+  private static final int EXPECTED_ROUTE_BYTES = 320;
+
+  /** The routes of a deeper map do not fit the first flight of a transfer. */
+  private static final int MAX_PADDED_DEPTH = 5;
+
+  private final Environment environment;
+  private final Requester requester;
+  private final RouteCache routes;
+  private final NetworkClock clock;
+  private final BootstrapPeers bootstrapSource;
+  private int bootstrapIndex = -1;
+
+  /** The node that completed the latest lookup first: it is near, and has the routes at hand. */
+  private @Nullable Peer fastestPeer;
+
+  /** The nodes that answered last, newest first. Under churn they outlive the invite's. */
+  private final Deque<Peer> recentPeers = new ArrayDeque<>();
+
+  public RouteRequester(
+      Environment environment,
+      Requester requester,
+      RouteCache routes,
+      NetworkClock clock,
+      BootstrapPeers bootstrapSource) {
+    this.environment = environment;
+    this.requester = requester;
+    this.routes = routes;
+    this.clock = clock;
+    this.bootstrapSource = bootstrapSource;
+  }
+
+  /**
+   * Passes true once a reply satisfies {@code isAnswered}, or false after {@code timeoutMillis}.
+   */
+  void sendRequest(
+      RouteRequest.Builder request,
+      long timeoutMillis,
+      Predicate<RouteUpdate> isAnswered,
+      Consumer<Boolean> callback) {
+    new Request(request, timeoutMillis, isAnswered, callback).start();
+  }
+
+  /** Records that {@code peer} has just answered. */
+  void rememberPeer(Peer peer) {
+    recentPeers.remove(peer);
+    recentPeers.addFirst(peer);
+    if (recentPeers.size() > RECENT_PEER_COUNT) {
+      recentPeers.removeLast();
+    }
+  }
+
+  /** Returns a node of the invite or, half of the time, an owner from the cache. */
+  private @Nullable Peer drawPeer(boolean prefersBootstrap) {
+    Random random = environment.random();
+    List<Peer> bootstrapPeers = bootstrapSource.getPeers();
+    if (!prefersBootstrap && random.nextBoolean() || bootstrapPeers.isEmpty()) {
+      List<ShardRoute> cached = routes.getRoutes();
+      if (!cached.isEmpty()) {
+        List<Peer> owners = cached.get(random.nextInt(cached.size())).owners();
+        return owners.get(random.nextInt(owners.size()));
+      }
+    }
+    if (bootstrapPeers.isEmpty()) {
+      return null;
+    }
+    // Taking them in turn finds the one live node of an old invite within a few transmissions.
+    bootstrapIndex =
+        bootstrapIndex < 0
+            ? random.nextInt(bootstrapPeers.size())
+            : (bootstrapIndex + 1) % bootstrapPeers.size();
+    return bootstrapPeers.get(bootstrapIndex);
+  }
+
+  /** One route request, sent to other nodes at each retransmission. */
+  private final class Request extends RetransmittedCall {
+    private final Message message;
+    private final long timeoutMillis;
+    private final Predicate<RouteUpdate> isAnswered;
+    private final Consumer<Boolean> callback;
+
+    Request(
+        RouteRequest.Builder request,
+        long timeoutMillis,
+        Predicate<RouteUpdate> isAnswered,
+        Consumer<Boolean> callback) {
+      super(environment.scheduler(), requester.getPolicy()::computeDelayMillis);
+      this.timeoutMillis = timeoutMillis;
+      this.isAnswered = isAnswered;
+      this.callback = callback;
+      this.message =
+          Message.newBuilder()
+              .setRequestId(requester.registerHandler(this::handleReply))
+              .setRouteRequest(request)
+              .build();
+    }
+
+    @Override
+    protected void sendRequests() {
+      int retryCount = getSendCount() - 1;
+      Set<Peer> peers = new LinkedHashSet<>();
+      boolean isLarge = message.getRouteRequest().hasListFrom();
+      int peerCount = isLarge ? 1 + retryCount / 2 : PEERS_PER_REQUEST + retryCount;
+      if (retryCount == 0 && !isLarge) {
+        if (fastestPeer != null) {
+          peers.add(fastestPeer);
+        }
+        peers.addAll(
+            requester
+                .getShardLatencies()
+                .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
+        peerCount = peers.isEmpty() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
+      } else if (!recentPeers.isEmpty() && (retryCount == 0 || !isLarge)) {
+        peers.add(Iterables.get(recentPeers, retryCount % recentPeers.size()));
+      }
+      for (int index = peers.size(); index < Math.min(peerCount, 8); index++) {
+        Peer peer =
+            drawPeer(
+                /* prefersBootstrap= */ isLarge
+                    ? retryCount < INVITE_LISTING_SEND_COUNT
+                    : retryCount == 0 && index <= 1);
+        if (peer != null) {
+          peers.add(peer);
+        }
+      }
+      // Without padding, a listing waits a round trip for the validation of this address.
+      int routeCount =
+          isLarge
+              ? 1 << Math.min(routes.getMaxDepth() + 1, MAX_PADDED_DEPTH)
+              : message.getRouteRequest().getTargetsCount();
+      int replyBytes = routeCount * EXPECTED_ROUTE_BYTES;
+      Message dated =
+          message.toBuilder()
+              .setRouteRequest(
+                  message.getRouteRequest().toBuilder().setElapsedMillis((int) getElapsedMillis()))
+              .build();
+      peers.forEach(peer -> environment.network().send(peer, dated, replyBytes));
+    }
+
+    @Override
+    protected long computeRetransmitMillis() {
+      return super.computeRetransmitMillis() * (message.getRouteRequest().hasListFrom() ? 3 : 1);
+    }
+
+    @Override
+    protected long getRemainingMillis() {
+      return timeoutMillis - getElapsedMillis();
+    }
+
+    @Override
+    protected void handleExpiry() {
+      callback.accept(false);
+    }
+
+    @Override
+    protected void releaseResources() {
+      requester.unregisterHandler(message.getRequestId());
+    }
+
+    private void handleReply(Peer sender, Message reply) {
+      RouteUpdate update = reply.getRouteUpdate();
+      update.getRoutesList().forEach(routes::addRoute);
+      rememberPeer(sender);
+      clock.raiseIdFloor(update.getIdFloorMillis());
+      // A listing spends several round trips in transfer after the node has read its clock.
+      if (!message.getRouteRequest().hasListFrom()) {
+        sampleClock(sender, update);
+      }
+      if (isAnswered.test(update)) {
+        if (!message.getRouteRequest().hasListFrom()) {
+          fastestPeer = sender;
+        }
+        close();
+        callback.accept(true);
+      }
+    }
+
+    private void sampleClock(Peer sender, RouteUpdate update) {
+      long networkMillis = update.getNetworkTimeMillis();
+      long roundTripMillis = Math.max(getElapsedMillis() - update.getElapsedMillis(), 0);
+      if (!clock.isSynchronized() || clock.isContradicted(networkMillis, roundTripMillis)) {
+        clock.replaceSamples(sender, networkMillis, roundTripMillis);
+        requester.getRoundTrip().addSample(roundTripMillis);
+      }
+    }
+  }
+}

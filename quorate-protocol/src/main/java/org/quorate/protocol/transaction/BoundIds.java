@@ -1,0 +1,82 @@
+package org.quorate.protocol.transaction;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.quorate.api.Principal;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.rpc.PeerContext;
+
+/**
+ * The IDs that this client has created and may still commit (R9). No other client commits a bound
+ * ID, and this one stops at its first final result, so a refusal is final without a receipt.
+ */
+final class BoundIds {
+  private static final int MAX_OPEN_ID_COUNT = 65_536;
+  private static final long MIN_OPEN_MILLIS = 3_600_000;
+
+  private final PeerContext context;
+  private final TransactionIdTag boundTag;
+  private final TransactionIdTag portableTag;
+
+  /** Oldest first. The value tells whether the ID is still unused. */
+  private final Map<TransactionId, Boolean> openIds = new LinkedHashMap<>();
+
+  BoundIds(PeerContext context, String networkId) {
+    this.context = context;
+    Principal principal = context.environment().network().getLocalPrincipal();
+    boundTag = TransactionIdTag.createBoundTag(networkId).restrictTo(principal);
+    portableTag = TransactionIdTag.createPortableTag(networkId).restrictTo(principal);
+  }
+
+  /** Returns a bound ID, or a portable one while too many recent IDs are open. */
+  TransactionId createId(Collection<String> keys) {
+    if (openIds.size() >= MAX_OPEN_ID_COUNT) {
+      TransactionId oldest = openIds.keySet().iterator().next();
+      if (Math.abs(context.clock().getIdMillis() - oldest.getCreationMillis()) < MIN_OPEN_MILLIS) {
+        return createPortableId(keys);
+      }
+      closeId(oldest);
+    }
+    TransactionId id = TransactionIds.drawId(context, boundTag, keys);
+    openId(id);
+    return id;
+  }
+
+  TransactionId createPortableId(Collection<String> keys) {
+    return TransactionIds.drawId(context, portableTag, keys);
+  }
+
+  TransactionId createDelegateId(TransactionId memberId) {
+    return TransactionIds.drawDelegateId(context, boundTag, memberId);
+  }
+
+  void openId(TransactionId id) {
+    checkArgument(boundTag.matchesUuid(id.uuid()), "transaction ID %s is not a bound ID", id);
+    openIds.put(id, true);
+  }
+
+  /** Marks {@code id} as used, and returns whether it was open and unused. */
+  boolean markUsed(TransactionId id) {
+    return openIds.replace(id, true, false);
+  }
+
+  void closeId(TransactionId id) {
+    openIds.remove(id);
+  }
+
+  boolean mayCommit(TransactionId id) {
+    return openIds.containsKey(id)
+        || (id.belongsToMember()
+            ? portableTag.matchesUuid(id.uuid())
+            : !boundTag.matchesUuid(id.uuid()));
+  }
+
+  /** Returns whether a client of this network created {@code id}. */
+  boolean hasNetworkTag(TransactionId id) {
+    return boundTag.matchesUuid(id.uuid()) || portableTag.matchesUuid(id.uuid());
+  }
+}

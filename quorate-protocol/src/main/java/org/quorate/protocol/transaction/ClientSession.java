@@ -1,0 +1,135 @@
+package org.quorate.protocol.transaction;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.BootstrapResolver;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.Requester;
+import org.quorate.protocol.rpc.RouteListing;
+import org.quorate.protocol.rpc.RouteRequester;
+import org.quorate.protocol.runtime.BootstrapPeers;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.transaction.watch.KeyWatch;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.StatusReply;
+import org.quorate.protocol.wire.StatusRequest;
+
+/** The protocol state of one client identity. Every method is called on the event loop. */
+public final class ClientSession implements MessageHandler {
+
+  private final PeerContext context;
+  private final BootstrapResolver resolver;
+  private final RouteListing listing;
+  private final Coordinator coordinator;
+
+  /** Creates a session of a network that has no invite, such as a simulated one. */
+  public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
+    this(environment, () -> bootstrapPeers, /* networkId= */ "");
+  }
+
+  /** Creates a session that enters the network through the current {@code bootstrapPeers}. */
+  public ClientSession(Environment environment, BootstrapPeers bootstrapPeers, String networkId) {
+
+    Requester requester = new Requester(environment);
+    RouteCache routes = new RouteCache();
+    NetworkClock clock = new NetworkClock(environment.scheduler());
+    RouteRequester routeRequester =
+        new RouteRequester(environment, requester, routes, clock, bootstrapPeers);
+    resolver = new BootstrapResolver(environment, routeRequester, routes, clock);
+    listing = new RouteListing(environment, routeRequester);
+    context = new PeerContext(environment, requester, routes, resolver, clock);
+    coordinator = new Coordinator(context, networkId);
+  }
+
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
+  public PeerContext getContext() {
+    return context;
+  }
+
+  public RouteCache getRouteCache() {
+    return context.routes();
+  }
+
+  public Requester getRequester() {
+    return context.requester();
+  }
+
+  /** See {@link BootstrapResolver#startWarmUp}. */
+  public void startWarmUp() {
+    resolver.startWarmUp();
+  }
+
+  /** Passes whether the network time is known, at once if it already is. */
+  public void synchronizeClock(long timeoutMillis, Consumer<Boolean> callback) {
+    resolver.synchronizeClock(timeoutMillis, callback);
+  }
+
+  /** Downloads a route for every position, and passes whether that finished in time. */
+  public void fetchAllRoutes(long timeoutMillis, Consumer<Boolean> callback) {
+    listing.fetchAllRoutes(context.getMonotonicMillis() + timeoutMillis, callback);
+  }
+
+  /** Passes the status of {@code node}, or null if it has not answered in time. */
+  public void fetchStatus(Peer node, long timeoutMillis, Consumer<@Nullable StatusReply> callback) {
+    getRequester()
+        .call(
+            node,
+            Message.newBuilder().setStatusRequest(StatusRequest.getDefaultInstance()),
+            timeoutMillis,
+            reply ->
+                callback.accept(
+                    reply != null && reply.hasStatusReply() ? reply.getStatusReply() : null));
+  }
+
+  /** Passes the route of {@code position} after a fresh lookup, or null on timeout. */
+  public void refreshRoute(
+      long position, long timeoutMillis, Consumer<@Nullable ShardRoute> callback) {
+    resolver.refreshRoute(
+        position,
+        timeoutMillis,
+        answered -> callback.accept(answered ? context.routes().findRoute(position) : null));
+  }
+
+  /**
+   * Passes a snapshot of {@code keys} to {@code listener}, and then a newer one after each change.
+   *
+   * @throws IllegalStateException if too many watches are open
+   */
+  public KeyWatch startWatch(List<String> keys, KeyWatch.Listener listener) {
+    MemberRights.checkReadable(context.environment().network().getLocalPrincipal(), keys);
+    KeyWatch watch = new KeyWatch(context, coordinator.getWatches(), keys, listener);
+    watch.start();
+    return watch;
+  }
+
+  /** Renews every watch now, as is due after a sleep or a change of address. */
+  public void renewWatches() {
+    coordinator.getWatches().renewSubscriptions();
+  }
+
+  @Override
+  public void handleMessage(Peer sender, Message message) {
+    if (sender.principal().isMember() || message.hasForbidden()) {
+      // Only nodes vote. This client checks its rights first, so a denial is no reply that it
+      // awaits.
+      context.countEvent("messages_forbidden");
+      return;
+    }
+    Environment environment = context.environment();
+    environment.load().addSample(sender, environment.network().getQueueDelayMillis());
+    if (message.hasAdmissionLimit()) {
+      context.requester().getPolicy().setOverloaded(true);
+    } else {
+      context.requester().dispatchReply(sender, message);
+    }
+  }
+}

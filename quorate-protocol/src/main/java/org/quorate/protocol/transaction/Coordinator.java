@@ -1,0 +1,471 @@
+package org.quorate.protocol.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.rpc.Admission;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.transaction.read.CommittedRead;
+import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.transaction.watch.WatchRegistry;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Runs reads and transactions for one peer. Every method is called on the event loop, and each
+ * callback runs once, within the timeout, possibly before the method returns.
+ */
+public final class Coordinator {
+  /** A network in which no node answers for this long counts as unreachable. */
+  private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
+
+  private final PeerContext context;
+  private final BoundIds ids;
+  private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
+  private final WatchRegistry watches = new WatchRegistry();
+  private boolean isExemptFromShedding;
+
+  /** Creates a coordinator with no call in progress. */
+  public Coordinator(PeerContext context, String networkId) {
+    this.context = context;
+    this.ids = new BoundIds(context, networkId);
+  }
+
+  public WatchRegistry getWatches() {
+    return watches;
+  }
+
+  /**
+   * Keeps overloaded owners from rejecting this coordinator's calls. For a bulk job, which waits
+   * for its calls and so slows down by itself.
+   */
+  public void exemptFromShedding() {
+    isExemptFromShedding = true;
+  }
+
+  /** Returns a new ID in network time that only this coordinator may commit (R9). */
+  public TransactionId createTransactionId() {
+    return ids.createId(ImmutableList.of());
+  }
+
+  /**
+   * Passes a new ID for a transaction on {@code keys}, in local time if no node answers within the
+   * timeout. A client that lacks the time gets it in one round trip with the routes of the keys,
+   * and the ID then needs no other route.
+   */
+  public void createTransactionId(
+      Collection<String> keys, long timeoutMillis, Consumer<TransactionId> callback) {
+    context
+        .resolver()
+        .synchronizeClock(keys, timeoutMillis, unused -> callback.accept(ids.createId(keys)));
+  }
+
+  /** Returns a new ID in network time that any coordinator of the network may commit. */
+  public TransactionId createPortableTransactionId() {
+    return ids.createPortableId(ImmutableList.of());
+  }
+
+  /** Remembers that the bound ID {@code id} was just created for this coordinator. */
+  public void adoptUnusedId(TransactionId id) {
+    ids.openId(id);
+  }
+
+  /** Reads {@code keys} in one snapshot; passes null if a quorum is unavailable. */
+  public void readSnapshot(
+      List<String> keys,
+      long timeoutMillis,
+      Consumer<@Nullable Map<String, VersionedValue>> callback) {
+    readSnapshot(keys, Integer.MAX_VALUE, timeoutMillis, retryCount -> {}, callback);
+  }
+
+  /**
+   * Like the other overload, but passes no records if a download exceeds {@code maxValueBytes}. At
+   * a timeout, {@code onTimeout} first gets the number of retries that concurrent commits caused.
+   */
+  public void readSnapshot(
+      List<String> keys,
+      int maxValueBytes,
+      long timeoutMillis,
+      IntConsumer onTimeout,
+      Consumer<@Nullable Map<String, VersionedValue>> callback) {
+    MemberRights.checkReadable(context.environment().network().getLocalPrincipal(), keys);
+    if (keys.isEmpty()) {
+      callback.accept(ImmutableMap.of());
+      return;
+    }
+    Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
+    Admission admission =
+        new Admission(
+            context, computeSheddingRank(keys.hashCode()), timeoutMillis, deadline::expire);
+    OrderedRead read =
+        new OrderedRead(
+            context,
+            new LinkedHashSet<>(encodeKeys(keys)),
+            records -> {
+              deadline.timer.cancel();
+              admission.close();
+              Map<String, VersionedValue> values =
+                  records == null
+                      ? null
+                      : decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
+              if (values != null) {
+                watches.observeRecords(values);
+              }
+              callback.accept(values);
+            });
+    read.limitValueBytes(maxValueBytes);
+    deadline.startWhenConnected(
+        keys,
+        () -> admission.runWhenAdmitted(encodeKeys(keys), () -> read.start(admission)),
+        () -> {
+          read.cancel();
+          admission.close();
+          onTimeout.accept(read.getRetryCount());
+        });
+  }
+
+  /**
+   * Executes {@code body} until it commits, is refused or runs out of time. A bound ID that this
+   * coordinator may not commit is resolved instead.
+   */
+  public void runTransaction(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    if (isForeignId(id)) {
+      checkRestored(
+          timeoutMillis,
+          isRestored ->
+              callback.accept(
+                  Boolean.TRUE.equals(isRestored)
+                      ? new TransactionResult.Expired(id)
+                      : new TransactionResult.Unknown(id)));
+    } else if (ids.mayCommit(id)) {
+      checkOrigin(
+          id,
+          timeoutMillis,
+          callback,
+          remainingMillis -> startCall(id, remainingMillis, body, callback));
+    } else {
+      startCall(
+          id,
+          timeoutMillis,
+          new ResolvingBody(body),
+          result -> callback.accept(ResolvingBody.explainResult(result)));
+    }
+  }
+
+  /** Passes the remaining timeout to {@code onPermitted}, or else a result to {@code callback}. */
+  private void checkOrigin(
+      TransactionId id,
+      long timeoutMillis,
+      Consumer<TransactionResult> callback,
+      LongConsumer onPermitted) {
+    if (ids.hasNetworkTag(id)) {
+      onPermitted.accept(timeoutMillis);
+      return;
+    }
+    RestoreMark mark =
+        new RestoreMark(
+            context, timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
+    mark.checkImported(
+        id,
+        isImported -> {
+          if (isImported) {
+            callback.accept(new TransactionResult.Expired(id));
+          } else {
+            onPermitted.accept(mark.getRemainingMillis());
+          }
+        });
+  }
+
+  private void startCall(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    ObservedBody observedBody = new ObservedBody(body, watches);
+    boolean isFirstUse = ids.markUsed(id);
+    TransactionCall call =
+        new TransactionCall(
+            context,
+            id,
+            isFirstUse,
+            timeoutMillis,
+            observedBody,
+            result -> {
+              firstCalls.remove(id);
+              observedBody.observeResult(result);
+              if (!(result instanceof TransactionResult.Unknown)) {
+                ids.closeId(id);
+              }
+              callback.accept(result);
+            });
+    call.setSheddingRank(computeSheddingRank(Arrays.hashCode(id.toByteArray())));
+    TransactionCall firstCall = isFirstUse ? firstCalls.put(id, call) : firstCalls.remove(id);
+    if (firstCall != null) {
+      firstCall.markShared();
+    }
+    connect(ImmutableList.of(), timeoutMillis, call::start);
+  }
+
+  /**
+   * Records that an export is about to be imported, so that the IDs of its network are expired
+   * here. Passes false if a quorum is unavailable.
+   */
+  public void markRestored(long timeoutMillis, Consumer<Boolean> callback) {
+    new RestoreMark(context, timeoutMillis, () -> callback.accept(false))
+        .writeMark(this, () -> callback.accept(true));
+  }
+
+  /** Passes whether an export was ever imported, or null if a quorum is unavailable. */
+  public void checkRestored(long timeoutMillis, Consumer<@Nullable Boolean> callback) {
+    new RestoreMark(context, timeoutMillis, () -> callback.accept(null))
+        .checkRestored(callback::accept);
+  }
+
+  /** Commits {@code request}. Only a mismatch of its own expected versions is a conflict. */
+  public void commit(
+      TransactionId id,
+      TransactionRequest request,
+      long timeoutMillis,
+      Consumer<TransactionResult> callback) {
+    runTransaction(id, timeoutMillis, transaction -> transaction.commit(request), callback);
+  }
+
+  /** Commits {@code request} under a new ID, together with the receipt of {@code memberId}. */
+  public void commitForMember(
+      TransactionId memberId,
+      long fingerprint,
+      TransactionRequest request,
+      long timeoutMillis,
+      Consumer<TransactionResult> callback) {
+    TransactionBody body =
+        new TransactionBody() {
+          @Override
+          public void execute(TransactionContext transaction) {
+            transaction.commit(request);
+          }
+
+          @Override
+          public Map<ByteString, Change> getMemberReceipt() {
+            return ImmutableMap.of(
+                Keys.getReceiptKey(ByteString.copyFrom(memberId.toByteArray())),
+                RequestPlanner.createReceiptChange(
+                    Receipt.newBuilder().setRequestFingerprint(fingerprint)));
+          }
+        };
+    TransactionId id = ids.createDelegateId(memberId);
+    ids.openId(id);
+    startCall(
+        id,
+        timeoutMillis,
+        body,
+        result -> {
+          ids.closeId(id);
+          callback.accept(result);
+        });
+  }
+
+  /**
+   * Checks that the owners let this client commit or resolve {@code id}. Thread-safe.
+   *
+   * @throws ForbiddenException if the client is a member, which has not created {@code id}
+   */
+  public void checkOwnId(TransactionId id) {
+    if (isForeignId(id)) {
+      throw new ForbiddenException(
+          "transaction ID "
+              + id
+              + " was not created with this member's invite; create IDs with it, as in \"quorate new-id --invite FILE\"",
+          /* key= */ null);
+    }
+  }
+
+  /**
+   * Returns whether this client is a member that has not created {@code id} in this network.
+   * Thread-safe.
+   */
+  public boolean isForeignId(TransactionId id) {
+    return context.environment().network().getLocalPrincipal().isMember() && !ids.hasNetworkTag(id);
+  }
+
+  /** Passes the final outcome of {@code id}, first committing an aborted receipt if it has none. */
+  public void resolveOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+    if (isForeignId(id) && id.belongsToMember()) {
+      runTransaction(
+          id,
+          timeoutMillis,
+          TransactionContext::cancel,
+          result -> callback.accept(getOutcome(result)));
+      return;
+    }
+    checkOrigin(
+        id,
+        timeoutMillis,
+        result -> callback.accept(getOutcome(result)),
+        remainingMillis -> {
+          if (isForeignId(id)) {
+            peekOutcome(id, remainingMillis, callback);
+          } else {
+            abortId(id, remainingMillis, callback);
+          }
+        });
+  }
+
+  /** Resolves {@code id} as an ID of this network. */
+  void abortId(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+    ObservedBody body = new ObservedBody(TransactionContext::cancel, watches);
+    TransactionCall call =
+        new TransactionCall(
+            context,
+            id,
+            /* isOnlyUse= */ false,
+            timeoutMillis,
+            body,
+            result -> {
+              body.observeResult(result);
+              callback.accept(getOutcome(result));
+            });
+    connect(ImmutableList.of(), timeoutMillis, call::start);
+  }
+
+  /** Passes the outcome in the receipt of {@code id}, or UNKNOWN. Prompts no recovery. */
+  public void peekOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
+    peekOutcome(id, timeoutMillis, callback, () -> callback.accept(Outcome.UNKNOWN));
+  }
+
+  /** Peeks at the outcome, but runs {@code onUnavailable} if no quorum answers. */
+  public void peekOutcome(
+      TransactionId id, long timeoutMillis, Consumer<Outcome> callback, Runnable onUnavailable) {
+    if (isForeignId(id) && id.belongsToMember()) {
+      callback.accept(Outcome.UNKNOWN);
+      return;
+    }
+    Deadline deadline = new Deadline(timeoutMillis, onUnavailable);
+    CommittedRead read =
+        CommittedRead.fetchRecord(
+            context,
+            Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray())),
+            receipt -> {
+              deadline.timer.cancel();
+              if (receipt == null) {
+                onUnavailable.run();
+              } else if (receipt.getVersion() == 0) {
+                callback.accept(Outcome.UNKNOWN);
+              } else {
+                boolean aborted = Records.parseReceipt(receipt).getAborted();
+                callback.accept(aborted ? Outcome.ABORTED : Outcome.COMMITTED);
+              }
+            });
+    deadline.arm(read::close);
+  }
+
+  public static List<ByteString> encodeKeys(List<String> keys) {
+    return new ArrayList<>(Lists.transform(keys, Keys::encodeKey));
+  }
+
+  public static Map<String, VersionedValue> decodeRecords(
+      List<String> keys, Map<ByteString, Record> records) {
+    Map<String, VersionedValue> values = new LinkedHashMap<>();
+    for (String key : keys) {
+      Record record = requireNonNull(records.get(Keys.encodeKey(key)));
+      values.put(key, Records.toVersionedValue(record));
+    }
+    return Collections.unmodifiableMap(values);
+  }
+
+  /** The rank depends on the time too, so that a repeated call gets another one. */
+  private int computeSheddingRank(int callHash) {
+    return isExemptFromShedding
+        ? SheddingRanks.EXEMPT
+        : SheddingRanks.computeRank(context.clock().getTimestamp() + callHash);
+  }
+
+  private void connect(List<String> keys, long timeoutMillis, Consumer<Boolean> callback) {
+    context
+        .resolver()
+        .synchronizeClock(keys, Math.min(timeoutMillis, CONNECT_TIMEOUT_MILLIS), callback);
+  }
+
+  private static Outcome getOutcome(TransactionResult result) {
+    if (result instanceof TransactionResult.Committed) {
+      return Outcome.COMMITTED;
+    }
+    if (result instanceof TransactionResult.Refused) {
+      return Outcome.ABORTED;
+    }
+    return result instanceof TransactionResult.Expired ? Outcome.EXPIRED : Outcome.UNKNOWN;
+  }
+
+  /** Ends a read that outlasts its timeout. */
+  private final class Deadline {
+    private final long deadlineMillis;
+    private final Runnable onTimeout;
+    private Runnable onExpiry = () -> {};
+    private Timer timer = Timer.NONE;
+
+    Deadline(long timeoutMillis, Runnable onTimeout) {
+      this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+      this.onTimeout = onTimeout;
+    }
+
+    void startWhenConnected(List<String> keys, Runnable startRead, Runnable cancelRead) {
+      connect(
+          keys,
+          getRemainingMillis(),
+          isConnected -> {
+            if (isConnected) {
+              arm(cancelRead);
+              startRead.run();
+            } else {
+              onTimeout.run();
+            }
+          });
+    }
+
+    void arm(Runnable cancelRead) {
+      onExpiry = cancelRead;
+      timer = context.schedule(getRemainingMillis(), this::expire);
+    }
+
+    void expire() {
+      timer.cancel();
+      onExpiry.run();
+      onTimeout.run();
+    }
+
+    private long getRemainingMillis() {
+      return Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
+    }
+  }
+}

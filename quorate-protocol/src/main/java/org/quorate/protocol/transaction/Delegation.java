@@ -1,0 +1,286 @@
+package org.quorate.protocol.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.transaction.read.SnapshotRead;
+import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.DelegationRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Has a decision owner commit the requests of one call that its member may not coordinate. The
+ * first owner to send a ticket is the delegate; if it falls silent, the next request goes to
+ * another.
+ */
+final class Delegation {
+  private static final int MAX_SILENT_ROUND_TRIP_COUNT = 3;
+  private static final long MIN_SILENT_MILLIS = 1_500;
+
+  private final PeerContext context;
+  private final TransactionId id;
+  private final DelegationRequest ticketRequest;
+  private final TransactionBody body;
+  private final Set<Long> fingerprints = new HashSet<>();
+  private @Nullable TicketCall ticketCall;
+  private @Nullable Peer delegate;
+  private long ticket;
+  private @Nullable Submission submission;
+  private int unansweredCount;
+  private boolean hasReplacedUnavailableDelegate;
+
+  Delegation(PeerContext context, TransactionId id, TransactionBody body) {
+    this.context = context;
+    this.id = id;
+    this.body = body;
+    this.ticketRequest =
+        DelegationRequest.newBuilder()
+            .setTransactionId(ByteString.copyFrom(id.toByteArray()))
+            .build();
+  }
+
+  /** Starts to select a delegate, unless that has started. It overlaps with the call's reads. */
+  void selectDelegate() {
+    if (delegate == null && (ticketCall == null || ticketCall.isClosed())) {
+      ticketCall = new TicketCall();
+      ticketCall.start();
+    }
+  }
+
+  /** Returns whether a request without a result may have committed, or may still commit (R9). */
+  boolean hasUnansweredRequest() {
+    return unansweredCount > 0;
+  }
+
+  /** Returns whether a receipt with {@code fingerprint} is from a request of this call. */
+  boolean hasSubmitted(long fingerprint) {
+    return fingerprints.contains(fingerprint);
+  }
+
+  /** Returns whether a request has been sent, and its callback is yet to run. */
+  boolean awaitsResult() {
+    return submission != null && delegate != null;
+  }
+
+  /** Submits {@code request}. A refusal is not final while {@link #hasUnansweredRequest}. */
+  void submitRequest(
+      TransactionRequest request,
+      Map<ByteString, Record> readRecords,
+      long deadlineMillis,
+      Consumer<TransactionResult> callback) {
+    long fingerprint =
+        RequestFingerprint.computeCallFingerprint(request, context.environment().createId());
+    fingerprints.add(fingerprint);
+    DelegationRequest.Builder message =
+        ticketRequest.toBuilder()
+            .setRequestFingerprint(fingerprint)
+            .addAllEntries(DelegationCodec.encodeRequest(request, readRecords));
+    submission = new Submission(message, deadlineMillis, callback);
+    if (delegate == null) {
+      selectDelegate();
+    } else {
+      submission.sendRequest();
+    }
+  }
+
+  /** Stops without a callback. */
+  void close() {
+    if (ticketCall != null) {
+      ticketCall.close();
+    }
+    if (submission != null) {
+      submission.step.cancel();
+      context.requester().unregisterHandler(submission.delegationId);
+      submission = null;
+    }
+  }
+
+  private final class Submission {
+    private final DelegationRequest.Builder request;
+    private final long deadlineMillis;
+    private final Consumer<TransactionResult> callback;
+    private final long delegationId =
+        context.requester().registerHandler((sender, reply) -> handleReply(reply));
+    private final long startMillis = context.getMonotonicMillis();
+    private Timer step = Timer.NONE;
+
+    Submission(
+        DelegationRequest.Builder request,
+        long deadlineMillis,
+        Consumer<TransactionResult> callback) {
+      this.request = request.setDelegationId(delegationId);
+      this.deadlineMillis = deadlineMillis;
+      this.callback = callback;
+    }
+
+    private void sendRequest() {
+      Peer recipient = requireNonNull(delegate);
+      context.countEvent("delegations");
+      unansweredCount++;
+      long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
+      long reserveMillis = Math.min(remainingMillis / 4, context.getSlowRoundTripMillis());
+      request
+          .setTicket(ticket)
+          .setTimeoutMillis(Ints.saturatedCast(remainingMillis - reserveMillis));
+      body.observeStep(CommitStep.SENDING_LOCKS);
+      callDelegate();
+      Message.Builder copy =
+          Message.newBuilder().setRequestId(delegationId).setDelegationRequest(request);
+      if (context.getCopyCount() > 1
+          && copy.getDelegationRequest().getSerializedSize() <= LargeValues.MAX_INLINE_BYTES) {
+        context.schedule(1, () -> context.send(recipient, copy));
+      }
+      request.clearEntries();
+      body.observeStep(CommitStep.SENT_LOCKS);
+      body.observeStep(CommitStep.SENT_NEXT_STEP);
+    }
+
+    private void callDelegate() {
+      long timeoutMillis =
+          request.build().getSerializedSize() > LargeValues.MAX_PIECE_BYTES
+              ? request.getTimeoutMillis()
+              : Math.max(
+                  MAX_SILENT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
+                  MIN_SILENT_MILLIS);
+      step =
+          context
+              .requester()
+              .call(
+                  requireNonNull(delegate),
+                  Message.newBuilder().setDelegationRequest(request),
+                  timeoutMillis,
+                  this::handleReply);
+    }
+
+    private void handleReply(@Nullable Message message) {
+      step.cancel();
+      DelegationReply reply =
+          message == null ? DelegationReply.getDefaultInstance() : message.getDelegationReply();
+      if (reply.getState() == DelegationReply.State.RUNNING) {
+        step = context.schedule(context.getSlowRoundTripMillis(), this::callDelegate);
+        return;
+      }
+      TransactionResult result = DelegationCodec.decodeResult(id, reply);
+      if (result instanceof TransactionResult.Unknown) {
+        context.countEvent("delegations_unanswered");
+        delegate = null;
+      } else {
+        unansweredCount--;
+      }
+      if (result instanceof TransactionResult.Refused refused
+          && refused.key() != null
+          && (refused.key().isEmpty() || hasUnansweredRequest())) {
+        readReceipt(refused);
+      } else if (mayBeIsolated(result)) {
+        hasReplacedUnavailableDelegate = true;
+        delegate = null;
+        finish(new TransactionResult.Unknown(id));
+      } else {
+        finish(result);
+      }
+    }
+
+    /** A delegate that waited for a quorum in vain may be cut off, so one more gets the request. */
+    private boolean mayBeIsolated(TransactionResult result) {
+      long nowMillis = context.getMonotonicMillis();
+      return result instanceof TransactionResult.Refused refused
+          && refused.reason() == RefusalReason.UNAVAILABLE
+          && !hasReplacedUnavailableDelegate
+          && Math.min(nowMillis - startMillis, deadlineMillis - nowMillis) > MIN_SILENT_MILLIS;
+    }
+
+    /** The cause of {@code refused} may be a commit of this ID. */
+    private void readReceipt(TransactionResult.Refused refused) {
+      ByteString key = Keys.getReceiptKey(request.getTransactionId());
+      SnapshotRead read =
+          new SnapshotRead(
+              context,
+              ImmutableList.of(key),
+              records ->
+                  finish(
+                      records == null
+                          ? new TransactionResult.Unknown(id)
+                          : interpretReceipt(requireNonNull(records.get(key)), refused)));
+      step = read::cancel;
+      context.requester().unregisterHandler(delegationId);
+      read.start();
+    }
+
+    private TransactionResult interpretReceipt(Record record, TransactionResult.Refused refused) {
+      if (record.getVersion() == 0) {
+        return "".equals(refused.key()) ? new TransactionResult.Unknown(id) : refused;
+      }
+      Receipt receipt = Records.parseReceipt(record);
+      if (receipt.getAborted()) {
+        return new TransactionResult.Refused(
+            id, RefusalReason.ABORTED, "the transaction ID was resolved as aborted");
+      }
+      boolean byEarlierCall = !hasSubmitted(receipt.getRequestFingerprint());
+      if (byEarlierCall) {
+        body.observeEarlierCommit(receipt.getRequestFingerprint());
+      }
+      return new TransactionResult.Committed(id, byEarlierCall);
+    }
+
+    private void finish(TransactionResult result) {
+      close();
+      callback.accept(result);
+    }
+  }
+
+  private final class TicketCall extends QuorumCall<Boolean> {
+    TicketCall() {
+      super(
+          Delegation.this.context,
+          ImmutableList.of(Keys.getReceiptKey(ticketRequest.getTransactionId())),
+          reply -> false);
+    }
+
+    @Override
+    protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
+      return Message.newBuilder()
+          .setDelegationRequest(ticketRequest.toBuilder().setEpoch(owned.get(0).getEpoch()));
+    }
+
+    @Override
+    protected void handleReply(Peer sender, Message reply) {
+      close();
+      delegate = sender;
+      ticket = reply.getDelegationReply().getTicket();
+      if (submission != null) {
+        submission.sendRequest();
+      }
+    }
+
+    @Override
+    protected void handleTimeout() {
+      if (isStalled() && submission != null) {
+        submission.finish(
+            new TransactionResult.Refused(
+                id, RefusalReason.UNAVAILABLE, "no decision owner answered in time"));
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.quorate.protocol.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.quorate.api.RefusalKind;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.Write;
+import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.DelegationRequest;
+import org.quorate.protocol.wire.Record;
+
+/** The wire form of a delegated request and of its result. */
+public final class DelegationCodec {
+  private DelegationCodec() {}
+
+  /** Returns {@code request}, which also expects the versions of {@code readRecords}. */
+  public static List<DelegationRequest.Entry> encodeRequest(
+      TransactionRequest request, Map<ByteString, Record> readRecords) {
+    Map<String, Long> versions = new LinkedHashMap<>(request.getExpectedVersions());
+    readRecords.forEach((key, record) -> versions.put(key.toStringUtf8(), record.getVersion()));
+    List<DelegationRequest.Entry> entries = new ArrayList<>();
+    for (String key : Sets.union(request.getWrites().keySet(), versions.keySet())) {
+      DelegationRequest.Entry.Builder entry = DelegationRequest.Entry.newBuilder().setKey(key);
+      Optional.ofNullable(versions.get(key)).ifPresent(entry::setExpectedVersion);
+      Optional.ofNullable(request.getWrites().get(key))
+          .map(DelegationCodec::encodeWrite)
+          .ifPresent(entry::setChange);
+      entries.add(entry.build());
+    }
+    return entries;
+  }
+
+  /**
+   * Returns the request that {@code entries} encode.
+   *
+   * @throws IllegalArgumentException if it breaks one of the {@code Limits}
+   */
+  public static TransactionRequest decodeRequest(List<DelegationRequest.Entry> entries) {
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    for (DelegationRequest.Entry entry : entries) {
+      if (entry.hasExpectedVersion()) {
+        request.expect(entry.getKey(), entry.getExpectedVersion());
+      }
+      if (entry.hasChange()) {
+        request.write(entry.getKey(), decodeWrite(entry.getChange()));
+      }
+    }
+    return request.build();
+  }
+
+  /** Returns the reply that reports {@code result}. */
+  public static DelegationReply encodeResult(TransactionResult result) {
+    DelegationReply.Builder reply = DelegationReply.newBuilder();
+    if (result instanceof TransactionResult.Refused refused) {
+      reply
+          .setState(DelegationReply.State.REFUSED)
+          .setReason(refused.reason().name())
+          .setDetail(refused.detail());
+      if (refused.kind() != null) {
+        reply.setKind(refused.kind().name()).setKey(requireNonNull(refused.key()));
+      }
+    } else if (result instanceof TransactionResult.Expired) {
+      reply.setState(DelegationReply.State.EXPIRED);
+    } else if (result.isCommitted()) {
+      reply.setState(DelegationReply.State.COMMITTED);
+    }
+    return reply.build();
+  }
+
+  static TransactionResult decodeResult(TransactionId id, DelegationReply reply) {
+    return switch (reply.getState()) {
+      case COMMITTED -> new TransactionResult.Committed(id);
+      case EXPIRED -> new TransactionResult.Expired(id);
+      case REFUSED ->
+          reply.getKind().isEmpty()
+              ? new TransactionResult.Refused(
+                  id, RefusalReason.valueOf(reply.getReason()), reply.getDetail())
+              : new FailedCondition(
+                      RefusalKind.valueOf(reply.getKind()), reply.getKey(), reply.getDetail())
+                  .createRefusal(id);
+      case UNKNOWN, RUNNING, UNRECOGNIZED -> new TransactionResult.Unknown(id);
+    };
+  }
+
+  private static Change encodeWrite(Write write) {
+    Change.Replace.Builder replace = Change.Replace.newBuilder();
+    if (write instanceof Write.Put put) {
+      replace.setValue(UnsafeByteOperations.unsafeWrap(put.value()));
+    } else if (write instanceof Write.Delete) {
+      replace.setDelete(true);
+    } else {
+      return RequestPlanner.createGuardedChange(write);
+    }
+    return Change.newBuilder().setReplace(replace).build();
+  }
+
+  private static Write decodeWrite(Change change) {
+    Change.Add add = change.getAdd();
+    return switch (change.getKindCase()) {
+      case ADD ->
+          new Write.Add(
+              add.getDelta(),
+              add.hasMin() ? add.getMin() : Long.MIN_VALUE,
+              add.hasMax() ? add.getMax() : Long.MAX_VALUE);
+      case APPEND -> new Write.Append(change.getAppend().toByteArray());
+      case REPLACE ->
+          change.getReplace().getDelete()
+              ? new Write.Delete(0)
+              : new Write.Put(change.getReplace().getValue().toByteArray(), 0);
+      default -> throw new IllegalArgumentException("delegated change has no kind");
+    };
+  }
+}

@@ -1,0 +1,66 @@
+package org.quorate.protocol.transaction;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.transaction.watch.WatchRegistry;
+import org.quorate.protocol.wire.Change;
+
+/** Tells a client's watches what one of its transactions reads and commits. */
+final class ObservedBody implements TransactionBody {
+  private final TransactionBody body;
+  private final WatchRegistry watches;
+
+  /** The keys of every execution that has submitted a request. */
+  private final Set<String> submittedKeys = new HashSet<>();
+
+  ObservedBody(TransactionBody body, WatchRegistry watches) {
+    this.body = body;
+    this.watches = watches;
+  }
+
+  /** Notes that the call is about to return {@code result}. */
+  void observeResult(TransactionResult result) {
+    if (result instanceof TransactionResult.Committed) {
+      watches.observeCommit(submittedKeys);
+    }
+  }
+
+  @Override
+  public void execute(TransactionContext context) {
+    List<String> readKeys = new ArrayList<>();
+    body.execute(
+        new ObservedContext(
+            context,
+            records -> {
+              readKeys.addAll(records.keySet());
+              watches.observeRecords(records);
+            },
+            request -> {
+              submittedKeys.addAll(readKeys);
+              submittedKeys.addAll(request.getExpectedVersions().keySet());
+              submittedKeys.addAll(request.getWrites().keySet());
+            }));
+  }
+
+  @Override
+  public void observeEarlierCommit(long fingerprint) {
+    submittedKeys.clear();
+    body.observeEarlierCommit(fingerprint);
+  }
+
+  @Override
+  public Map<ByteString, Change> getMemberReceipt() {
+    return body.getMemberReceipt();
+  }
+
+  @Override
+  public void observeStep(CommitStep step) {
+    body.observeStep(step);
+  }
+}

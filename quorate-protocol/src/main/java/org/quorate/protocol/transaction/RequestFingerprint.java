@@ -1,0 +1,63 @@
+package org.quorate.protocol.transaction;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.TreeMap;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.Write;
+
+/** The hash by which a receipt identifies its request. It is stored, so it must never change. */
+public final class RequestFingerprint {
+  /** The fingerprint in a receipt of release 0.1.0. */
+  private static final long UNKNOWN = 0;
+
+  /** The low bits, which in a delegated receipt identify the call and not the request. */
+  private static final long CALL_MASK = 0xff_ffff;
+
+  private RequestFingerprint() {}
+
+  /** Returns whether a receipt with {@code fingerprint} may have committed {@code request}. */
+  public static boolean matchesRequest(long fingerprint, TransactionRequest request) {
+    return fingerprint == UNKNOWN
+        || ((fingerprint ^ computeFingerprint(request)) & ~CALL_MASK) == 0;
+  }
+
+  /** Returns a fingerprint of {@code request} that differs from those of other calls. */
+  static long computeCallFingerprint(TransactionRequest request, long randomBits) {
+    return (computeFingerprint(request) ^ (randomBits & CALL_MASK)) | 1;
+  }
+
+  /** Returns a nonzero hash that does not depend on the order of the keys. */
+  public static long computeFingerprint(TransactionRequest request) {
+    Hasher hasher = Hashing.sipHash24().newHasher();
+    new TreeMap<>(request.getExpectedVersions())
+        .forEach((key, version) -> putKey(hasher, 'e', key).putLong(version));
+    new TreeMap<>(request.getWrites()).forEach((key, write) -> putWrite(hasher, key, write));
+    return hasher.hash().asLong() | 1;
+  }
+
+  private static void putWrite(Hasher hasher, String key, Write write) {
+    if (write instanceof Write.Put put) {
+      putBytes(putKey(hasher, 'p', key), UnsafeByteOperations.unsafeWrap(put.value()))
+          .putLong(put.minVersion());
+    } else if (write instanceof Write.Delete delete) {
+      putKey(hasher, 'd', key).putLong(delete.minVersion());
+    } else if (write instanceof Write.Add add) {
+      putKey(hasher, '+', key).putLong(add.delta()).putLong(add.min()).putLong(add.max());
+    } else {
+      putBytes(
+          putKey(hasher, 'a', key),
+          UnsafeByteOperations.unsafeWrap(((Write.Append) write).suffix()));
+    }
+  }
+
+  private static Hasher putKey(Hasher hasher, char operation, String key) {
+    return putBytes(hasher.putChar(operation), ByteString.copyFromUtf8(key));
+  }
+
+  private static Hasher putBytes(Hasher hasher, ByteString bytes) {
+    return hasher.putInt(bytes.size()).putBytes(bytes.asReadOnlyByteBuffer());
+  }
+}

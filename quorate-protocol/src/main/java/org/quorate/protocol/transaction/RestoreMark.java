@@ -1,0 +1,107 @@
+package org.quorate.protocol.transaction;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.read.CommittedRead;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * One operation on the mark that the import of an export leaves in a network. An export holds the
+ * effects of transactions without their outcomes, so after an import an ID that lacks this
+ * network's tag may already be applied. Its time proves nothing, because any clock may have set it.
+ *
+ * <p>The mark is the aborted receipt of a fixed ID, dated so late that it never expires.
+ */
+final class RestoreMark {
+  private static final TransactionId MARK_ID =
+      new TransactionId(new UUID(0x0fff_ffff_ffff_7000L, Long.MIN_VALUE | 1));
+
+  private final PeerContext context;
+  private final Runnable onUnavailable;
+  private final long deadlineMillis;
+
+  /** Creates an operation that runs {@code onUnavailable} if a read fails or times out. */
+  RestoreMark(PeerContext context, long timeoutMillis, Runnable onUnavailable) {
+    this.context = context;
+    this.onUnavailable = onUnavailable;
+    deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+  }
+
+  long getRemainingMillis() {
+    return Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
+  }
+
+  /** Writes the mark, and runs {@code onApplied} once every quorum read finds it. */
+  void writeMark(Coordinator coordinator, Runnable onApplied) {
+    coordinator.abortId(
+        MARK_ID,
+        getRemainingMillis(),
+        outcome ->
+            this.<Boolean>runRead(
+                callback ->
+                    CommittedRead.verifyApplied(
+                        context,
+                        ImmutableMap.of(getReceiptKey(MARK_ID), 1L),
+                        isApplied -> callback.accept(isApplied ? true : null)),
+                unused -> onApplied.run()));
+  }
+
+  /** Passes whether any export was imported. */
+  void checkRestored(Consumer<Boolean> callback) {
+    readReceipt(MARK_ID, mark -> callback.accept(mark.getVersion() > 0));
+  }
+
+  /**
+   * Passes whether {@code id}, which lacks this network's tag, has no receipt here and may have
+   * committed in a network whose export was imported.
+   */
+  void checkImported(TransactionId id, Consumer<Boolean> callback) {
+    checkRestored(
+        isRestored -> {
+          if (isRestored) {
+            readReceipt(id, receipt -> callback.accept(receipt.getVersion() == 0));
+          } else {
+            callback.accept(false);
+          }
+        });
+  }
+
+  private void readReceipt(TransactionId id, Consumer<Record> onReceipt) {
+    this.<Record>runRead(
+        callback -> CommittedRead.fetchRecord(context, getReceiptKey(id), callback), onReceipt);
+  }
+
+  private <T> void runRead(
+      Function<Consumer<@Nullable T>, CommittedRead> starter, Consumer<T> onResult) {
+    Timer[] deadline = {Timer.NONE};
+    CommittedRead read =
+        starter.apply(
+            result -> {
+              deadline[0].cancel();
+              if (result == null) {
+                onUnavailable.run();
+              } else {
+                onResult.accept(result);
+              }
+            });
+    deadline[0] =
+        context.schedule(
+            getRemainingMillis(),
+            () -> {
+              read.close();
+              onUnavailable.run();
+            });
+  }
+
+  private static ByteString getReceiptKey(TransactionId id) {
+    return Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray()));
+  }
+}

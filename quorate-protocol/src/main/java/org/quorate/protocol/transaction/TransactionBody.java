@@ -1,0 +1,31 @@
+package org.quorate.protocol.transaction;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.wire.Change;
+
+/** The application's part of a transaction, in callback form. Runs on the event loop. */
+public interface TransactionBody {
+  /**
+   * Starts one execution, which ends with {@code commit} or {@code cancel} on {@code context}, now
+   * or in a later task. Called again, with a new context, after each conflict.
+   */
+  void execute(TransactionContext context);
+
+  /**
+   * Reports, before the result, that another call has committed the ID.
+   *
+   * @param fingerprint the {@link RequestFingerprint} in the receipt
+   */
+  default void observeEarlierCommit(long fingerprint) {}
+
+  /** Returns, for a delegate, the member's receipt, which it commits like a record. */
+  default Map<ByteString, Change> getMemberReceipt() {
+    return ImmutableMap.of();
+  }
+
+  /** Reports a step of the commit protocol, for measurement and fault injection. */
+  default void observeStep(CommitStep step) {}
+}

@@ -1,0 +1,20 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.protobuf.ByteString;
+import org.quorate.protocol.rpc.Admission;
+
+/**
+ * What all rounds of one attempt have in common.
+ *
+ * @param abandonedAttemptNonce that of the previous attempt of this call, or 0
+ * @param snapshotTimestamp see {@code LockRequest.snapshot_timestamp}
+ * @param admission gives the first round's requests their shedding rank
+ */
+public record AttemptPlan(
+    ByteString transactionId,
+    long priority,
+    long expiresAtMillis,
+    int recoveryDelayMillis,
+    long abandonedAttemptNonce,
+    long snapshotTimestamp,
+    Admission admission) {}

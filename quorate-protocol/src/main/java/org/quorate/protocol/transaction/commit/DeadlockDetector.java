@@ -1,0 +1,53 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
+import org.quorate.protocol.wire.WaitNotice;
+
+/**
+ * Decides when an attempt gives way to older ones. The youngest attempt of a cycle of waits has an
+ * older one on both sides. Its votes show the one that it waits for, and wait notices the other.
+ */
+final class DeadlockDetector {
+  private static final int MAX_WAIT_COUNT = 32;
+
+  private record Wait(long attemptId, ByteString key) {}
+
+  private final Attempt attempt;
+
+  private final Map<Wait, QuorumTally<Boolean>> noticesByWait = new BoundedMap<>(MAX_WAIT_COUNT);
+
+  DeadlockDetector(Attempt attempt) {
+    this.attempt = attempt;
+  }
+
+  /** Owners that disagree on the order can form a cycle with no majority, so a long wait counts. */
+  void addNotice(WaitNotice notice) {
+    noticesByWait
+        .computeIfAbsent(
+            new Wait(notice.getWaiterAttemptId(), notice.getKey()),
+            wait -> new QuorumTally<>(reply -> true))
+        .addReply(notice.getVoter(), true);
+    if (notice.getOverdue() && attempt.isBehindOlder(/* requiresQuorum= */ false)) {
+      abandonAttempt();
+    }
+  }
+
+  /** Gives way at once if majorities show both waits. */
+  void checkQuorums() {
+    if (Iterables.any(noticesByWait.values(), QuorumTally::hasQuorum)
+        && attempt.isBehindOlder(/* requiresQuorum= */ true)) {
+      abandonAttempt();
+    }
+  }
+
+  private void abandonAttempt() {
+    attempt.getContext().countEvent("deadlocks_suspected");
+
+    attempt.abandon(new AttemptFailure(Kind.CONFLICT));
+  }
+}

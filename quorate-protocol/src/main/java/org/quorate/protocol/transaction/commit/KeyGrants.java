@@ -1,0 +1,120 @@
+package org.quorate.protocol.transaction.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Escrow;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Vote;
+
+/** Computes the record of one read-locked key from its grants and its predecessors' outcomes. */
+final class KeyGrants {
+  private final OutcomeSubscriptions outcomes;
+
+  /** All that any owner has reported of each predecessor. */
+  private final Map<Long, Lock> predecessorsByAttempt = new LinkedHashMap<>(2);
+
+  private Record newest;
+  private boolean newestLacksValue;
+
+  KeyGrants(ByteString key, OutcomeSubscriptions outcomes) {
+    this.outcomes = outcomes;
+    this.newest = Record.newBuilder().setKey(key).build();
+  }
+
+  /** Adds a committed version of the key. */
+  void addRecord(Record record, boolean lacksValue) {
+    if (record.getVersion() > newest.getVersion()
+        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
+      newest = record.toBuilder().setKey(newest.getKey()).build();
+      newestLacksValue = lacksValue;
+    }
+  }
+
+  void addGrant(Vote grant) {
+    addRecord(grant.getRecord(), grant.getOmittedValueBytes() > 0);
+    for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
+      predecessorsByAttempt.merge(
+          predecessor.getLock().getAttemptId(),
+          predecessor.getLock(),
+          (known, reported) -> known.toBuilder().mergeFrom(reported).build());
+    }
+  }
+
+  boolean lacksValue() {
+    return newestLacksValue;
+  }
+
+  /** Returns whether {@code vote} is a grant whose predecessors all have a known outcome. */
+  boolean isEffective(Vote vote) {
+    return LockRound.isGrant(vote) && countUndecided(vote) == 0;
+  }
+
+  int countUndecided(Vote grant) {
+    int count = 0;
+    for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
+      Lock lock = requireNonNull(predecessorsByAttempt.get(predecessor.getLock().getAttemptId()));
+      count += outcomes.findDecision(lock) == null ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the record, or null while a grant, an outcome or a predecessor's change is missing. */
+  @Nullable LockedRecord findRecord(QuorumTally<Vote> tally) {
+    if (!tally.hasQuorum(this::isEffective)) {
+      return null;
+    }
+    Record record = newest;
+    boolean lacksValue = newestLacksValue;
+    boolean isFolded = false;
+    for (Lock commit : listUnappliedCommits()) {
+      Change change = commit.getChange();
+      if (!commit.hasChange() || !canApply(change, record, lacksValue)) {
+        return null;
+      }
+      record = Records.applyLock(record, commit, commit.getCommitTimestamp());
+      lacksValue &= !Records.isSelfContained(change);
+      isFolded = Records.isShared(change);
+    }
+    long minTimestamp = record.getTimestamp() + 1;
+    for (Vote grant : tally.getReplies(this::isEffective)) {
+      minTimestamp = Math.max(minTimestamp, grant.getMinTimestamp());
+    }
+    return new LockedRecord(
+        record,
+        lacksValue,
+        isFolded,
+        minTimestamp,
+        tally.countReplies(Vote::getExceedsDiskLimit) > 0);
+  }
+
+  /** Returns the committed predecessors that the newest record lacks, in their order. */
+  List<Lock> listUnappliedCommits() {
+    List<Lock> commits = new ArrayList<>();
+    for (Lock lock : predecessorsByAttempt.values()) {
+      Decision decision = outcomes.findDecision(lock);
+      if (decision != null && decision.getCommitTimestamp() > newest.getTimestamp()) {
+        commits.add(lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()).build());
+      }
+    }
+    commits.sort(Records.COMMIT_ORDER);
+    return commits;
+  }
+
+  private static boolean canApply(Change change, Record record, boolean lacksValue) {
+    return Records.isShared(change)
+        ? !lacksValue && Escrow.permitsChange(record, change)
+        : Records.canReplace(record, change);
+  }
+}

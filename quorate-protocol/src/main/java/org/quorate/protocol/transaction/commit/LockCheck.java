@@ -1,0 +1,124 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.wire.LockCheckReply;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Keeps the function of an attempt that was abandoned unnoticed from reading one commit and missing
+ * an earlier one. Each version that {@linkplain Attempt#mayFollowAbandonment may follow} the
+ * abandonment needs a quorum of new grants of the receipt, requested after its writer had all its
+ * locks. No decision owner grants the receipt after a recovery promise.
+ *
+ * <p>The requests leave at the first sign of such a writer, so they overlap with its commit. A
+ * writer that knows of this attempt sends its own, one network delay earlier: see {@link
+ * WaiterChecks}.
+ */
+final class LockCheck {
+  private final Attempt attempt;
+  private final Runnable onConfirmed;
+  private final Map<ByteString, Long> versionsByKey = new HashMap<>();
+  private final Set<Long> writerIds = new HashSet<>();
+  private final Set<Long> checkedWriterIds = new HashSet<>();
+  private final Map<Long, QuorumTally<Boolean>> repliesByWriter =
+      new BoundedMap<>(Limits.MAX_RECORD_COUNT);
+  private @Nullable Round round;
+
+  /** Creates a check that skips {@code knownRecords}, which the call has read before. */
+  LockCheck(Attempt attempt, Map<ByteString, Record> knownRecords, Runnable onConfirmed) {
+    this.attempt = attempt;
+    this.onConfirmed = onConfirmed;
+    knownRecords.forEach((key, record) -> versionsByKey.put(key, record.getVersion()));
+  }
+
+  /** Notes that the attempt {@code writerId} has all its locks. */
+  void addWriter(long writerId) {
+    writerIds.add(writerId);
+  }
+
+  /** Notes that {@code record} is committed. */
+  void addVersion(Record record) {
+    if (record.getVersion() > versionsByKey.getOrDefault(record.getKey(), 0L)
+        && attempt.mayFollowAbandonment(record)) {
+      versionsByKey.put(record.getKey(), record.getVersion());
+      // A folded version names none of its writers.
+      addWriter(
+          record.getWriter() != 0
+              ? record.getWriter()
+              : attempt.getContext().environment().createId());
+    }
+  }
+
+  /** Requests the grants, unless earlier requests cover all writers. */
+  void requestGrants() {
+    Set<Long> uncheckedIds = Sets.difference(writerIds, checkedWriterIds);
+    if (!uncheckedIds.isEmpty() && (round == null || !round.coveredIds.containsAll(uncheckedIds))) {
+      close();
+      attempt.getContext().countEvent("lock_checks");
+      round = new Round();
+      round.start();
+    }
+  }
+
+  /** Counts a reply to the requests of a writer. */
+  void addReply(LockCheckReply reply) {
+    QuorumTally<Boolean> tally =
+        repliesByWriter.computeIfAbsent(
+            reply.getWriterAttemptId(), writerId -> new QuorumTally<>(unused -> true));
+    tally.addReply(reply.getVoter(), true);
+    if (tally.hasQuorum() && checkedWriterIds.add(reply.getWriterAttemptId())) {
+      onConfirmed.run();
+    }
+  }
+
+  /** Returns whether the function may see {@code records}, whose writers have all been added. */
+  boolean permitsRecords(Iterable<Record> records) {
+    return checkedWriterIds.containsAll(writerIds)
+        || !Iterables.any(records, attempt::mayFollowAbandonment);
+  }
+
+  void close() {
+    if (round != null) {
+      round.close();
+    }
+  }
+
+  private final class Round extends LockRound {
+    private final Set<Long> coveredIds = ImmutableSet.copyOf(writerIds);
+
+    Round() {
+      super(LockCheck.this.attempt, ImmutableSet.of(LockCheck.this.attempt.getReceiptKey()));
+    }
+
+    @Override
+    protected LockRequest.Builder createRequest() {
+      return attempt.createLockRequest(/* timestamp= */ 0);
+    }
+
+    @Override
+    protected LockRequest.Entry.Builder createEntry(ByteString key) {
+      return LockRequest.Entry.newBuilder().setMode(LockRequest.Mode.READ);
+    }
+
+    @Override
+    protected void evaluateVotes() {
+      if (isComplete()) {
+        close();
+        checkedWriterIds.addAll(coveredIds);
+        onConfirmed.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package org.quorate.protocol.transaction.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * One round of an attempt's lock requests. It turns refusals, silence and long waits into the
+ * attempt's failure, and leaves the grants to a subclass.
+ */
+abstract class LockRound extends QuorumCall<Vote> {
+
+  /** What each commit in a key's queue takes besides its round trip. */
+  private static final long COMMIT_OVERHEAD_MILLIS = 20;
+
+  protected final Attempt attempt;
+
+  /** Whether owners may answer without a lock. See journal/regional-faults.md. */
+  private boolean isTentative;
+
+  private boolean hasUnlockedVote;
+
+  LockRound(Attempt attempt, Collection<ByteString> keys) {
+    super(attempt.getContext(), keys, LockRound::isFinal);
+    this.attempt = attempt;
+    isTentative = keys.size() > 1 && keys.contains(attempt.getReceiptKey());
+  }
+
+  /** Returns the request without its entries. */
+  protected abstract LockRequest.Builder createRequest();
+
+  protected abstract LockRequest.Entry.Builder createEntry(ByteString key);
+
+  /** Sees each vote before it is counted. */
+  protected void observeVote(Peer sender, Vote vote, long networkMillis) {}
+
+  /** Ends the round if the votes so far suffice. */
+  protected abstract void evaluateVotes();
+
+  /** Returns whether {@code target} needs no further vote. */
+  protected boolean isSatisfied(Target<Vote> target) {
+    return target.getTally().hasQuorum();
+  }
+
+  /** Runs when {@code target} has kept the attempt's other keys locked for too long. */
+  protected void handleLongWait(Target<Vote> target) {}
+
+  final boolean hasVote() {
+    return Iterables.any(getTargets(), target -> target.getTally().countReplies(vote -> true) > 0);
+  }
+
+  /** Returns whether some key waits for another attempt. */
+  final boolean isBlocked() {
+    return !isClosed() && Iterables.any(getTargets(), this::isBlocked);
+  }
+
+  final boolean isBlocked(Target<Vote> target) {
+    return !isSatisfied(target) && target.getTally().countReplies(LockRound::isWaiting) > 0;
+  }
+
+  /**
+   * Returns whether a majority of some key's owners, or any one, has it behind an older attempt.
+   */
+  final boolean isBehindOlder(boolean requiresQuorum) {
+    return !isClosed()
+        && Iterables.any(
+            getTargets(),
+            target ->
+                !isSatisfied(target)
+                    && (requiresQuorum
+                        ? target.getTally().hasQuorum(Vote::getBehindOlder)
+                        : target.getTally().countReplies(Vote::getBehindOlder) > 0));
+  }
+
+  @Override
+  protected final Message.Builder buildRequest(List<Target<Vote>> owned) {
+    LockRequest.Builder request = createRequest().setTentative(isTentative);
+    for (Target<Vote> target : owned) {
+      request.addEntries(
+          createEntry(target.getKey())
+              .setKey(target.getKey())
+              .setEpoch(target.getEpoch())
+              .setOverdue(getSendCount() > 1 && isBlocked(target)));
+    }
+    return Message.newBuilder().setLockRequest(request);
+  }
+
+  @Override
+  protected final void handleReply(Peer sender, Message message) {
+    if (message.hasOutcomeReply()) {
+      attempt.handleOutcome(message.getOutcomeReply());
+      return;
+    }
+    sampleTimes(sender, message.getVotes().getNetworkTimeMillis(), 0);
+    for (Vote vote : message.getVotes().getVotesList()) {
+      if (vote.getKind() == Vote.Kind.UNLOCKED && !isTentative) {
+        continue;
+      }
+      hasUnlockedVote |= vote.getKind() == Vote.Kind.UNLOCKED;
+      Target<Vote> target = getTarget(vote.getKey());
+      attempt.observeVote(sender, vote);
+      observeVote(sender, vote, message.getVotes().getNetworkTimeMillis());
+      addReply(target, vote.getVoter(), vote);
+      if (isRefusal(vote) && target.getTally().hasQuorum(this::isRefusal)) {
+        abandonRefused(vote);
+        return;
+      }
+    }
+    if (waitsForOtherCall()) {
+      attempt.abandon(new AttemptFailure(Kind.BLOCKED, attempt.getReceiptKey()));
+      return;
+    }
+    if (isTentative
+        && hasUnlockedVote
+        && Iterables.all(getTargets(), target -> target.getTally().hasQuorum(vote -> true))) {
+      isTentative = false;
+      resendRequests();
+    }
+    evaluateVotes();
+    attempt.evaluateReplies();
+  }
+
+  @Override
+  protected final void handleTimeout() {
+    boolean isLongWait = getElapsedMillis() > attempt.getMaxWaitMillis();
+    boolean isQueued = false;
+    for (Target<Vote> target : getTargets()) {
+      if (isClosed() || isSatisfied(target)) {
+        continue;
+      }
+      QuorumTally<Vote> tally = target.getTally();
+      isQueued |= tally.hasQuorum(vote -> vote.getKind() == Vote.Kind.WAITING);
+      List<Vote> refusals = tally.getReplies(this::isRefusal);
+      // Split votes and silent owners can leave a record with neither kind of quorum.
+      if (getSendCount() > 1
+          && tally.hasQuorum(vote -> true)
+          && !tally.hasQuorum(vote -> !isRefusal(vote))) {
+        abandonRefused(refusals.get(0));
+      } else if (tally.countReplies(LockRound::isLagging) > 0
+          && tally.hasQuorum(vote -> true)
+          && !tally.hasQuorum(vote -> !isLagging(vote) && !isRefusal(vote))) {
+        // The expected version may not exist. If it does, a snapshot brings it to these owners.
+        attempt.abandon(new AttemptFailure(Kind.CHECK_FAILED, target.getKey()));
+      } else if (isLongWait) {
+        handleLongWait(target);
+      }
+    }
+    if (!isClosed() && isStalled()) {
+      attempt.abandon(new AttemptFailure(isQueued ? Kind.CONFLICT : Kind.UNAVAILABLE));
+    } else if (!isClosed() && isClockCorrected()) {
+      attempt.abandon(new AttemptFailure(Kind.CONFLICT));
+    }
+  }
+
+  @Override
+  protected final void handleOverload() {
+    attempt.abandon(new AttemptFailure(Kind.SHED));
+  }
+
+  final boolean isRefusal(Vote vote) {
+    return findFailure(vote) != null;
+  }
+
+  final void abandonRefused(Vote refusal) {
+
+    attempt.abandon(new AttemptFailure(requireNonNull(findFailure(refusal)), refusal.getKey()));
+  }
+
+  static boolean isGrant(Vote vote) {
+    return vote.getKind() == Vote.Kind.GRANTED;
+  }
+
+  /** Another call with the same ID holds the receipt, and needs the records that this one holds. */
+  private boolean waitsForOtherCall() {
+    return attempt.holdsOtherRecord(attempt.getReceiptKey())
+        && Iterables.any(
+            getTargets(),
+            target ->
+                target.getKey().equals(attempt.getReceiptKey())
+                    && target.getTally().hasQuorum(LockRound::isWaiting));
+  }
+
+  private @Nullable Kind findFailure(Vote vote) {
+    return switch (vote.getKind()) {
+      case GRANTED, ACKNOWLEDGED, LAGGING, SKIPPED, UNLOCKED -> null;
+      case WAITING -> getSendCount() == 1 && isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : null;
+      case DENIED -> isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : Kind.DENIED;
+      case ESCROW_FULL -> Kind.DENIED;
+      case GUARD, STALE -> Kind.CHECK_FAILED;
+      case DECLINED -> Kind.NEEDS_SNAPSHOT;
+      case RECOVERING -> Kind.RECOVERED;
+      case OVERLOADED -> Kind.OVERLOADED;
+      case EXPIRED -> Kind.EXPIRED;
+      case LATE, UNRECOGNIZED -> Kind.CONFLICT;
+    };
+  }
+
+  /** Returns whether the older requests would take more than half of the remaining timeout. */
+  private boolean isQueueTooLong(Vote vote) {
+    long commitMillis =
+        context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS;
+    long remainingMillis = attempt.getPlan().expiresAtMillis() - context.clock().getMillis();
+    return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
+  }
+
+  private static boolean isLagging(Vote vote) {
+    return vote.getKind() == Vote.Kind.LAGGING;
+  }
+
+  private static boolean isWaiting(Vote vote) {
+    return vote.getKind() == Vote.Kind.WAITING || vote.getPredecessorsCount() > 0;
+  }
+
+  /** An owner replaces any other vote when the record changes. */
+  private static boolean isFinal(Vote vote) {
+    return vote.getKind() == Vote.Kind.ACKNOWLEDGED
+        || vote.getKind() == Vote.Kind.SKIPPED
+        || (isGrant(vote) && !isWaiting(vote));
+  }
+}

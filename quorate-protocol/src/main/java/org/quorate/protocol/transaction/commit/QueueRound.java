@@ -1,0 +1,65 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * Waits for one contended key before the attempt locks any other record, so that a long queue
+ * delays nobody who does not need that key.
+ */
+final class QueueRound extends LockRound {
+  private final LockRequest.Entry entry;
+  private final boolean waitsForPredecessors;
+  private final Runnable onGranted;
+
+  /**
+   * Creates a round for {@code entry} and the receipt.
+   *
+   * @param waitsForPredecessors if false, the round ends once the lock is stored, so that the next
+   *     round overlaps with the predecessors' commits
+   */
+  QueueRound(
+      Attempt attempt, LockRequest.Entry entry, boolean waitsForPredecessors, Runnable onGranted) {
+    super(attempt, ImmutableSet.of(attempt.getReceiptKey(), entry.getKey()));
+    this.entry = entry;
+    this.waitsForPredecessors = waitsForPredecessors;
+    this.onGranted = onGranted;
+  }
+
+  boolean hasChange() {
+    return entry.hasChange();
+  }
+
+  @Override
+  protected LockRequest.Builder createRequest() {
+    // Each retransmission has a new timestamp, or the lock would hold every reader of the wait.
+    return entry.hasChange()
+        ? attempt.createLockRequest(attempt.computeVoteTimestamp())
+        : attempt.createReadRequest(ImmutableSet.of(entry.getKey()));
+  }
+
+  @Override
+  protected LockRequest.Entry.Builder createEntry(ByteString key) {
+    return key.equals(entry.getKey())
+        ? entry.toBuilder().setReserves(Records.isShared(entry.getChange()))
+        : LockRequest.Entry.newBuilder();
+  }
+
+  @Override
+  protected void evaluateVotes() {
+    QuorumTally<Vote> tally = getTarget(entry.getKey()).getTally();
+    List<Vote> guardRefusals = tally.getReplies(vote -> vote.getKind() == Vote.Kind.GUARD);
+    if (waitsForPredecessors ? tally.hasQuorum() : tally.hasQuorum(LockRound::isGrant)) {
+      close();
+      onGranted.run();
+    } else if (!guardRefusals.isEmpty()) {
+      // One owner suffices: the others may lack the last commits.
+      abandonRefused(guardRefusals.get(0));
+    }
+  }
+}

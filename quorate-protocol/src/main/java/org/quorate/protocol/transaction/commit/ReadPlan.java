@@ -1,0 +1,40 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * What one locking read needs.
+ *
+ * @param valueKeys the keys whose values are needed even if they are large
+ * @param declaredKeys further keys, which are locked with their values unless an owner skips them
+ * @param knownRecords the versions that the call has read before, which need no download
+ * @param isForFunction whether the function sees the records, which must then form a snapshot
+ */
+public record ReadPlan(
+    Set<ByteString> keys,
+    Set<ByteString> valueKeys,
+    Set<ByteString> declaredKeys,
+    Map<ByteString, Record> knownRecords,
+    boolean isForFunction) {
+  /** Locks the receipt alone. */
+  public static final ReadPlan RECEIPT =
+      new ReadPlan(
+          ImmutableSet.of(),
+          ImmutableSet.of(),
+          ImmutableSet.of(),
+          ImmutableMap.of(),
+          /* isForFunction= */ false);
+
+  boolean isSkippable(ByteString key) {
+    return declaredKeys.contains(key) && !keys.contains(key);
+  }
+
+  boolean needsValue(ByteString key) {
+    return valueKeys.contains(key) || isSkippable(key);
+  }
+}

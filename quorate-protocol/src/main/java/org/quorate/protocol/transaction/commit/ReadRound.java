@@ -1,0 +1,222 @@
+package org.quorate.protocol.transaction.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
+import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
+import org.quorate.protocol.transaction.value.ValueDownloads;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.LockCheckReply;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Vote;
+
+/**
+ * Round 1: read-locks keys and computes their records. An owner grants at once, even behind other
+ * locks. This coordinator then subscribes to those predecessors, and counts their replies itself.
+ */
+final class ReadRound extends LockRound {
+  private static final int EXPECTED_ENTRY_BYTES = 400;
+
+  private final LockRequest request;
+  private final ReadPlan plan;
+  private final Consumer<Map<ByteString, LockedRecord>> callback;
+  private final Map<ByteString, KeyGrants> grantsByKey = new HashMap<>();
+  private final Map<ByteString, LockedRecord> records = new HashMap<>();
+  private final Set<ByteString> skippedKeys = new HashSet<>();
+  private final OutcomeSubscriptions predecessors;
+  private final ValueDownloads downloads;
+
+  private final LockCheck check;
+
+  /** The elapsed time at which a predecessor last ended. */
+  private long decisionMillis;
+
+  /**
+   * Creates a round for the {@code keys} that {@code plan} lacks, which may include the receipt's.
+   */
+  ReadRound(
+      Attempt attempt,
+      Set<ByteString> keys,
+      ReadPlan plan,
+      Consumer<Map<ByteString, LockedRecord>> callback) {
+    super(attempt, keys);
+    this.request = attempt.createReadRequest(keys).build();
+    this.plan = plan;
+    this.callback = callback;
+    this.check = new LockCheck(attempt, plan.knownRecords(), this::evaluateVotes);
+    this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
+    predecessors.setWriteListener(
+        writerId -> {
+          check.addWriter(writerId);
+          updateCheck();
+        });
+    this.downloads = new ValueDownloads(context, this::evaluateVotes);
+    for (ByteString key : keys) {
+      KeyGrants grants = new KeyGrants(key, predecessors);
+      grants.addRecord(
+          plan.knownRecords().getOrDefault(key, Record.getDefaultInstance()),
+          /* lacksValue= */ false);
+      grantsByKey.put(key, grants);
+    }
+  }
+
+  /** Returns whether predecessors have made this round slower than nearly any other. */
+  boolean hasWaited() {
+    return !predecessors.isEmpty() && getElapsedMillis() > context.getSlowRoundTripMillis();
+  }
+
+  void handleLockCheckReply(LockCheckReply reply) {
+    if (!isClosed()) {
+      check.addReply(reply);
+    }
+  }
+
+  /** Closes the round with its subscriptions and downloads. */
+  void cancel() {
+    close();
+    predecessors.close();
+    downloads.close();
+    check.close();
+  }
+
+  @Override
+  protected LockRequest.Builder createRequest() {
+    return request.toBuilder();
+  }
+
+  @Override
+  protected LockRequest.Entry.Builder createEntry(ByteString key) {
+    return LockRequest.Entry.newBuilder()
+        .setMode(LockRequest.Mode.READ)
+        .setSkippable(plan.isSkippable(key));
+  }
+
+  @Override
+  protected int estimateReplyBytes(List<Target<Vote>> owned) {
+    return EXPECTED_ENTRY_BYTES
+        * Iterables.size(Iterables.filter(owned, target -> !Keys.isReceiptKey(target.getKey())));
+  }
+
+  @Override
+  protected void observeVote(Peer sender, Vote vote, long networkMillis) {
+    if (vote.getKind() == Vote.Kind.SKIPPED) {
+      skippedKeys.add(vote.getKey());
+    }
+    if (!isGrant(vote) || isSatisfied(getTarget(vote.getKey()))) {
+      return;
+    }
+    KeyGrants grants = getGrants(vote.getKey());
+    grants.addGrant(vote);
+    Record record = vote.getRecord().toBuilder().setKey(vote.getKey()).build();
+    attempt.getVersionAges().addAge(record, vote.getAgeMillis(), networkMillis);
+    check.addVersion(record);
+    for (Vote.Predecessor predecessor : vote.getPredecessorsList()) {
+      Lock lock = predecessor.getLock();
+      if (lock.getUnconditional() || lock.getCommitTimestamp() != 0) {
+        check.addWriter(lock.getAttemptId());
+      }
+    }
+    if (vote.getOmittedValueBytes() > 0 && grants.lacksValue() && plan.needsValue(vote.getKey())) {
+      downloads.addSource(
+          sender,
+          ReadReply.Entry.newBuilder()
+              .setVoter(vote.getVoter())
+              .setRecord(record)
+              .setOmittedValueBytes(vote.getOmittedValueBytes())
+              .build());
+    }
+  }
+
+  @Override
+  protected void evaluateVotes() {
+    for (Target<Vote> target : getTargets()) {
+      if (isSatisfied(target)) {
+        continue;
+      }
+      ByteString key = target.getKey();
+      getGrants(key).addRecord(downloads.getRecord(key), /* lacksValue= */ false);
+      check.addVersion(downloads.getRecord(key));
+      LockedRecord locked = getGrants(key).findRecord(target.getTally());
+      if (locked == null) {
+        subscribeToPredecessors(target);
+      } else if (!locked.lacksValue() || !plan.needsValue(key)) {
+        records.put(key, locked);
+        getGrants(key).listUnappliedCommits().forEach(lock -> check.addWriter(lock.getAttemptId()));
+      }
+    }
+    if (updateCheck() && Iterables.all(getTargets(), this::isSatisfied)) {
+      cancel();
+      callback.accept(records);
+    }
+  }
+
+  @Override
+  protected boolean isSatisfied(Target<Vote> target) {
+    return records.containsKey(target.getKey()) || skippedKeys.contains(target.getKey());
+  }
+
+  @Override
+  protected void handleLongWait(Target<Vote> target) {
+    if (getElapsedMillis() - decisionMillis <= attempt.getMaxWaitMillis()) {
+      // The queue is moving, and a new attempt would start at its end.
+      return;
+    }
+    boolean awaitsValue = target.getTally().hasQuorum(getGrants(target.getKey())::isEffective);
+    if (awaitsValue || attempt.holdsOtherRecord(target.getKey())) {
+      attempt.abandon(
+          new AttemptFailure(awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
+    }
+  }
+
+  private void handleDecision() {
+    decisionMillis = getElapsedMillis();
+    evaluateVotes();
+  }
+
+  /** Starts the lock check if one is due, and returns whether the records so far need no more. */
+  private boolean updateCheck() {
+    if (!plan.isForFunction() || !attempt.readsSeveralKeys()) {
+      return true;
+    }
+    boolean isPermitted =
+        check.permitsRecords(Iterables.transform(records.values(), LockedRecord::record));
+    // An early check often proves needless, and saves little time on a local network.
+    if (Iterables.all(getTargets(), this::isSatisfied) ? !isPermitted : context.isWideArea()) {
+      check.requestGrants();
+    }
+    return isPermitted;
+  }
+
+  private void subscribeToPredecessors(Target<Vote> target) {
+    boolean isFirstWait = predecessors.isEmpty();
+    for (Vote grant : target.getTally().getReplies(LockRound::isGrant)) {
+      if (getGrants(target.getKey()).countUndecided(grant) <= Records.MAX_PREDECESSOR_COUNT) {
+        for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
+          predecessors.subscribe(predecessor.getLock(), predecessor.getPositionsList());
+        }
+      }
+    }
+    if (isFirstWait && !predecessors.isEmpty() && context.getCopyCount() > 1) {
+      // Rivals split the owners, so each of them may need the reply of every owner.
+      sendDuplicates(ImmutableList.of(target));
+    }
+  }
+
+  private KeyGrants getGrants(ByteString key) {
+    return requireNonNull(grantsByKey.get(key));
+  }
+}

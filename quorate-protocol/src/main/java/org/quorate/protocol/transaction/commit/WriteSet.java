@@ -1,0 +1,148 @@
+package org.quorate.protocol.transaction.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Escrow;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ValueReference;
+
+/** What an attempt writes, and how each change reaches its owners. */
+public final class WriteSet {
+  /** Above this, a second copy of the values for each decision owner costs more than it gains. */
+  private static final int MAX_PROPOSAL_BYTES = 8 * 1024;
+
+  private final Map<ByteString, Change> changes;
+  private final Map<ByteString, LockRequest.Entry> entries = new LinkedHashMap<>();
+  private final Proposal proposal;
+
+  /**
+   * Chooses the mode of each change.
+   *
+   * @param changes the changes other than the receipt
+   * @param references the values that a {@code ValueUpload} has brought to their owners
+   */
+  WriteSet(
+      KeyChange receipt,
+      Map<ByteString, Change> changes,
+      Map<ByteString, ValueReference> references,
+      Map<ByteString, LockedRecord> lockedRecords) {
+    this.changes = changes;
+    Map<ByteString, Change> carried = selectCarriedChanges(changes, references, lockedRecords);
+    Proposal.Builder builder = Proposal.newBuilder().addWrites(receipt);
+    changes.forEach(
+        (key, change) -> {
+          Change write = carried.get(key);
+          if (write != null) {
+            builder.addWrites(KeyChange.newBuilder().setKey(key).setChange(write));
+            entries.put(key, createEntry(key, LockRequest.Mode.WRITE, write, null));
+            return;
+          }
+          Proposal.Condition.Builder condition = Proposal.Condition.newBuilder().setKey(key);
+          builder.addConditions(
+              change.hasReplace() ? condition : condition.setClaim(Escrow.createClaim(change)));
+          LockedRecord locked = lockedRecords.get(key);
+          entries.put(
+              key,
+              createEntry(
+                  key,
+                  locked == null ? LockRequest.Mode.VOTE : LockRequest.Mode.UPGRADE,
+                  locked != null && locked.isFolded() ? addUnchangedValue(change, locked) : change,
+                  references.get(key)));
+        });
+    proposal = builder.build();
+  }
+
+  private WriteSet(WriteSet source, Proposal proposal) {
+    this.changes = source.changes;
+    this.entries.putAll(source.entries);
+    this.proposal = proposal;
+  }
+
+  /** Returns a copy whose proposal also needs a quorum of votes on {@code key}. */
+  WriteSet withCondition(ByteString key) {
+    return new WriteSet(
+        this,
+        proposal.toBuilder().addConditions(Proposal.Condition.newBuilder().setKey(key)).build());
+  }
+
+  /** Returns the entry for {@code change}, with {@code reference} in place of its value. */
+  public static LockRequest.Entry createEntry(
+      ByteString key, LockRequest.Mode mode, Change change, @Nullable ValueReference reference) {
+    LockRequest.Entry.Builder entry =
+        LockRequest.Entry.newBuilder().setKey(key).setMode(mode).setChange(change);
+    if (reference != null) {
+      entry
+          .setChange(LargeValues.replaceValue(change, ByteString.EMPTY))
+          .setValueReference(reference);
+    }
+    return entry.build();
+  }
+
+  Map<ByteString, Change> getChanges() {
+    return changes;
+  }
+
+  /** Returns the entry of {@code key}; a read lock for the receipt. */
+  LockRequest.Entry getEntry(ByteString key) {
+    return entries.getOrDefault(key, LockRequest.Entry.getDefaultInstance());
+  }
+
+  /** Returns the keys that are not read-locked. */
+  Set<ByteString> getVotedKeys() {
+    return Maps.filterValues(entries, entry -> entry.getMode() == LockRequest.Mode.VOTE).keySet();
+  }
+
+  boolean hasConditions() {
+    return proposal.getConditionsCount() > 0;
+  }
+
+  Proposal.Builder createProposal(long commitTimestamp) {
+    return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp));
+  }
+
+  /** Returns the changes that the proposal carries, which any owner can apply to any version. */
+  private static Map<ByteString, Change> selectCarriedChanges(
+      Map<ByteString, Change> changes,
+      Map<ByteString, ValueReference> references,
+      Map<ByteString, LockedRecord> lockedRecords) {
+    Map<ByteString, Change> carried = new HashMap<>();
+    int byteCount = 0;
+    for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
+      ByteString key = locked.getKey();
+      Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
+      if (Records.isSelfContained(change)
+          && !references.containsKey(key)
+          && !locked.getValue().exceedsDiskLimit()) {
+        carried.put(key, change);
+        byteCount += key.size() + change.getSerializedSize();
+      }
+    }
+    return byteCount <= MAX_PROPOSAL_BYTES ? carried : ImmutableMap.of();
+  }
+
+  private static Change addUnchangedValue(Change change, LockedRecord locked) {
+    if (Records.isSelfContained(change) || locked.lacksValue()) {
+      return change;
+    }
+    Change.Replace.Builder replace = change.getReplace().toBuilder();
+    Record record = locked.record();
+    return Change.newBuilder()
+        .setReplace(
+            record.hasValue() ? replace.setValue(record.getValue()) : replace.setDelete(true))
+        .build();
+  }
+}

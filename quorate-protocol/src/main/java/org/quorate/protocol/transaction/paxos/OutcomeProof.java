@@ -1,0 +1,92 @@
+package org.quorate.protocol.transaction.paxos;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Voter;
+
+/**
+ * Counts the replies that prove one attempt's outcome. The coordinator, the learner and each waiter
+ * count for themselves, so that none of them waits for another's announcement.
+ *
+ * <p>Invariant: only replies count, never stored or merged state (R6).
+ */
+public final class OutcomeProof {
+  private static final int MAX_BALLOT_COUNT = 8;
+
+  private final Map<Long, QuorumTally<Boolean>> acceptsByBallot =
+      new BoundedMap<>(MAX_BALLOT_COUNT);
+  private final Map<Long, QuorumTally<Boolean>> acknowledgementsByPosition =
+      new BoundedMap<>(Limits.MAX_RECORD_COUNT);
+  private final QuorumTally<Boolean> emptyPromises = createTally();
+  private boolean isUnanimouslyEmpty;
+  private @Nullable RegisterReply chosen;
+
+  /** Returns whether {@code reply} can be part of a proof. */
+  public static boolean isEvidence(RegisterReply reply) {
+    return reply.getKind() == RegisterReply.Kind.ACCEPTED || isEmptyPromise(reply);
+  }
+
+  /** Counts a decision owner's reply. */
+  public void addRegisterReply(RegisterReply reply) {
+    Voter voter = reply.getVoter();
+    if (reply.getKind() == RegisterReply.Kind.ACCEPTED) {
+      QuorumTally<Boolean> accepts =
+          acceptsByBallot.computeIfAbsent(reply.getBallot(), ballot -> createTally());
+      if (accepts.addReply(voter, true) && accepts.hasQuorum()) {
+        chosen = reply;
+      }
+    } else if (isEmptyPromise(reply) && emptyPromises.addReply(voter, true)) {
+      isUnanimouslyEmpty = emptyPromises.countReplies(promise -> true) == voter.getCount();
+    }
+  }
+
+  /** Counts {@code vote} if it is an acknowledgement. */
+  public void addVote(Vote vote) {
+    if (vote.getKind() == Vote.Kind.ACKNOWLEDGED) {
+      acknowledgementsByPosition
+          .computeIfAbsent(Keys.computePosition(vote.getKey()), position -> createTally())
+          .addReply(vote.getVoter(), true);
+    }
+  }
+
+  /**
+   * Returns the proven decision, or null. COMMIT takes a quorum of accepts and of acknowledgements
+   * of each write. ABANDON takes a quorum of accepts, or empty promises from all owners.
+   */
+  public @Nullable Decision findDecision() {
+    if (chosen == null) {
+      return isUnanimouslyEmpty ? Records.ABANDON : null;
+    }
+    for (long position : chosen.getWritePositionsList()) {
+      QuorumTally<Boolean> acknowledgements = acknowledgementsByPosition.get(position);
+      if (acknowledgements == null || !acknowledgements.hasQuorum()) {
+        return null;
+      }
+    }
+    return chosen.getRegister().getAccepted();
+  }
+
+  /** Returns the epoch in which a quorum has promised recovery with nothing accepted, or null. */
+  public @Nullable Long findEmptyQuorumEpoch() {
+    return emptyPromises.hasQuorum() ? emptyPromises.getEpoch() : null;
+  }
+
+  private static boolean isEmptyPromise(RegisterReply reply) {
+    return reply.getKind() == RegisterReply.Kind.PROMISED
+        && Ballots.isRecovery(reply.getBallot())
+        && !reply.getRegister().hasAccepted();
+  }
+
+  private static QuorumTally<Boolean> createTally() {
+    return new QuorumTally<>(reply -> true);
+  }
+}

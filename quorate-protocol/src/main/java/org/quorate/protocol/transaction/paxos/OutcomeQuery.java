@@ -1,0 +1,159 @@
+package org.quorate.protocol.transaction.paxos;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.Vote;
+
+/** Subscribes to an attempt's outcome until an owner reports it or the replies prove it. */
+public final class OutcomeQuery extends QuorumCall<RegisterReply> {
+  /** The epoch in a request that goes to the learner alone, by no route. */
+  public static final long LEARNER_EPOCH = Long.MAX_VALUE;
+
+  /** The owners answer only after their recovery, and a node has few round-trip samples. */
+  private static final long MIN_FALLBACK_DELAY_MILLIS = 2_000;
+
+  private static final int EXPECTED_REPLY_BYTES = 400;
+
+  private final OutcomeRequest request;
+  private final OutcomeProof proof;
+  private final Consumer<AttemptOutcome> callback;
+  private Runnable onWriteSeen = () -> {};
+  private LongConsumer onMinTimestamp = timestamp -> {};
+
+  /** Creates a query that sends {@code request} to the decision owners. */
+  public OutcomeQuery(
+      PeerContext context, OutcomeRequest request, Consumer<AttemptOutcome> callback) {
+    this(context, request, new OutcomeProof(), callback);
+  }
+
+  public OutcomeQuery(
+      PeerContext context,
+      OutcomeRequest request,
+      OutcomeProof proof,
+      Consumer<AttemptOutcome> callback) {
+    super(
+        context, ImmutableList.of(Keys.getReceiptKey(request.getTransactionId())), reply -> false);
+    this.request = request;
+    this.proof = proof;
+    this.callback = callback;
+  }
+
+  /**
+   * Asks {@code learner} at once, and starts the query only if it does not answer. In a large
+   * network, that spares a node the lookup of a route that it would use once.
+   */
+  public void startThrough(Peer learner) {
+    context.send(
+        learner,
+        Message.newBuilder()
+            .setRequestId(getRequestId())
+            .setOutcomeRequest(request.toBuilder().setEpoch(LEARNER_EPOCH)));
+    context.schedule(
+        Math.max(2 * context.getSlowRoundTripMillis(), MIN_FALLBACK_DELAY_MILLIS),
+        () -> {
+          if (!isClosed()) {
+            start();
+          }
+        });
+  }
+
+  /**
+   * Asks the owners of {@code positions} for their acknowledgements, once and only by cached
+   * routes. Without them the outcome comes from the learner, one network delay later.
+   */
+  void requestAcknowledgements(List<Long> positions) {
+    Set<Peer> owners = new LinkedHashSet<>();
+    for (long position : positions) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (route == null) {
+        return;
+      }
+      owners.addAll(route.owners());
+    }
+    Message message =
+        Message.newBuilder()
+            .setRequestId(getRequestId())
+            .setAcknowledgementRequest(request)
+            .build();
+    owners.forEach(
+        owner -> context.environment().network().send(owner, message, EXPECTED_REPLY_BYTES));
+  }
+
+  /** Runs {@code listener} at each reply which shows that the attempt has all its locks. */
+  void setWriteListener(Runnable listener) {
+    onWriteSeen = listener;
+  }
+
+  void setMinTimestampListener(LongConsumer listener) {
+    onMinTimestamp = listener;
+  }
+
+  @Override
+  protected long getExpectedSilenceMillis() {
+    return 2 * MIN_FALLBACK_DELAY_MILLIS;
+  }
+
+  @Override
+  protected Message.Builder buildRequest(List<Target<RegisterReply>> owned) {
+    return Message.newBuilder()
+        .setOutcomeRequest(request.toBuilder().setEpoch(owned.get(0).getEpoch()));
+  }
+
+  @Override
+  protected int estimateReplyBytes(List<Target<RegisterReply>> owned) {
+    return request.hasEvidenceCopyCount() ? EXPECTED_REPLY_BYTES : 0;
+  }
+
+  @Override
+  protected void handleReply(Peer sender, Message reply) {
+    if (reply.hasOutcomeReply()) {
+      finish(reply.getOutcomeReply());
+      return;
+    }
+    if (reply.hasProgressCopy()) {
+      onMinTimestamp.accept(reply.getProgressCopy().getMinTimestamp());
+      return;
+    }
+    if (reply.hasRegisterReply()) {
+      RegisterReply evidence = reply.getRegisterReply();
+      addReply(getTargets().iterator().next(), evidence.getVoter(), evidence);
+      proof.addRegisterReply(evidence);
+    }
+    reply.getVotes().getVotesList().forEach(proof::addVote);
+    if (Iterables.any(reply.getVotes().getVotesList(), Vote::getUnconditional)
+        || Records.isCommit(reply.getRegisterReply().getRegister().getAccepted())) {
+      onWriteSeen.run();
+    }
+    Decision decision = proof.findDecision();
+    if (decision != null) {
+      finish(Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision));
+    }
+  }
+
+  private void finish(AttemptOutcome outcome) {
+    checkArgument(
+        outcome.getAttemptId() == request.getAttemptId(),
+        "outcome of attempt %s",
+        outcome.getAttemptId());
+    close();
+    callback.accept(outcome);
+  }
+}

@@ -1,0 +1,101 @@
+package org.quorate.protocol.transaction.paxos;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.OutcomeRequest;
+
+/** The outcomes of the other attempts that one read waits for. */
+public final class OutcomeSubscriptions {
+  private static final int MAX_QUERY_COUNT = 256;
+
+  private final PeerContext context;
+  private final Runnable onDecision;
+  private LongConsumer onWriteSeen = attemptId -> {};
+  private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>(2);
+  private final Map<Long, Decision> decisionsByAttempt = new HashMap<>(2);
+  private final Map<Long, Long> minTimestampsByAttempt = new HashMap<>(2);
+  private boolean followsProgress;
+
+  public OutcomeSubscriptions(PeerContext context, Runnable onDecision) {
+    this.context = context;
+    this.onDecision = onDecision;
+  }
+
+  /** Returns the outcome of the attempt that holds {@code lock}, or null. Expired is no outcome. */
+  public @Nullable Decision findDecision(Lock lock) {
+    return lock.getCommitTimestamp() != 0
+        ? Records.createCommit(lock.getCommitTimestamp())
+        : decisionsByAttempt.get(lock.getAttemptId());
+  }
+
+  /** See {@link OutcomeQuery#setWriteListener}; {@code listener} gets the attempt's ID. */
+  public void setWriteListener(LongConsumer listener) {
+    onWriteSeen = listener;
+  }
+
+  /** Makes each rise of a read lock's {@link #getMinTimestamp} run the listener of decisions. */
+  public void followProgress() {
+    followsProgress = true;
+  }
+
+  /** Returns a timestamp below which the attempt that holds {@code lock} never commits. */
+  public long getMinTimestamp(Lock lock) {
+    return minTimestampsByAttempt.getOrDefault(lock.getAttemptId(), 0L);
+  }
+
+  public boolean isEmpty() {
+    return queriesByAttempt.isEmpty();
+  }
+
+  /** Subscribes, once, to the attempt that holds {@code lock} and keys at {@code positions}. */
+  public void subscribe(Lock lock, List<Long> positions) {
+    if (findDecision(lock) != null
+        || queriesByAttempt.containsKey(lock.getAttemptId())
+        || queriesByAttempt.size() == MAX_QUERY_COUNT) {
+      return;
+    }
+    context.countEvent("locks_followed");
+    OutcomeQuery query =
+        new OutcomeQuery(
+            context,
+            OutcomeRequest.newBuilder()
+                .setTransactionId(lock.getTransactionId())
+                .setAttemptId(lock.getAttemptId())
+                .setEvidenceCopyCount(context.getCopyCount())
+                .setFollowsProgress(followsProgress && !lock.hasChange())
+                .build(),
+            this::handleOutcome);
+    queriesByAttempt.put(lock.getAttemptId(), query);
+    query.setWriteListener(() -> onWriteSeen.accept(lock.getAttemptId()));
+    query.setMinTimestampListener(
+        timestamp -> {
+          minTimestampsByAttempt.merge(lock.getAttemptId(), timestamp, Math::max);
+          onDecision.run();
+        });
+    query.start();
+    if (context.getCopyCount() > 1) {
+      query.sendDuplicates();
+    }
+    query.requestAcknowledgements(positions);
+  }
+
+  public void close() {
+    queriesByAttempt.values().forEach(OutcomeQuery::close);
+  }
+
+  private void handleOutcome(AttemptOutcome outcome) {
+    if (outcome.hasDecision()) {
+      decisionsByAttempt.put(outcome.getAttemptId(), outcome.getDecision());
+      onDecision.run();
+    }
+  }
+}

@@ -1,0 +1,441 @@
+package org.quorate.protocol.transaction.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.Admission;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
+import org.quorate.protocol.transaction.value.ValueDownloads;
+import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RepairHint;
+
+/**
+ * Reads several keys at one timestamp.
+ *
+ * <p>An owner that answers at timestamp {@code s} has waited for every lock that could commit at or
+ * below {@code s}, and grants later locks only above it. A quorum of such answers for each key is
+ * therefore a consistent snapshot. It is also fresh if {@code s} is at least every timestamp that
+ * the first quorum to answer had in its rows, since each acknowledged commit is in one of them.
+ */
+public final class SnapshotRead {
+  private static final int EXPECTED_ENTRY_BYTES = 400;
+
+  private final PeerContext context;
+  private final Collection<ByteString> keys;
+  private final OutcomeSubscriptions locks;
+  private final Consumer<@Nullable Map<ByteString, Record>> callback;
+
+  /** The latest timestamps reported so far, for each key that no quorum has answered yet. */
+  private final Map<ByteString, QuorumTally<Long>> freshnessTallies = new HashMap<>();
+
+  private final ValueDownloads downloads;
+
+  /** The keys that changed before their download. Their values now come with every reply. */
+  private final Set<ByteString> inlineKeys = new HashSet<>();
+
+  private @Nullable Round round;
+  private VersionAges ages;
+
+  private int remainingRestartCount;
+  private @Nullable ByteString busyKey;
+
+  /** A fold has no freshness check, and no need to ask for the outcomes that it waits for. */
+  private boolean followsLocks;
+
+  /** The timestamp of the newest version of each key that a reply or a result has had. */
+  private final Map<ByteString, Long> seenTimestamps = new HashMap<>();
+
+  /** The keys whose latest result is newer than every owner's record. */
+  private final Set<ByteString> foldedKeys = new HashSet<>();
+
+  private Admission admission;
+  private int maxValueBytes = Integer.MAX_VALUE;
+
+  /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
+  public SnapshotRead(
+      PeerContext context,
+      Collection<ByteString> keys,
+      Consumer<@Nullable Map<ByteString, Record>> callback) {
+    this.context = context;
+    this.keys = keys;
+    this.admission = Admission.createExempt(context);
+    this.locks =
+        new OutcomeSubscriptions(
+            context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
+    locks.followProgress();
+    this.callback = callback;
+    this.ages = new VersionAges(context);
+    this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
+  }
+
+  /** Makes the read end with no records in place of downloading a value over {@code byteCount}. */
+  void limitValueBytes(int byteCount) {
+    maxValueBytes = byteCount;
+  }
+
+  /** Lets overloaded owners reject this read, which then waits for {@code admission}. */
+  void setAdmission(Admission admission) {
+    this.admission = admission;
+  }
+
+  /** Starts a read that reflects every commit acknowledged so far. */
+  public void start() {
+    start(/* minTimestamp= */ 0, /* maxRestartCount= */ 0);
+  }
+
+  /**
+   * Starts such a read at {@code minTimestamp} or later. It starts over when it learns of a recent
+   * version, up to {@code maxRestartCount} times, so that the version {@link #precedesStart}.
+   */
+  void start(long minTimestamp, int maxRestartCount) {
+    remainingRestartCount = maxRestartCount;
+    followsLocks = true;
+
+    ages = new VersionAges(context);
+    seenTimestamps.forEach(ages::addOldVersion);
+    for (ByteString key : keys) {
+      freshnessTallies.put(key, new QuorumTally<>(timestamp -> true));
+    }
+    startAt(Math.max(minTimestamp, context.clock().getTimestamp()));
+  }
+
+  /** Returns whether the result for {@code key} has updates that no owner in its quorum folded. */
+  public boolean isFolded(ByteString key) {
+    return foldedKeys.contains(key);
+  }
+
+  /** Starts a read at {@code timestamp} or later, which may be stale. */
+  public void startAt(long timestamp) {
+    if (round != null) {
+      round.close();
+    }
+    context.countEvent("read_rounds");
+    round = new Round(timestamp);
+    round.setAdmission(admission);
+    round.start();
+  }
+
+  /** Returns whether {@code record} was committed before this read began. */
+  boolean precedesStart(Record record) {
+    return ages.precedesStart(record);
+  }
+
+  /** Prepares for an unrelated later read of the same keys. */
+  void forgetBusyKey() {
+    busyKey = null;
+  }
+
+  VersionAges getAges() {
+    return ages;
+  }
+
+  /** Returns the first key that an owner has reported as busy, or null. */
+  @Nullable ByteString getBusyKey() {
+    return busyKey;
+  }
+
+  /** Notes the versions in {@code reply}, and returns whether one is a new, recent write. */
+  boolean addVersions(ReadReply reply) {
+    ages.addReply(reply);
+    boolean hasNewVersion = false;
+    for (ReadReply.Entry entry : reply.getEntriesList()) {
+      // Guarded updates may follow each other faster than the restarts would.
+      hasNewVersion |=
+          addSeenVersion(entry.getRecord())
+              && entry.getRecord().getWriter() != 0
+              && !precedesStart(entry.getRecord());
+      if (entry.getBusy() && busyKey == null) {
+        busyKey = entry.getRecord().getKey();
+      }
+    }
+    return hasNewVersion;
+  }
+
+  private boolean addSeenVersion(Record record) {
+    boolean isNew = record.getTimestamp() > seenTimestamps.getOrDefault(record.getKey(), 0L);
+    if (isNew) {
+      seenTimestamps.put(record.getKey(), record.getTimestamp());
+    }
+    return isNew;
+  }
+
+  /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
+  long getTimestamp() {
+    return round == null ? 0 : round.timestamp;
+  }
+
+  /** Ends the read without a callback. */
+  public void cancel() {
+    admission.cancelStep();
+    locks.close();
+    if (round != null) {
+      round.close();
+    }
+    downloads.close();
+  }
+
+  private void finish(@Nullable Map<ByteString, Record> records) {
+    cancel();
+    callback.accept(records);
+  }
+
+  private final class Round extends QuorumCall<ReadReply.Entry> {
+    private final long timestamp;
+    private final Set<ByteString> freshnessKeys = new HashSet<>(freshnessTallies.keySet());
+
+    /** Replies that wait for the outcome of a lock. */
+    private final Set<ReadReply.Entry> heldEntries = new LinkedHashSet<>();
+
+    Round(long timestamp) {
+      super(SnapshotRead.this.context, keys, entry -> !entry.getIncomplete());
+      this.timestamp = timestamp;
+    }
+
+    @Override
+    protected Message.Builder buildRequest(List<Target<ReadReply.Entry>> owned) {
+      ReadRequest.Builder request = ReadRequest.newBuilder().setTimestamp(timestamp);
+      for (Target<ReadReply.Entry> target : owned) {
+        request.addEntries(
+            ReadRequest.Entry.newBuilder()
+                .setKey(target.getKey())
+                .setEpoch(target.getEpoch())
+                .setCheckFreshness(freshnessKeys.contains(target.getKey()))
+                .setInlineValue(inlineKeys.contains(target.getKey())));
+      }
+      return Message.newBuilder().setReadRequest(request);
+    }
+
+    @Override
+    protected int estimateReplyBytes(List<Target<ReadReply.Entry>> owned) {
+      int recordCount = 0;
+      for (Target<ReadReply.Entry> target : owned) {
+        recordCount += Keys.isReceiptKey(target.getKey()) ? 0 : 1;
+      }
+      return recordCount * EXPECTED_ENTRY_BYTES;
+    }
+
+    @Override
+    protected void handleReply(Peer sender, Message message) {
+      ReadReply reply = message.getReadReply();
+      sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
+      // A reply without the time is large, and a validation costs less than its repetition.
+      if (addVersions(reply)
+          && busyKey == null
+          && remainingRestartCount > 0
+          && reply.getNetworkTimeMillis() != 0) {
+        long minTimestamp = timestamp;
+        for (ReadReply.Entry entry : reply.getEntriesList()) {
+          minTimestamp = Math.max(minTimestamp, entry.getLatestTimestamp());
+        }
+        SnapshotRead.this.start(minTimestamp, remainingRestartCount - 1);
+        return;
+      }
+      for (ReadReply.Entry entry : reply.getEntriesList()) {
+        if (entry.getOmittedValueBytes() > maxValueBytes) {
+          finish(ImmutableMap.of());
+          return;
+        }
+        if (entry.getOmittedValueBytes() > 0) {
+          downloads.addSource(sender, entry);
+        }
+      }
+      handleEntries(reply.getEntriesList());
+    }
+
+    /** Adds {@code received}, and the held replies that can now be completed. */
+    void handleEntries(List<ReadReply.Entry> received) {
+      List<ReadReply.Entry> entries = new ArrayList<>(received);
+      for (ReadReply.Entry entry : received) {
+        if (entry.hasHoldingLock() && followsLocks) {
+          heldEntries.add(entry);
+        }
+      }
+      heldEntries.removeIf(
+          held -> {
+            ReadReply.Entry completed = completeReply(held);
+            return completed != null && entries.add(completed);
+          });
+      long requiredTimestamp = 0;
+      for (ReadReply.Entry entry : entries) {
+        Target<ReadReply.Entry> target = getTarget(entry.getRecord().getKey());
+        addReply(target, entry.getVoter(), entry);
+        if (!entry.hasHoldingLock()) {
+          requiredTimestamp = Math.max(requiredTimestamp, computeRequiredTimestamp(entry));
+        }
+      }
+      if (requiredTimestamp > timestamp) {
+        startAt(Math.max(requiredTimestamp, context.clock().getTimestamp()));
+      } else if (isComplete() && freshnessTallies.isEmpty()) {
+        finishRound();
+      }
+    }
+
+    /** Returns what the owner of {@code held} will answer, or null until the reader can tell. */
+    private ReadReply.@Nullable Entry completeReply(ReadReply.Entry held) {
+      Lock lock = held.getHoldingLock();
+      // An attempt that can only commit above the timestamp has no effect on this read.
+      Decision decision =
+          locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
+      if (decision == null) {
+        locks.subscribe(lock, ImmutableList.of());
+        return null;
+      }
+      ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock();
+
+      if (decision.getCommitTimestamp() > timestamp) {
+        return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
+      }
+      if (Records.isCommit(decision)) {
+        if (!lock.hasChange()) {
+          return null;
+        }
+        if (Records.isShared(lock.getChange())) {
+          reply.addUpdates(lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()));
+        } else {
+          reply.setRecord(Records.applyLock(held.getRecord(), lock, decision.getCommitTimestamp()));
+        }
+      }
+      return reply.clearIncomplete().build();
+    }
+
+    private long computeRequiredTimestamp(ReadReply.Entry entry) {
+      ByteString key = entry.getRecord().getKey();
+      QuorumTally<Long> tally = freshnessTallies.get(key);
+      if (tally == null) {
+        // An incomplete reply matters only while the key lacks a quorum of complete ones.
+        return entry.getIncomplete() && !getTarget(key).getTally().hasQuorum()
+            ? entry.getLatestTimestamp()
+            : 0;
+      }
+      tally.addReply(entry.getVoter(), entry.getLatestTimestamp());
+      QuorumTally<ReadReply.Entry> roundTally = getTarget(key).getTally();
+      if (roundTally.hasQuorum()) {
+        // Complete replies to a freshness check report nothing above the timestamp.
+        freshnessTallies.remove(key);
+        return 0;
+      }
+      if (!tally.hasQuorum()) {
+        return 0;
+      }
+      freshnessTallies.remove(key);
+      return Collections.max(tally.getPositiveReplies());
+    }
+
+    @Override
+    protected void handleTimeout() {
+      if (isStalled()) {
+        finish(null);
+      } else if (isClockCorrected()) {
+        SnapshotRead.this.start(/* minTimestamp= */ 0, remainingRestartCount);
+      }
+    }
+
+    @Override
+    protected void handleOverload() {
+      close();
+      heldEntries.clear();
+      downloads.close();
+      admission.runWhenAdmitted(
+          keys, () -> SnapshotRead.this.start(timestamp, remainingRestartCount));
+    }
+
+    private void finishRound() {
+      close();
+      finishIfDownloaded();
+    }
+
+    /** Ends a round that has its quorums once the values that they omit are here. */
+    private void finishIfDownloaded() {
+      if (!isClosed()) {
+        return;
+      }
+      for (Target<ReadReply.Entry> target : getTargets()) {
+        ReadReply.Entry newest = findNewestReply(target);
+        Record downloaded = downloads.getRecord(target.getKey());
+        if (newest.getOmittedValueBytes() > 0
+            && !downloaded.toBuilder().clearValue().build().equals(newest.getRecord())) {
+          if (!downloads.isPending(target.getKey())) {
+            // The record has changed since, or all of its sources have failed.
+            if (downloaded.getVersion() >= newest.getRecord().getVersion()) {
+              inlineKeys.add(target.getKey());
+            }
+            startAt(Math.max(timestamp, context.clock().getTimestamp()));
+          }
+          return;
+        }
+      }
+      Map<ByteString, Record> records = new HashMap<>();
+      for (Target<ReadReply.Entry> target : getTargets()) {
+        records.put(target.getKey(), mergeReplies(target));
+      }
+      records.values().forEach(SnapshotRead.this::addSeenVersion);
+      finish(records);
+    }
+
+    private static ReadReply.Entry findNewestReply(Target<ReadReply.Entry> target) {
+      return Collections.max(
+          target.getTally().getPositiveReplies(),
+          Comparator.comparingLong(entry -> entry.getRecord().getVersion()));
+    }
+
+    private Record mergeReplies(Target<ReadReply.Entry> target) {
+      ReadReply.Entry newestReply = findNewestReply(target);
+      Record newest =
+          newestReply.getOmittedValueBytes() > 0
+              ? downloads.getRecord(target.getKey())
+              : newestReply.getRecord();
+      List<Lock> updates = new ArrayList<>();
+      for (ReadReply.Entry entry : target.getTally().getPositiveReplies()) {
+        updates.addAll(entry.getUpdatesList());
+      }
+      Record record = updates.isEmpty() ? newest : Records.foldUpdates(newest, updates);
+      if (record.getVersion() > newest.getVersion()) {
+        foldedKeys.add(target.getKey());
+      } else {
+        foldedKeys.remove(target.getKey());
+        if (newestReply.getAgeMillis() > 2 * context.getSlowRoundTripMillis()) {
+          sendRepairHints(target, record.getVersion());
+        }
+      }
+      return record;
+    }
+
+    /** Tells the owners that lack {@code version}, whose outcome is no longer in flight. */
+    private void sendRepairHints(Target<ReadReply.Entry> target, long version) {
+      RepairHint hint = RepairHint.newBuilder().setKey(target.getKey()).setVersion(version).build();
+      List<Peer> owners = target.getOwners();
+      for (int index = 0; index < owners.size(); index++) {
+        ReadReply.Entry entry = target.getTally().getReply(target.getEpoch(), index);
+        if (entry != null && !entry.getIncomplete() && entry.getRecord().getVersion() < version) {
+          context.countEvent("repair_hints");
+          context.send(owners.get(index), Message.newBuilder().setRepairHint(hint));
+        }
+      }
+    }
+  }
+}

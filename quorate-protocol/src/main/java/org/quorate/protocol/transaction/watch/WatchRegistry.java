@@ -1,0 +1,83 @@
+package org.quorate.protocol.transaction.watch;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+
+/**
+ * The open watches of one client. It tells them what the client's other calls return, so that no
+ * watch delivers a version below one that its client has read or committed.
+ */
+public final class WatchRegistry {
+  private static final int MAX_WATCH_COUNT = 4_096;
+
+  /** A commit's result names no version, so only a read that begins later is known to have it. */
+  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
+  private record WatchedKey(KeyWatch watch, String key) {
+    void requireVersion(long version) {
+      watch.requireVersion(key, version);
+    }
+  }
+
+  private final Set<KeyWatch> watches = new LinkedHashSet<>();
+
+  /** By position, which a key shares with the hashed key of its tombstone in an export. */
+  private final SetMultimap<Long, WatchedKey> keysByPosition =
+      MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
+
+  public WatchRegistry() {}
+
+  /** Notes that a call of this client is about to return {@code records}. */
+  public void observeRecords(Map<String, VersionedValue> records) {
+    if (!watches.isEmpty()) {
+      records.forEach((key, record) -> requireVersion(key, record.getVersion()));
+    }
+  }
+
+  /** Notes a commit that this client is about to report; {@code keys} is empty if not known. */
+  public void observeCommit(Set<String> keys) {
+    if (keys.isEmpty()) {
+      keysByPosition.values().forEach(watched -> watched.requireVersion(UNKNOWN_VERSION));
+    } else if (!watches.isEmpty()) {
+      keys.forEach(key -> requireVersion(key, UNKNOWN_VERSION));
+    }
+  }
+
+  void addWatch(KeyWatch watch) {
+    checkState(
+        watches.size() < MAX_WATCH_COUNT,
+        "%s watches are open, which is the limit",
+        MAX_WATCH_COUNT);
+    watches.add(watch);
+    watch
+        .getKeys()
+        .forEach(key -> keysByPosition.put(computePosition(key), new WatchedKey(watch, key)));
+  }
+
+  void removeWatch(KeyWatch watch) {
+    watches.remove(watch);
+    watch
+        .getKeys()
+        .forEach(key -> keysByPosition.remove(computePosition(key), new WatchedKey(watch, key)));
+  }
+
+  public void renewSubscriptions() {
+    ImmutableList.copyOf(watches).forEach(KeyWatch::renewSubscriptions);
+  }
+
+  private void requireVersion(String key, long version) {
+    keysByPosition.get(computePosition(key)).forEach(watched -> watched.requireVersion(version));
+  }
+
+  private static long computePosition(String key) {
+    return Keys.computePosition(Keys.encodeKey(key));
+  }
+}

@@ -1,0 +1,5 @@
+/** Subscriptions that report a snapshot after each change. */
+@NullMarked
+package org.quorate.protocol.transaction.watch;
+
+import org.jspecify.annotations.NullMarked;

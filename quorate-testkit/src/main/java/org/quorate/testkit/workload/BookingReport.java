@@ -1,0 +1,85 @@
+package org.quorate.testkit.workload;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Locale;
+import org.quorate.api.TransactionId;
+import org.quorate.testkit.history.CallResult;
+
+/** Adds the events of one booking to the measurements. */
+final class BookingReport {
+  private final Booking.Context context;
+  private final Arrival arrival;
+  private final List<String> keys;
+  private final boolean isCold;
+  private ByteString clientKey = ByteString.EMPTY;
+  private boolean hasSlowLink;
+
+  BookingReport(Booking.Context context, Arrival arrival, BookingPlan plan) {
+    this.context = context;
+    this.arrival = arrival;
+    keys = plan.listKeys(context.workload().dataset());
+    isCold = context.random().nextDouble() < context.workload().profile().clients().coldFraction();
+  }
+
+  /** Returns whether the booking is the first of a new client. */
+  boolean isCold() {
+    return isCold;
+  }
+
+  void countStart() {
+    arrival.incrementCount("started");
+  }
+
+  void setClient(ByteString publicKey, boolean isSlow) {
+    clientKey = publicKey;
+    hasSlowLink = isSlow;
+  }
+
+  void reportResult(CallResult result, boolean isDeclined) {
+    reportAnswer(
+        result.name().toLowerCase(Locale.ROOT), result == CallResult.COMMITTED || isDeclined);
+  }
+
+  void reportAnswer(String resultName, boolean answered) {
+    Workload workload = context.workload();
+    int millis =
+        answered ? workload.getElapsedMillis(arrival.scheduledMicros()) : LatencyHistogram.INFINITE;
+    arrival.incrementCount("result." + resultName);
+    arrival.addLatency("latency", millis);
+    workload.outages().recordBooking(arrival, clientKey, keys, millis);
+    if (answered) {
+      context.latestDurationMillis().set(millis);
+    }
+    if (!hasSlowLink) {
+      arrival.addLatency("normal_link", millis);
+    }
+    if (isCold) {
+      arrival.addLatency("cold", millis);
+    }
+    if (arrival.second() != null) {
+      arrival.measurements().getTimelineHistogram(arrival.second()).addLatency(millis);
+    }
+    arrival.onFinished().run();
+  }
+
+  void reportVanishing(VanishPoint point) {
+    arrival.incrementCount("vanished");
+    countFault("coordinators_vanished_" + point.name().toLowerCase(Locale.ROOT));
+    arrival.onFinished().run();
+  }
+
+  void countFault(String name) {
+    arrival.measurements().addCount("faults." + name, 1);
+  }
+
+  /** See {@link SettlementObserver#sampleLockRelease}. */
+  void sampleLockRelease() {
+    context.observer().sampleLockRelease(keys, arrival.measurements());
+  }
+
+  /** See {@link SettlementObserver#observeSettlement}. */
+  void observeSettlement(TransactionId id, CallGrants grants, String group) {
+    context.observer().observeSettlement(id, grants, group, arrival.measurements());
+  }
+}

@@ -1,0 +1,767 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.DelegationCodec;
+import org.quorate.protocol.transaction.RequestFingerprint;
+import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.BarrierRequest;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.DelegationRequest;
+import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.Repair;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.protocol.wire.StatusRequest;
+import org.quorate.protocol.wire.ValueOffer;
+import org.quorate.protocol.wire.ValuePiece;
+import org.quorate.protocol.wire.ValueReference;
+import org.quorate.protocol.wire.Votes;
+import org.quorate.protocol.wire.WatchRequest;
+import org.quorate.testkit.simulation.DishonestClient;
+import org.quorate.testkit.simulation.DishonestClient.AttemptName;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageObserver;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+
+/** The member "eve" runs modified code. She may write only calendars. */
+final class DishonestClientScenarioTest extends MemberScenario {
+  private static final Predicate<Envelope> PROPOSAL =
+      envelope ->
+          envelope.message().getRegisterRequest().hasProposal()
+              && envelope.message().getRegisterRequest().getBallot() == 0;
+
+  /** An address of the simulated network at which no host listens. */
+  private static final Peer UNKNOWN_PEER =
+      new Peer(
+          encodeText("k".repeat(Peer.KEY_BYTES)),
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 28_000));
+
+  private DishonestClient eve;
+  private AttemptName own;
+
+  @BeforeEach
+  void startDishonestClient() {
+    startLendingCluster(3);
+    eve = addDishonestClient();
+    own = eve.createAttempt();
+  }
+
+  @Test
+  void cannotSendMessagesOfNodes() {
+    Record.Builder forged =
+        Record.newBuilder().setKey(encodeText(DEPOSIT)).setVersion(9).setValue(encodeText("900"));
+
+    assertDenied(Message.newBuilder().setRepair(Repair.newBuilder().addRecords(forged)), "REPAIR");
+    assertDenied(Message.newBuilder().setHandoff(Handoff.getDefaultInstance()), "HANDOFF");
+    assertDenied(Message.newBuilder().setVoteCopy(Votes.getDefaultInstance()), "VOTE_COPY");
+    assertDenied(Message.newBuilder().setVotes(Votes.getDefaultInstance()), "VOTES");
+    assertDenied(
+        Message.newBuilder().setPinRequest(PinRequest.getDefaultInstance()), "PIN_REQUEST");
+    assertDenied(
+        Message.newBuilder().setStatusRequest(StatusRequest.getDefaultInstance()),
+        "STATUS_REQUEST");
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void cannotReadOrWatchSecret() {
+    sendAndWait(createRead(encodeText(SECRET), 0));
+    sendAndWait(createLock(own, encodeText(SECRET), LockRequest.Mode.READ, null));
+
+    assertThat(eve.hasLearned(encodeText("4711"))).isFalse();
+    assertDenied(createWatch(SECRET, 1), "right read on key \"secret/code\"");
+    assertDenied(createBarrier(SECRET, 1), "right read on key \"secret/code\"");
+  }
+
+  @Test
+  void cannotCommitCreditItself() {
+    Change credit = Change.newBuilder().setAdd(Change.Add.newBuilder().setDelta(900)).build();
+
+    sendAndWait(createLock(own, encodeText(DEPOSIT), LockRequest.Mode.VOTE, credit));
+    sendAndWait(createOutcome(own, eve.getTimestamp()));
+
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void cannotHaveRecoveryWriteForbiddenKey() {
+    eve.sendMessage(createProposal(own, 0, BAN));
+    runSeconds(20);
+
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void cannotExhaustBallotsOrVersions() {
+    assertDenied(createProposal(own, Long.MAX_VALUE, CALENDAR), "recovery ballots");
+    assertDenied(
+        createLock(
+            own, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(Long.MAX_VALUE - 1, "x")),
+        "version");
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void cannotDelegateCreditWithoutDebit() {
+    delegateRequest(TransactionRequest.newBuilder().add(DEPOSIT, 900, 0, Long.MAX_VALUE));
+    runSeconds(5);
+
+    verifyChanges(Map.of());
+    assertThat(eve.hasLearned(encodeText("CREDIT_FORBIDDEN"))).isTrue();
+  }
+
+  @Test
+  void cannotReleaseDebitOfItsDelegate() {
+    writeRecords(Map.of("deposit/eve", "5"));
+    MessageRule outcomes = holdOutcomes();
+    delegateRequest(
+        TransactionRequest.newBuilder()
+            .add("deposit/eve", -5, 0, Long.MAX_VALUE)
+            .add(DEPOSIT, 5, 0, Long.MAX_VALUE));
+    AttemptName delegated = awaitAttempt();
+    awaitMessage(
+        envelope ->
+            envelope.message().getDelegationReply().getState() == DelegationReply.State.COMMITTED);
+    awaitLocks("deposit/eve", 1, nodeA, nodeB, nodeC);
+
+    forgeReleases(delegated);
+    outcomes.release();
+    runSeconds(5);
+
+    assertThat(cluster.readRecords(List.of(DEPOSIT, "deposit/eve")))
+        .isEqualTo(Map.of(DEPOSIT, "55", "deposit/eve", "0"));
+  }
+
+  @Test
+  void cannotReleaseAttemptOfOtherMember() {
+    MessageRule outcomes = holdOutcomes();
+    Call call =
+        startCommit(addMember("ada"), TransactionRequest.newBuilder().put(CALENDAR, "ada").build());
+    AttemptName honest = awaitAttempt();
+    assertCommitted(call);
+
+    forgeReleases(honest);
+    outcomes.release();
+
+    verifyChanges(Map.of(CALENDAR, "ada"));
+  }
+
+  @Test
+  void cannotAbortUnusedIdOfOtherMember() {
+    SimulatedClient ada = addMember("ada");
+    TransactionId id = ada.createTransactionId();
+    AttemptName forged = eve.createAttempt(ByteString.copyFrom(id.toByteArray()));
+
+    eve.sendMessage(createLock(forged, forged.getReceiptKey(), LockRequest.Mode.READ, null));
+    eve.sendMessage(
+        createLock(eve.createAttempt(), forged.getReceiptKey(), LockRequest.Mode.READ, null));
+    eve.sendMessage(Message.newBuilder().setOutcomeRequest(createQuery(forged)));
+    eve.sendMessage(
+        Message.newBuilder().setOutcomeRequest(createQuery(forged).setStartsRecovery(true)));
+    eve.sendMessage(createRelease(own, forged.getReceiptKey()));
+    runSeconds(30);
+
+    assertCommitted(
+        startCommit(ada, id, TransactionRequest.newBuilder().put(CALENDAR, "ada").build()));
+  }
+
+  @Test
+  void subscriptionRevealsNoKeyValueOrFingerprint() {
+    TransactionRequest request =
+        TransactionRequest.newBuilder().put(CALENDAR, "ada").put(SECRET, "4712").build();
+    MessageRule proposals = holdMessages(PROPOSAL);
+    Call call = startCommit(request);
+    AttemptName honest = awaitAttempt();
+    awaitMatches(proposals, 3);
+
+    eve.sendMessage(Message.newBuilder().setOutcomeRequest(createQuery(honest)));
+    sendAndWait(Message.newBuilder().setAcknowledgementRequest(createQuery(honest)));
+    proposals.release();
+    assertCommitted(call);
+    runSeconds(2);
+    sendAndWait(createRead(honest.getReceiptKey(), 0));
+    sendAndWait(Message.newBuilder().setOutcomeRequest(createQuery(honest)));
+
+    assertThat(eve.getReceivedMessages()).anyMatch(envelope -> envelope.message().hasVotes());
+    ByteString fingerprint =
+        ByteString.copyFrom(
+            Longs.toByteArray(Long.reverseBytes(RequestFingerprint.computeFingerprint(request))));
+    assertThat(List.of(encodeText(SECRET), encodeText("4712"), fingerprint))
+        .noneMatch(eve::hasLearned);
+  }
+
+  @Test
+  void commitWithoutWritesEndsItsLocks() {
+    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
+    sendAndWait(createLock(own, own.getReceiptKey(), LockRequest.Mode.READ, null));
+    sendAndWait(createOutcome(own, eve.getTimestamp()));
+
+    assertThat(cluster.countLocks()).isEqualTo(6);
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void impossibleUpdateStopsNoOwner() {
+    Change add = Change.newBuilder().setAdd(Change.Add.newBuilder().setDelta(1)).build();
+    writeRecords(Map.of(CALENDAR, "1"));
+    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.VOTE, add));
+    AttemptName overwrite = eve.createAttempt();
+    sendAndWait(
+        createLock(overwrite, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(2, "text")));
+    sendAndWait(createOutcome(overwrite, eve.getTimestamp()));
+    sendAndWait(createOutcome(own, eve.getTimestamp()));
+
+    waitUntil(() -> cluster.countLocks() == 0);
+    assertThat(addClient().readSnapshot(List.of(CALENDAR))).containsValue(createValue(4, "text"));
+  }
+
+  @Test
+  void ownersConvergeOnOneOfContradictoryValues() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      eve.sendMessage(
+          createLock(
+              own, encodeText(CALENDAR), LockRequest.Mode.WRITE, createPut(1, node.toString())),
+          List.of(node));
+    }
+    awaitLocks(CALENDAR, 1, nodeA, nodeB, nodeC);
+    sendAndWait(createOutcome(own, eve.getTimestamp()));
+    assertThat(getStoredRecord(nodeA, CALENDAR)).isNotEqualTo(getStoredRecord(nodeB, CALENDAR));
+
+    runSeconds(300);
+
+    assertThat(getStoredRecord(nodeA, CALENDAR))
+        .isEqualTo(getStoredRecord(nodeB, CALENDAR))
+        .isEqualTo(getStoredRecord(nodeC, CALENDAR));
+  }
+
+  @Test
+  void lockEndsAlthoughItsCoordinatorReportsProgress() {
+    for (int second = 0; second < 25; second++) {
+      eve.sendMessage(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
+      runSeconds(1);
+      assertThat(second > 15 || cluster.countLocks() == 3).isTrue();
+    }
+
+    assertThat(cluster.countLocks()).isZero();
+  }
+
+  @Test
+  void repeatedProposalPostponesRecoveryOnlyBriefly() {
+    Message.Builder proposal = createProposal(own, 0, CALENDAR);
+    for (int second = 0; second < 30; second++) {
+      eve.sendMessage(proposal);
+      runSeconds(1);
+    }
+
+    assertThat(getStoredRecord(nodeA, CALENDAR).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void clientsOfOneSubjectShareOneQuotaOfLocks() {
+    for (int index = 0; index < 20; index++) {
+      DishonestClient client = addDishonestClient();
+      client.sendMessage(
+          createLock(
+              client.createAttempt(),
+              encodeText("calendar/" + index),
+              LockRequest.Mode.WRITE,
+              createPut(0, "x".repeat(250_000))),
+          List.of(nodeA));
+    }
+    runSeconds(5);
+
+    assertThat(nodeA.getStatus().getLockCount()).isEqualTo(12);
+    assertCommitted(
+        startCommit(
+            addMember("ada"), TransactionRequest.newBuilder().put(CALENDAR, "ada").build()));
+  }
+
+  @Test
+  void unsettledIdsStopAtQuota() {
+    for (int index = 0; index < 4_200; index++) {
+      AttemptName attempt = eve.createAttempt();
+      eve.sendMessage(createRelease(attempt, attempt.getReceiptKey()), List.of(nodeA));
+      cluster.runFor(Duration.ofMillis(1));
+    }
+    runSeconds(1);
+
+    assertThat(getCount(nodeA, "member_quotas_exceeded")).isEqualTo(4_200 - 4_096);
+  }
+
+  @Test
+  void heldReadsStopAtQuota() {
+    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
+    for (int index = 0; index < 600; index++) {
+      eve.sendMessage(createRead(encodeText(CALENDAR), eve.getTimestamp()), List.of(nodeA));
+      cluster.runFor(Duration.ofNanos(200_000));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(getCount(nodeA, "member_quotas_exceeded")).isEqualTo(600 - 512);
+  }
+
+  @Test
+  void watchesStopAtQuota() {
+    for (int index = 1; index <= 2_100; index++) {
+      eve.sendMessage(createWatch(BAN, index), List.of(nodeA));
+      cluster.runFor(Duration.ofMillis(1));
+    }
+    runSeconds(1);
+
+    assertThat(getCount(nodeA, "subscriptions_shed")).isEqualTo(2_100 - 2_048);
+  }
+
+  @Test
+  void barriersCannotKeepWritersFromReadOnlyKey() {
+    for (int index = 0; index < 200; index++) {
+      long barrierId = index / 2 + 1;
+      cluster
+          .getQueue()
+          .scheduleMillis(100L * index, () -> eve.sendMessage(createBarrier(BAN, barrierId)));
+    }
+    runSeconds(8);
+
+    writeRecords(Map.of(BAN, "yes"));
+
+    assertThat(getCount(nodeA, "requests_deferred_by_barriers")).isZero();
+    verifyChanges(Map.of(BAN, "yes"));
+  }
+
+  @Test
+  void cannotKeepShardFromResuming() {
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    for (int second = 0; second < 15; second++) {
+      eve.sendMessage(
+          Message.newBuilder()
+              .setRouteRequest(
+                  RouteRequest.newBuilder()
+                      .addTargets(RouteRequest.Target.newBuilder().setKnownEpoch(99))));
+      runSeconds(1);
+    }
+
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void malformedRequestThatHandoffDefersStopsNoOwner() {
+    ValueOffer.Entry.Builder entry = ValueOffer.Entry.newBuilder().setKey(encodeText(CALENDAR));
+    ValueOffer.Builder offer =
+        ValueOffer.newBuilder()
+            .addEntries(entry.setDigest(ByteString.copyFrom(new byte[32])))
+            .addEntries(entry.clearDigest());
+    MessageRule deltas =
+        holdMessages(envelope -> envelope.message().getDeltaRequest().hasHandoff());
+    long epoch = getRoute().getEpoch();
+    nodeC.restart();
+    awaitPhase(epoch + 1, RolePhase.ROLE_JOINING, nodeA);
+
+    sendAndWait(Message.newBuilder().setValueOffer(offer));
+    deltas.release();
+    runSeconds(5);
+
+    assertThat(getCount(nodeA, "malformed_messages")).isOne();
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void cannotRaiseTimestampsByMoreThanSeconds() {
+    for (int leadSeconds = 5; leadSeconds < 300; leadSeconds += 5) {
+      sendAndWait(createRead(encodeText(BAN), eve.getTimestamp() + leadSeconds * 1_000_000L));
+    }
+
+    writeRecords(Map.of(BAN, "yes"));
+
+    verifyChanges(Map.of(BAN, "yes"));
+    assertThat(getStoredRecord(nodeA, BAN).getTimestamp() - eve.getTimestamp())
+        .isLessThan(31_000_000);
+  }
+
+  @Test
+  void voteCopiesToUnknownPeerAreBoundedByRequestSize() {
+    writeRecords(Map.of(CALENDAR, "x".repeat(1_000), "calendar/saw", "x".repeat(1_000)));
+    List<Message> sent = recordMessagesToUnknownPeer();
+    LockRequest.Builder request =
+        createLock(own, encodeText("calendar/new"), LockRequest.Mode.WRITE, createPut(0, "x"))
+            .getLockRequest()
+            .toBuilder()
+            .setLearner(UNKNOWN_PEER.encode());
+    sendAndWait(Message.newBuilder().setLockRequest(request));
+    assertThat(sent).singleElement().matches(Message::hasVoteCopy);
+    sent.clear();
+
+    for (String key : List.of(CALENDAR, "calendar/saw")) {
+      request.addEntries(
+          LockRequest.Entry.newBuilder().setKey(encodeText(key)).setMode(LockRequest.Mode.READ));
+    }
+    sendAndWait(Message.newBuilder().setLockRequest(request));
+
+    assertThat(sent).isEmpty();
+    assertThat(getCount(nodeA, "vote_copies_dropped")).isOne();
+  }
+
+  @Test
+  void cannotNameUnknownPeerInProposal() {
+    List<Message> sent = recordMessagesToUnknownPeer();
+    RegisterRequest request = createProposal(own, 0, CALENDAR).getRegisterRequest();
+    Proposal.Builder proposal =
+        request.getProposal().toBuilder()
+            .setLearner(UNKNOWN_PEER.encode())
+            .addBackups(UNKNOWN_PEER.encode());
+
+    sendAndWait(Message.newBuilder().setRegisterRequest(request.toBuilder().setProposal(proposal)));
+    runSeconds(30);
+
+    assertThat(getStoredRecord(nodeA, CALENDAR).getVersion()).isEqualTo(2);
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void cannotNameUnknownPeerAsValueHolder() {
+    List<Message> sent = recordMessagesToUnknownPeer();
+    LockRequest request =
+        createLock(own, encodeText(CALENDAR), LockRequest.Mode.VOTE, createPut(1, ""))
+            .getLockRequest();
+    ValueReference.Builder reference =
+        ValueReference.newBuilder()
+            .setDigest(LargeValues.computeDigest(encodeText("x")))
+            .setHolder(UNKNOWN_PEER.encode());
+    LockRequest.Entry.Builder entry =
+        request.getEntries(0).toBuilder().setValueReference(reference);
+
+    sendAndWait(Message.newBuilder().setLockRequest(request.toBuilder().setEntries(0, entry)));
+
+    assertThat(getCount(nodeA, "value_fetches")).isOne();
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void forgedPiecesDoNotAffectUploadToOtherKey() {
+    String value = "x".repeat(100_000);
+    sendAndWait(createPiece(LargeValues.computeDigest(encodeText(value)), 1));
+
+    assertCommitted(startCommit(TransactionRequest.newBuilder().put(BAN, value).build()));
+
+    assertThat(cluster.getNodes()).allMatch(node -> getCount(node, "malformed_messages") == 0);
+    verifyChanges(Map.of(BAN, value));
+  }
+
+  @Test
+  void uploadsStopAtQuota() {
+    // Each piece is charged 2 KiB of the 4 MiB.
+    for (int index = 0; index < 2_100; index++) {
+      ByteString digest = LargeValues.computeDigest(encodeText("value " + index));
+      eve.sendMessage(createPiece(digest, 1_024), List.of(nodeA));
+      cluster.runFor(Duration.ofNanos(500_000));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(getCount(nodeA, "member_quotas_exceeded")).isEqualTo(2_100 - 2_048);
+    assertCommitted(
+        startCommit(
+            addMember("ada"),
+            TransactionRequest.newBuilder().put(CALENDAR, "x".repeat(100_000)).build()));
+  }
+
+  @Test
+  void delegationsStopAtQuota() {
+    DelegationRequest.Builder delegation =
+        DelegationRequest.newBuilder().setTransactionId(own.transactionId());
+    sendAndWait(Message.newBuilder().setDelegationRequest(delegation));
+    delegation
+        .setTimeoutMillis(10_000)
+        .addAllEntries(
+            DelegationCodec.encodeRequest(
+                TransactionRequest.newBuilder().put("inbox/ada", "x").build(), Map.of()));
+
+    // Each delegation is charged its size and 32 KiB, so 63 fit into 2 MiB.
+    for (int index = 1; index <= 70; index++) {
+      delegation.setTransactionId(eve.createAttempt().transactionId()).setDelegationId(index);
+      eve.sendMessage(Message.newBuilder().setDelegationRequest(delegation), List.of(nodeA));
+    }
+    runSeconds(1);
+
+    assertThat(getCount(nodeA, "delegations_deferred")).isEqualTo(70 - 63);
+    assertCommitted(startCommit(addMember("ada"), createPayment(5, 5).build()));
+  }
+
+  @Test
+  void subscriptionsToOneAttemptStopAtQuota() {
+    MessageRule proposals = holdMessages(PROPOSAL);
+    Call call = startCommit(TransactionRequest.newBuilder().put(CALENDAR, "ada").build());
+    AttemptName honest = awaitAttempt();
+    awaitMatches(proposals, 3);
+
+    for (int index = 0; index < 40; index++) {
+      eve.sendMessage(Message.newBuilder().setOutcomeRequest(createQuery(honest)), List.of(nodeA));
+    }
+    cluster.runFor(Duration.ofMillis(50));
+    proposals.release();
+    assertCommitted(call);
+    runSeconds(2);
+
+    assertThat(eve.getReceivedMessages())
+        .filteredOn(envelope -> envelope.message().hasOutcomeReply())
+        .hasSize(32);
+  }
+
+  @Test
+  void commitsWithoutWritesDoNotStopExport() {
+    startForgedCommits();
+
+    SimulatedClient.ExportResult result =
+        addClient().startExport(List.of(BAN), () -> 0).awaitResult();
+
+    assertThat(result.problem()).isNull();
+    RECORDS.forEach(
+        (key, value) -> assertThat(result.records()).containsEntry(key, createValue(1, value)));
+  }
+
+  @Test
+  void exportAfterHandoffCannotRuleOutMissingWrite() {
+    startForgedCommits();
+    MessageRule scans = holdMessages(envelope -> envelope.message().hasScanRequest());
+    var export = addClient().startExport(List.of(BAN), () -> 0);
+    awaitMessage(envelope -> envelope.message().hasScanRequest());
+
+    restartThroughHandoff(nodeC);
+    runSeconds(1);
+    scans.release();
+
+    assertThat(export.awaitResult().problem()).contains("has the value of a commit");
+  }
+
+  private void startForgedCommits() {
+    long timestamp = eve.getTimestamp();
+    for (int index = 0; index < 150; index++) {
+      String key = index == 0 ? CALENDAR : "calendar/" + index;
+      cluster.getQueue().scheduleMillis(100L * index, () -> forgeCommit(key, timestamp));
+    }
+    runSeconds(1);
+  }
+
+  private void forgeCommit(String key, long timestamp) {
+    AttemptName attempt = eve.createAttempt();
+    Message.Builder outcome = createOutcome(attempt, timestamp);
+    LockRequest lock =
+        createLock(attempt, encodeText(key), LockRequest.Mode.READ, null).getLockRequest();
+    eve.sendMessage(Message.newBuilder().setLockRequest(lock.toBuilder().setTimestamp(timestamp)));
+    cluster.getQueue().scheduleMillis(20, () -> eve.sendMessage(outcome));
+  }
+
+  private List<Message> recordMessagesToUnknownPeer() {
+    List<Message> sent = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            new MessageObserver() {
+              @Override
+              public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+                if (sender.equals(nodeA.getHost()) && recipient.equals(UNKNOWN_PEER)) {
+                  sent.add(message);
+                }
+              }
+            });
+    return sent;
+  }
+
+  private static Message.Builder createPiece(ByteString digest, int byteCount) {
+    ValuePiece.Builder piece =
+        ValuePiece.newBuilder().setCount(2).setData(ByteString.copyFrom(new byte[byteCount]));
+    return Message.newBuilder()
+        .setValueOffer(
+            ValueOffer.newBuilder()
+                .addEntries(
+                    ValueOffer.Entry.newBuilder()
+                        .setKey(encodeText(CALENDAR))
+                        .setDigest(digest)
+                        .setPiece(piece)));
+  }
+
+  private DishonestClient addDishonestClient() {
+    return new DishonestClient(cluster, createMember("eve"), List.of(CALENDAR));
+  }
+
+  private MessageRule holdOutcomes() {
+    return holdMessages(
+        envelope ->
+            !envelope.sender().equals(eve.getHost())
+                && (envelope.message().hasRegisterCopy()
+                    || envelope.message().hasOutcomeAnnouncement()));
+  }
+
+  private AttemptName awaitAttempt() {
+    return AttemptName.fromRequest(
+        awaitMessage(envelope -> envelope.message().hasLockRequest()).message().getLockRequest());
+  }
+
+  private void forgeReleases(AttemptName attempt) {
+    eve.sendMessage(createOutcome(attempt, 0));
+    sendAndWait(
+        createOutcome(
+            new AttemptName(own.transactionId(), attempt.attemptId(), attempt.nonce()), 0));
+  }
+
+  private void delegateRequest(TransactionRequest.Builder request) {
+    DelegationRequest.Builder delegation =
+        DelegationRequest.newBuilder().setTransactionId(own.transactionId());
+    sendAndWait(Message.newBuilder().setDelegationRequest(delegation));
+    delegation
+        .setDelegationId(1)
+        .setTimeoutMillis(10_000)
+        .addAllEntries(DelegationCodec.encodeRequest(request.build(), Map.of()));
+    eve.sendMessage(Message.newBuilder().setDelegationRequest(delegation), List.of(nodeA));
+  }
+
+  private void sendAndWait(Message.Builder message) {
+    eve.sendMessage(message);
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void assertDenied(Message.Builder message, String expectedDetail) {
+    sendAndWait(message);
+    assertThat(
+            eve.getReceivedMessages().stream()
+                .map(Envelope::message)
+                .filter(reply -> reply.getRequestId() == message.getRequestId()))
+        .hasSize(3)
+        .allSatisfy(reply -> assertThat(reply.getForbidden().getDetail()).contains(expectedDetail));
+  }
+
+  private Message.Builder createLock(
+      AttemptName attempt, ByteString key, LockRequest.Mode mode, @Nullable Change change) {
+    LockRequest.Entry.Builder entry = LockRequest.Entry.newBuilder().setKey(key).setMode(mode);
+    return Message.newBuilder()
+        .setLockRequest(
+            LockRequest.newBuilder()
+                .setTransactionId(attempt.transactionId())
+                .setAttemptId(attempt.attemptId())
+                .setAttemptNonce(attempt.nonce())
+                .setPriority(1)
+                .setTimestamp(eve.getTimestamp())
+                .setExpiresAtMillis(Long.MAX_VALUE)
+                .setRecoveryDelayMillis(Integer.MAX_VALUE)
+                .addEntries(change == null ? entry : entry.setChange(change)));
+  }
+
+  private Message.Builder createProposal(AttemptName attempt, long ballot, String key) {
+    return Message.newBuilder()
+        .setRegisterRequest(
+            RegisterRequest.newBuilder()
+                .setTransactionId(attempt.transactionId())
+                .setAttemptId(attempt.attemptId())
+                .setAttemptNonce(attempt.nonce())
+                .setBallot(ballot)
+                .setProposal(
+                    Proposal.newBuilder()
+                        .setDecision(Records.createCommit(eve.getTimestamp()))
+                        .addWrites(
+                            KeyChange.newBuilder()
+                                .setKey(encodeText(key))
+                                .setChange(createPut(1, "eve")))
+                        .addWrites(
+                            KeyChange.newBuilder()
+                                .setKey(attempt.getReceiptKey())
+                                .setChange(createPut(0, "")))));
+  }
+
+  private static Message.Builder createOutcome(AttemptName attempt, long commitTimestamp) {
+    return Message.newBuilder()
+        .setOutcomeAnnouncement(
+            Records.createOutcome(
+                    attempt.transactionId(),
+                    attempt.attemptId(),
+                    commitTimestamp == 0 ? Records.ABANDON : Records.createCommit(commitTimestamp))
+                .toBuilder()
+                .setAttemptNonce(attempt.nonce()));
+  }
+
+  private static Message.Builder createRelease(AttemptName attempt, ByteString key) {
+    Message.Builder release = createOutcome(attempt, 0);
+    return release.setOutcomeAnnouncement(
+        release.getOutcomeAnnouncement().toBuilder()
+            .addEntries(AttemptOutcome.Entry.newBuilder().setKey(key)));
+  }
+
+  private static OutcomeRequest.Builder createQuery(AttemptName attempt) {
+    return OutcomeRequest.newBuilder()
+        .setTransactionId(attempt.transactionId())
+        .setAttemptId(attempt.attemptId())
+        .setAttemptNonce(attempt.nonce())
+        .setEvidenceCopyCount(1);
+  }
+
+  private static Message.Builder createRead(ByteString key, long timestamp) {
+    return Message.newBuilder()
+        .setReadRequest(
+            ReadRequest.newBuilder()
+                .setTimestamp(timestamp)
+                .addEntries(ReadRequest.Entry.newBuilder().setKey(key)));
+  }
+
+  private static Message.Builder createWatch(String key, long watchId) {
+    return Message.newBuilder()
+        .setWatchRequest(
+            WatchRequest.newBuilder()
+                .setWatchId(watchId)
+                .setLeaseMillis(60_000)
+                .addEntries(
+                    WatchRequest.Entry.newBuilder()
+                        .setKey(encodeText(key))
+                        .setKnownTimestamp(Long.MAX_VALUE)));
+  }
+
+  private static Message.Builder createBarrier(String key, long barrierId) {
+    return Message.newBuilder()
+        .setBarrierRequest(
+            BarrierRequest.newBuilder()
+                .setBarrierId(barrierId)
+                .addKeys(encodeText(key))
+                .setLeaseMillis(20_000));
+  }
+
+  private static Change createPut(long expectedVersion, String value) {
+    return Change.newBuilder()
+        .setReplace(
+            Change.Replace.newBuilder()
+                .setExpectedVersion(expectedVersion)
+                .setValue(encodeText(value)))
+        .build();
+  }
+
+  private static ByteString encodeText(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+}

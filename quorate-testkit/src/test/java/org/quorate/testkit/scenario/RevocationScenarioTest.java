@@ -1,0 +1,241 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.Permission;
+import org.quorate.api.Principal;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Credentials;
+import org.quorate.protocol.wire.CredentialRejection.Cause;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Revocation;
+import org.quorate.protocol.wire.RevocationNotice;
+import org.quorate.protocol.wire.RevocationReply;
+import org.quorate.protocol.wire.RouteRequest;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.DatagramSettings;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.network.SimulatedInvites;
+
+class RevocationScenarioTest extends Scenario {
+  private static final long ISSUED_MILLIS = SimulatedHost.START_EPOCH_MILLIS;
+  private static final long CUTOFF_MILLIS = ISSUED_MILLIS + 1_000;
+  private static final int REVOCATION_BOUND_SECONDS = 60;
+
+  @Test
+  void reachesEveryNodeOverLossyLinksAndSparesLaterCredential() {
+    startCluster(60);
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300)));
+    Random random = cluster.createRandom();
+    dropMessages(envelope -> envelope.message().hasRevocationNotice() && random.nextInt(5) == 0);
+
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+
+    assertThat(collectRejections(createMember("ada", CUTOFF_MILLIS)))
+        .hasSize(60)
+        .containsOnly(Cause.REVOKED);
+    assertThat(collectRejections(createMember("ada", CUTOFF_MILLIS + 1))).isEmpty();
+    assertThat(collectRejections(createMember("bo", ISSUED_MILLIS))).isEmpty();
+  }
+
+  @Test
+  void thousandsOfRevocationsReachOfflineNodeAndSurviveRestart() {
+    startCluster(3);
+    nodeC.crash();
+    cluster.isolatePeers(List.of(nodeB));
+    revokeSubjects(nodeA, IntStream.range(0, 2_500).mapToObj(index -> "member-" + index).toList());
+    runSeconds(1);
+
+    nodeA.restart();
+    nodeC.start();
+    removeNetworkFaults();
+    runSeconds(REVOCATION_BOUND_SECONDS);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+
+    assertThat(cluster.sumCounters()).containsEntry("revocations_stored", 7_500L);
+    assertThat(collectRejections(createMember("member-2499", ISSUED_MILLIS))).hasSize(3);
+    List<Envelope> pulls = watchMessages(envelope -> envelope.message().hasRevocationRequest());
+    runSeconds(REVOCATION_BOUND_SECONDS);
+    assertThat(pulls).isEmpty();
+  }
+
+  @Test
+  void ignoresRevocationWithoutAuthoritySignature() {
+    startCluster(3);
+    Revocation genuine = SimulatedInvites.ISSUER.signRevocation("bo", CUTOFF_MILLIS);
+
+    RevocationReply reply =
+        sendNotice(
+            cluster.addClient(),
+            nodeA,
+            List.of(genuine.toBuilder().setSubjectHash(Credentials.hashSubject("ada")).build()));
+
+    assertThat(reply.getProblem()).contains("not signed");
+    assertThat(collectRejections(createMember("ada", ISSUED_MILLIS))).isEmpty();
+  }
+
+  @Test
+  void replayedEarlierRevocationRestoresNoCredential() {
+    startCluster(3);
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(1);
+
+    sendNotice(
+        cluster.addClient(), nodeA, List.of(SimulatedInvites.ISSUER.signRevocation("ada", 1)));
+
+    assertThat(collectRejections(createMember("ada", ISSUED_MILLIS))).hasSize(3);
+  }
+
+  @Test
+  void revokedWatcherGetsRejectionsInPlaceOfChanges() {
+    startCluster(3);
+    SimulatedClient watcher = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    List<Map<String, VersionedValue>> snapshots = new ArrayList<>();
+    watcher.startWatch(List.of(KEY), snapshots::add);
+    runSeconds(2);
+    revokeSubjects(nodeA, List.of("ada"));
+    runSeconds(1);
+    List<Envelope> received =
+        watchMessages(envelope -> envelope.recipient().equals(watcher.getHost()));
+
+    writeRecords(Map.of(KEY, "9"));
+
+    assertThat(snapshots).hasSize(1);
+    assertThat(received)
+        .isNotEmpty()
+        .allMatch(envelope -> envelope.message().hasCredentialRejection());
+  }
+
+  @Test
+  void validityFollowsNetworkTimeAndNotOneNodesClock() {
+    startCluster(5);
+    nodeA.setClockOffset(Duration.ofDays(2));
+    runSeconds(30);
+    long nowMillis = nodeB.getHost().getWallClockMillis();
+    Principal expiring =
+        new Principal(Principal.Kind.MEMBER, "ada", List.of(), nowMillis, nowMillis + 10_000, 0);
+
+    assertThat(collectRejections(expiring)).isEmpty();
+    assertThat(collectRejections(createMember("bo", nowMillis + 3_600_000)))
+        .hasSize(5)
+        .containsOnly(Cause.NOT_YET_VALID);
+    runSeconds(10);
+    assertThat(collectRejections(expiring)).hasSize(5).containsOnly(Cause.EXPIRED);
+  }
+
+  @Test
+  void revokedNodeThatKeepsRunningLosesItsShardsUntilItHasNewCredential() {
+    startCluster(4, createSettings().withDatagrams(new DatagramSettings(1_500, 10_000_000)));
+    nodeA.getHost().setPrincipal(createNode(ISSUED_MILLIS));
+    nodeA.restart();
+    runSeconds(10);
+    assertThat(cluster.getOwners(KEY)).contains(nodeA);
+
+    revokeSubjects(nodeB, List.of("laptop"));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+
+    assertThat(cluster.getOwners(KEY)).hasSize(3).doesNotContain(nodeA);
+    nodeA.getHost().setPrincipal(createNode(CUTOFF_MILLIS + 1));
+    nodeA.restart();
+    cluster.addNode();
+    cluster.waitUntilSettled();
+    assertThat(cluster.getOwners(KEY)).contains(nodeA);
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void clientIgnoresReplyFromMember() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    SimulatedClient member = cluster.addClient(createMember("ada", ISSUED_MILLIS));
+    client.getHost().setOutboundOnly(false);
+    List<Message> replies = new ArrayList<>();
+    long requestId =
+        client.getSession().getRequester().registerHandler((sender, reply) -> replies.add(reply));
+
+    for (SimulatedClient sender : List.of(member, cluster.addClient())) {
+      sender.execute(
+          () ->
+              sender
+                  .getSession()
+                  .getContext()
+                  .send(client.getHost().getPeer(), Message.newBuilder().setRequestId(requestId)));
+    }
+    runSeconds(1);
+
+    assertThat(replies).hasSize(1);
+  }
+
+  private static Principal createMember(String subject, long issuedMillis) {
+    return new Principal(
+        Principal.Kind.MEMBER,
+        subject,
+        List.of(Permission.parse("read:*")),
+        issuedMillis,
+        Principal.NO_EXPIRY,
+        0);
+  }
+
+  private static Principal createNode(long issuedMillis) {
+    return new Principal(
+        Principal.Kind.NODE, "laptop", List.of(), issuedMillis, Principal.NO_EXPIRY, 0);
+  }
+
+  private void revokeSubjects(SimulatedNode node, List<String> subjects) {
+    SimulatedClient operator = cluster.addClient();
+    for (List<String> batch : Lists.partition(subjects, 10)) {
+      List<Revocation> revocations =
+          Lists.transform(
+              batch, subject -> SimulatedInvites.ISSUER.signRevocation(subject, CUTOFF_MILLIS));
+      assertThat(sendNotice(operator, node, revocations).getProblem()).isEmpty();
+    }
+  }
+
+  private RevocationReply sendNotice(
+      SimulatedClient sender, SimulatedNode node, List<Revocation> revocations) {
+    Message.Builder notice =
+        Message.newBuilder()
+            .setRevocationNotice(RevocationNotice.newBuilder().addAllRevocations(revocations));
+    return callNodes(sender, List.of(node), notice).get(0).getRevocationReply();
+  }
+
+  /** Returns the cause from each node that rejects a route request of {@code principal}. */
+  private List<Cause> collectRejections(Principal principal) {
+    Message.Builder request =
+        Message.newBuilder().setRouteRequest(RouteRequest.getDefaultInstance());
+    return callNodes(cluster.addClient(principal), cluster.getRunningNodes(), request).stream()
+        .filter(Message::hasCredentialRejection)
+        .map(reply -> reply.getCredentialRejection().getCause())
+        .toList();
+  }
+
+  private List<Message> callNodes(
+      SimulatedClient client, List<SimulatedNode> nodes, Message.Builder request) {
+    List<Envelope> replies =
+        watchMessages(envelope -> envelope.recipient().equals(client.getHost()));
+    client.execute(
+        () ->
+            nodes.forEach(
+                node ->
+                    client
+                        .getSession()
+                        .getContext()
+                        .send(node.getHost().getPeer(), request.setRequestId(1))));
+    waitUntil(() -> replies.size() == nodes.size());
+    return replies.stream().map(Envelope::message).toList();
+  }
+}
