@@ -100,14 +100,14 @@ class HomeNodeTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Membership.createClient(invite),
                 new Counters(),
-                TransportOptions.DEFAULT.withWireVersion(3));
+                TransportOptions.DEFAULT.withWireVersion(4));
         QuorateClient client =
             QuorateClient.connect(
                 invite.withBootstrapAddresses(List.of(newerNode.getLocalPeer().formatAddress())),
                 options)) {
       newerNode.start((sender, message) -> {});
       String expected =
-          "uses wire version 3, and this process uses version 2: upgrade this process";
+          "uses wire version 4, and this process uses version 3: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
       assertThat(client.runTransaction(transaction -> transaction.put("a", "1")))
@@ -115,7 +115,7 @@ class HomeNodeTest {
               TransactionResult.Refused.class,
               refused -> assertThat(refused.detail()).contains(expected));
       assertThat(newerNode.findVersionMismatch())
-          .contains("127.0.0.7:", "version 2, and this process uses version 3: upgrade that peer");
+          .contains("127.0.0.7:", "version 3, and this process uses version 4: upgrade that peer");
     }
   }
 

@@ -8,7 +8,8 @@ import org.quorate.protocol.Peer;
 /**
  * The cleartext start of a datagram, which is authenticated as associated data.
  *
- * @param version the sender's wire version; every version keeps the layout of a long header
+ * @param version the sender's wire version; every version keeps the layout of a long header up to
+ *     its membership tag
  * @param flags a combination of the flag constants
  * @param sessionId random for each connection of the sender; the first 8 bytes of the nonce
  * @param sequence counts the datagrams of the session from a random start; the last 4 bytes of the
@@ -43,7 +44,7 @@ record Header(
   static final int LONG_BYTES = SHORT_BYTES + Peer.KEY_BYTES + Integer.BYTES;
 
   /** The part of a long header that its membership tag covers. */
-  static final int TAGGED_BYTES = LONG_BYTES - Integer.BYTES;
+  static final int TAGGED_BYTES = NONCE_OFFSET + NONCE_BYTES + Peer.KEY_BYTES;
 
   private static final int FLAG_BITS = 4;
 
@@ -61,6 +62,7 @@ record Header(
     int sequence = input.getInt();
     ByteString senderKey =
         (flags & LONG) != 0 ? ByteString.copyFrom(input, Peer.KEY_BYTES) : ByteString.EMPTY;
+    int token = input.getInt();
     return sequence < 0
         ? null
         : new Header(
@@ -70,7 +72,7 @@ record Header(
             sequence,
             senderKey,
             (flags & LONG) != 0 ? input.getInt() : 0,
-            input.getInt());
+            token);
   }
 
   static int getLength(int flags) {
@@ -85,8 +87,9 @@ record Header(
     output.put((byte) (version << FLAG_BITS | flags)).putLong(sessionId).putInt(sequence);
     if (hasFlag(LONG)) {
       senderKey.copyTo(output);
-      output.putInt(instanceId);
+      output.putInt(token).putInt(instanceId);
+    } else {
+      output.putInt(token);
     }
-    output.putInt(token);
   }
 }

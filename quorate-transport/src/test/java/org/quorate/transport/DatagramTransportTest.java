@@ -13,8 +13,10 @@ import static org.quorate.transport.TransportCounters.KEY_AGREEMENTS;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
@@ -105,6 +107,27 @@ class DatagramTransportTest {
     assertThat(node.deliveries).isEmpty();
     assertThat(node.getCount(DROPPED_FOREIGN)).isEqualTo(3);
     assertThat(node.getCount(KEY_AGREEMENTS)).isZero();
+  }
+
+  @Test
+  void answersDatagramOfWireVersionTwoWithNotice() {
+    // The first 80 bytes of a request that a client of commit da1d1ec sent with this invite.
+    Invite invite =
+        Invite.parse(
+            "quorate:CAISIDKfCcrYADuDpBQMSzQOpzXa1td1zlGQKC3mXcBzFp3aGhEIgIiyoAIQsOoBGICAgCAgASIO"
+                + "MTI3LjAuMC4xOjc3MDApQtzQMsKNFHs51651e82");
+    byte[] request =
+        Base64.getDecoder()
+            .decode(
+                "J3JUBDylYriKNlyMACXuUNxNJi+n2clQLlAHnzo3pXclL+s/JTlkOXg5PlxXcSfmMork1pP6dQhiSXRe"
+                    + "5GZcpo6E3OqrDhcwtqsdiLqaJ+0=");
+    Host receiver = network.new Host(node.identity, invite, TransportOptions.DEFAULT);
+
+    receiver.transport.receiveDatagram(client.address, request);
+
+    assertThat(receiver.getCount(TransportCounters.DROPPED_VERSION)).isEqualTo(1);
+    assertThat(datagrams).hasSize(1);
+    assertThat(datagrams.get(0).bytes()).hasSize(6).startsWith(0, WireVersions.CURRENT_VERSION);
   }
 
   @Test
