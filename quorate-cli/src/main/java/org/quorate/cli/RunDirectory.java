@@ -7,13 +7,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The data directory of a benchmark. A temporary one is deleted when the run ends or is
- * interrupted, except that the node logs of a failed run stay.
+ * interrupted, except that the node logs and histories of a failed run stay.
  */
 final class RunDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunDirectory.class);
@@ -50,7 +51,7 @@ final class RunDirectory implements Closeable {
     if (temporary && !closed) {
       closed = true;
       for (Path entry : MoreFiles.listFiles(path)) {
-        if (!keepsLogs || !entry.toString().endsWith(".log")) {
+        if (!keepsLogs || !Set.of("log", "jsonl").contains(MoreFiles.getFileExtension(entry))) {
           MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
         }
       }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The short fault test. It needs no root access. */
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultTestCommandTest {
   @Test
   @EnabledOnOs(OS.LINUX)
-  void keepsPromisesWhileNodeAndClientProcessesFail(@TempDir Path directory) {
+  void keepsPromisesWhileNodeAndClientProcessesFail(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     CommandResult result =
         CommandResult.runCommand(
             "fault-test",

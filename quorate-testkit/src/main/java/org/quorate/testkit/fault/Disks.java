@@ -50,8 +50,26 @@ final class Disks implements Closeable {
     copyNode(index, getBackupDirectory(index));
   }
 
-  void restoreNode(int index) throws IOException {
-    copyDirectory(getBackupDirectory(index), layout.getNodeDirectory(index));
+  /**
+   * Replaces the node's files with its backup.
+   *
+   * @param isInPlace whether the store's directory keeps its inode, so that only a co-owner can
+   *     detect the restore. Otherwise the inode is certain to change.
+   */
+  void restoreNode(int index, boolean isInPlace) throws IOException {
+    Path directory = layout.getNodeDirectory(index);
+    Path store = directory.resolve("store");
+    // The file system may give the inode of a deleted directory to the next one that is created.
+    Path emptyStore = isInPlace ? store : Files.createDirectory(directory.resolve("next-store"));
+    for (Path entry : MoreFiles.listFiles(directory)) {
+      if (entry.equals(emptyStore)) {
+        MoreFiles.deleteDirectoryContents(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+      } else {
+        MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+    Files.move(emptyStore, store);
+    copyContents(getBackupDirectory(index), directory);
   }
 
   /** Flips from 1 to 20 bytes in each of a random half of the store's files. */
@@ -99,6 +117,10 @@ final class Disks implements Closeable {
   private static void copyDirectory(Path source, Path target) throws IOException {
     MoreFiles.deleteDirectoryContents(
         Files.createDirectories(target), RecursiveDeleteOption.ALLOW_INSECURE);
+    copyContents(source, target);
+  }
+
+  private static void copyContents(Path source, Path target) throws IOException {
     SystemCommands.runCommand("cp", "-a", source + "/.", target.toString());
   }
 }

@@ -108,7 +108,11 @@ final class FaultInjector {
       case WIPE ->
           stopAndRestartNodes(
               minority, index -> disks.wipeNode(index, random.nextBoolean()), () -> {});
-      case RESTORE -> stopAndRestartNodes(minority, disks::restoreNode, () -> {});
+      case RESTORE ->
+          stopAndRestartNodes(
+              minority,
+              index -> disks.restoreNode(index, /* isInPlace= */ index != minority.get(0)),
+              () -> {});
       case CORRUPT ->
           stopAndRestartNodes(minority, index -> disks.corruptNode(index, random), () -> {});
       case PAUSE_MINORITY -> toggleNodes(minority, cluster::pauseNode, cluster::resumeNode);
@@ -217,7 +221,7 @@ final class FaultInjector {
   private void loseDisk(int index) throws IOException {
     switch (random.nextInt(3)) {
       case 0 -> disks.wipeNode(index, random.nextBoolean());
-      case 1 -> disks.restoreNode(index);
+      case 1 -> disks.restoreNode(index, /* isInPlace= */ true);
       default -> disks.corruptNode(index, random);
     }
   }

@@ -47,6 +47,12 @@ public final class FaultTest implements Closeable {
   private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(30);
 
+  /**
+   * How long after the load the locks are counted for the last time. Until then, owners may lock
+   * the receipt of a refused ID in order to abort it.
+   */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(30);
+
   /** Lines of a node's log that show that a fault took effect, by the name of their count. */
   private static final Map<String, String> LOG_EVIDENCE =
       Map.of(
@@ -103,10 +109,12 @@ public final class FaultTest implements Closeable {
       try (Closeable unused = startLoad(log, bank, watcher, relay, cluster.getInvite())) {
         runEpisodes(log, new FaultInjector(settings, log, cluster, relay, disks, probe));
       }
+      long quietEndMicros = log.getMicros() + QUIET_PERIOD.toNanos() / 1_000;
       LOGGER.info("Waiting for the unknown results to settle");
       // No read of a record may prompt a recovery before the locks are counted.
       log.waitUntil("no lock on any node", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
       log.waitUntil("an outcome for every ID", SETTLEMENT_TIMEOUT, watcher::isIdle);
+      RunLog.sleepMillis(Math.max(quietEndMicros - log.getMicros(), 0) / 1_000);
       log.waitUntil(
           "no lock after the last outcome", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
       log.getRecorder().recordOperation(new Operation.LockCount(countLocks(cluster, probe)));

@@ -25,9 +25,9 @@ public record FaultTestReport(
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();
-    counts.forEach((name, count) -> text.append("%-48s %d%n".formatted(name, count)));
     violations.forEach(violation -> text.append("violation ").append(violation).append('\n'));
     describeExceededBounds().forEach(problem -> text.append(problem).append('\n'));
+    counts.forEach((name, count) -> text.append("%-48s %d%n".formatted(name, count)));
     return text + "history: " + history + "\n" + (isValid() ? "passed" : "FAILED");
   }
 }
