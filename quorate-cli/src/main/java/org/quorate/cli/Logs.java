@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
@@ -11,6 +12,10 @@ import java.util.logging.Logger;
 final class Logs {
   // The log manager holds loggers weakly, and would forget their levels.
   private static final Logger JETTY_LOGGER = Logger.getLogger("org.eclipse.jetty");
+  private static final List<Logger> REQUEST_PARSER_LOGGERS =
+      List.of(
+          Logger.getLogger("org.eclipse.jetty.http"),
+          Logger.getLogger("org.eclipse.jetty.util.HostPort"));
   private static final Logger NODE_LOGGER = Logger.getLogger("org.quorate.node");
 
   private Logs() {}
@@ -23,6 +28,8 @@ final class Logs {
     }
     root.addHandler(new StandardErrorHandler(format));
     JETTY_LOGGER.setLevel(Level.WARNING);
+    // These warn about each malformed request, and quote it. Its response has the cause.
+    REQUEST_PARSER_LOGGERS.forEach(logger -> logger.setLevel(Level.SEVERE));
   }
 
   /** Drops the records of nodes in this process below {@code level}. */

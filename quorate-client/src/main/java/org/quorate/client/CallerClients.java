@@ -2,12 +2,20 @@ package org.quorate.client;
 
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
+import org.quorate.api.VersionedValue;
 import org.quorate.transport.Authority;
 import org.quorate.transport.Membership;
 
-/** Opens the clients of a server that acts with its callers' credentials. */
+/** Opens the clients and watches of a server that acts for its callers. */
 public final class CallerClients {
   private CallerClients() {}
 
@@ -28,5 +36,29 @@ public final class CallerClients {
     return QuorateClient.connect(
         callerInvite.withBootstrapAddresses(own.getBootstrapAddresses()),
         ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout()));
+  }
+
+  /**
+   * Like {@link QuorateClient#watch}, but passes an empty map in place of downloading a value of
+   * more than {@code maxValueBytes}. A snapshot that the listener then reads has the change. The
+   * watch may report one such change twice.
+   */
+  public static Watch watchSmallSnapshots(
+      QuorateClient client,
+      Collection<String> keys,
+      int maxValueBytes,
+      Consumer<Map<String, VersionedValue>> listener) {
+    ClientConnection connection = client.getConnection();
+    connection.checkCallable();
+    Objects.requireNonNull(listener, "listener");
+    List<String> distinctKeys = QuorateClient.checkKeys(keys);
+    CompletableFuture<Optional<Watch>> watch =
+        connection.startOperation(
+            Optional.empty(),
+            (session, callback) ->
+                callback.accept(
+                    Optional.of(
+                        new Watch(connection, session, distinctKeys, maxValueBytes, listener))));
+    return ClientConnection.waitForResult(watch).orElseThrow(ClientConnection::createClosedError);
   }
 }

@@ -429,16 +429,7 @@ public final class QuorateClient implements AutoCloseable {
    * @throws IllegalStateException if the client has 4,096 open watches
    */
   public Watch watch(Collection<String> keys, Consumer<Map<String, VersionedValue>> listener) {
-    connection.checkCallable();
-    Objects.requireNonNull(listener, "listener");
-    ImmutableList<String> distinctKeys = checkKeys(keys);
-    CompletableFuture<Optional<Watch>> watch =
-        connection.startOperation(
-            Optional.empty(),
-            (session, callback) ->
-                callback.accept(
-                    Optional.of(new Watch(connection, session, distinctKeys, listener))));
-    return ClientConnection.waitForResult(watch).orElseThrow(ClientConnection::createClosedError);
+    return CallerClients.watchSmallSnapshots(this, keys, Integer.MAX_VALUE, listener);
   }
 
   /**
@@ -775,7 +766,7 @@ public final class QuorateClient implements AutoCloseable {
         .orElseThrow(() -> createUnavailableError(problem));
   }
 
-  private static ImmutableList<String> checkKeys(Collection<String> keys) {
+  static ImmutableList<String> checkKeys(Collection<String> keys) {
     ImmutableList<String> distinctKeys = ImmutableSet.copyOf(keys).asList();
     Limits.checkRecordCount(distinctKeys.size());
     distinctKeys.forEach(Limits::checkKey);

@@ -40,6 +40,7 @@ public final class Watch implements AutoCloseable {
       ClientConnection connection,
       ClientSession session,
       List<String> keys,
+      int maxValueBytes,
       Consumer<Map<String, VersionedValue>> listener) {
     this.connection = connection;
     this.keyWatch =
@@ -57,6 +58,7 @@ public final class Watch implements AutoCloseable {
                 reportState(newState);
               }
             });
+    keyWatch.limitValueBytes(maxValueBytes);
     connection.getWatches().add(this);
   }
 

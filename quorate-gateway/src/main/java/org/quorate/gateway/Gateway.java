@@ -38,6 +38,7 @@ public final class Gateway implements AutoCloseable {
   private final CallerPool callers;
   private final AccessGuard guard;
   private final ConcurrencyLimit requestLimit;
+  private final ConcurrencyLimit watchLimit;
   private final StatusMonitor statusMonitor;
   private final WebServer server;
 
@@ -51,7 +52,7 @@ public final class Gateway implements AutoCloseable {
     callers = new CallerPool(client);
     guard = new AccessGuard(config);
     requestLimit = new ConcurrencyLimit(config.maxRequestCount(), "requests");
-    ConcurrencyLimit watchLimit = new ConcurrencyLimit(config.maxWatchCount(), "watches");
+    watchLimit = new ConcurrencyLimit(config.maxWatchCount(), "watches");
     statusMonitor = new StatusMonitor(client);
     PrometheusRegistry registry = new PrometheusRegistry();
     GatewayMetrics metrics = new GatewayMetrics(registry, router, requestLimit, watchLimit);
@@ -59,9 +60,10 @@ public final class Gateway implements AutoCloseable {
       registry.register(StatusMetrics.createNetworkCollector(statusMonitor::getStatus));
     }
 
-    SnapshotReader snapshots = new SnapshotReader();
+    SnapshotReader snapshots =
+        new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 10, "snapshots"));
     ApiEndpoints api = new ApiEndpoints(snapshots, metrics::countResult);
-    Endpoint watches = selectClient(watchLimit, new WatchEndpoint(snapshots));
+    Endpoint watches = selectClient(watchLimit, new WatchEndpoint());
     // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
     for (String method : List.of("GET", "POST")) {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
@@ -112,6 +114,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     statusMonitor.close();
+    watchLimit.refuseRequests();
     requestLimit.drainRequests();
     server.close();
     callers.close();

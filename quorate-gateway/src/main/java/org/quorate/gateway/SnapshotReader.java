@@ -18,10 +18,14 @@ final class SnapshotReader {
   /** The limits on requests and watches bound the snapshots of up to this size. */
   static final int MAX_UNRESERVED_BYTES = 64 * 1024;
 
-  /** A value exists about 3 times while it is reassembled and parsed. */
-  private final MemoryBudget budget = new MemoryBudget(/* heapDivisor= */ 10, "snapshots");
+  private final MemoryBudget budget;
 
-  static long sumValueBytes(Map<String, VersionedValue> records) {
+  /** Creates a reader. A value exists about 3 times while it is reassembled and parsed. */
+  SnapshotReader(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  private static long sumValueBytes(Map<String, VersionedValue> records) {
     return records.values().stream().mapToLong(VersionedValue::getSize).sum();
   }
 

@@ -2,136 +2,155 @@ package org.quorate.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.client.Watch;
 import org.quorate.gateway.http.Exchange;
+import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.json.JsonForms;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams a watch as server-sent events. A slow reader skips to the newest snapshot. */
 final class WatchEndpoint implements CallerPool.ClientEndpoint {
   /** Only a failed write shows that the caller has gone, so an idle stream sends comments. */
   private static final long KEEP_ALIVE_MILLIS = 2_000;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(WatchEndpoint.class);
   private static final String STATES = "states";
 
-  private final SnapshotReader snapshots;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** A watch holds the snapshot that it sends, and the next one, which may be in transfer. */
-  private final MemoryBudget budget = new MemoryBudget(/* heapDivisor= */ 16, "watches");
-
-  WatchEndpoint(SnapshotReader snapshots) {
-
-    this.snapshots = snapshots;
-  }
+  /** A stream holds large values only while it reads and sends them. */
+  private final SnapshotReader snapshots =
+      new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 16, "watches"));
 
   @Override
   public void handleRequest(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
-    boolean sendsStates = exchange.getFlag(STATES);
-    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      EventStream stream = new EventStream(exchange, reservation);
-      try {
-        snapshots.readSnapshot(
-            client.withTimeout(Duration.ofMillis(KEEP_ALIVE_MILLIS)), keys, stream::reserveMemory);
-      } catch (UnavailableException exception) {
-        // A watch outlasts an outage, and reserves its memory with its first snapshot.
-      }
-      try (Watch watch = client.watch(keys, stream::setSnapshot)) {
-        if (sendsStates) {
-          watch.setStateListener(stream::setState);
-        }
-        watch.addFailureListener(stream::setFailure);
-        stream.sendEvents();
-      }
+    EventStream stream = new EventStream(exchange, client, keys, exchange.getFlag(STATES));
+    int maxValueBytes = SnapshotReader.MAX_UNRESERVED_BYTES / keys.size();
+    try {
+      // A caller without the right to read gets an error in place of a stream.
+      client.withTimeout(Duration.ofMillis(KEEP_ALIVE_MILLIS)).findSmallSnapshot(keys, 0);
+    } catch (UnavailableException exception) {
+      // A watch outlasts an outage.
+    }
+    try (Watch watch =
+        CallerClients.watchSmallSnapshots(client, keys, maxValueBytes, stream::handleSnapshot)) {
+      watch.setStateListener(stream::sendState);
+      watch.addFailureListener(stream::handleFailure);
+      stream.sendComments();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the gateway is stopping");
+    } finally {
+      stream.close();
     }
   }
 
-  private static final class EventStream {
+  /** The watch's listeners send the events, and the request's thread the comments. */
+  private final class EventStream {
     private final Exchange exchange;
-    private final MemoryBudget.Reservation reservation;
-    private final AtomicReference<@Nullable Map<String, VersionedValue>> unsentSnapshot =
-        new AtomicReference<>();
-    private final Semaphore changes = new Semaphore(0);
-    private volatile WatchState state = WatchState.CONNECTING;
-    private volatile @Nullable CredentialException failure;
+    private final QuorateClient client;
+    private final List<String> keys;
+    private final boolean sendsStates;
+    private final CountDownLatch end = new CountDownLatch(1);
 
-    EventStream(Exchange exchange, MemoryBudget.Reservation reservation) {
+    // Only the listeners use these two, and their calls never overlap.
+    private final Map<String, Long> sentVersions = new HashMap<>();
+    private WatchState sentState = WatchState.CONNECTING;
+
+    // Guarded by this.
+    private boolean isStarted;
+    private @Nullable IOException writeFailure;
+
+    EventStream(Exchange exchange, QuorateClient client, List<String> keys, boolean sendsStates) {
       this.exchange = exchange;
-      this.reservation = reservation;
+      this.client = client;
+      this.keys = keys;
+      this.sendsStates = sendsStates;
     }
 
-    void setSnapshot(Map<String, VersionedValue> snapshot) {
-      unsentSnapshot.set(snapshot);
-      changes.release();
-    }
-
-    void setState(WatchState newState) {
-      state = newState;
-      changes.release();
-    }
-
-    void setFailure(CredentialException rejection) {
-      failure = rejection;
-      changes.release();
-    }
-
-    void reserveMemory(Map<String, VersionedValue> snapshot) {
-      long byteCount = SnapshotReader.sumValueBytes(snapshot);
-      reservation.setSize(
-          byteCount > SnapshotReader.MAX_UNRESERVED_BYTES ? byteCount : 0, Duration.ZERO);
-    }
-
-    void sendEvents() throws IOException, InterruptedException {
-      exchange.setHeader("Content-Type", "text/event-stream");
-      // Tells nginx not to buffer the stream.
-      exchange.setHeader("X-Accel-Buffering", "no");
-      sendText("retry: 1000\n\n");
-      WatchState sentState = WatchState.CONNECTING;
-      while (!exchange.getMethod().equals("HEAD")) {
-        if (!changes.tryAcquire(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS)) {
-          sendText(":\n\n");
-        }
-        CredentialException rejection = failure;
-        if (rejection != null) {
-          sendText(
-              "event: error\ndata: "
-                  + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
-                  + "\n\n");
-          return;
-        }
-        // The state is read first, so that "connected" follows the changes of an outage.
-        WatchState currentState = state;
-        Map<String, VersionedValue> snapshot = unsentSnapshot.getAndSet(null);
-        if (snapshot != null) {
-          sendSnapshot(snapshot);
-        }
-        if (currentState != sentState) {
-          sentState = currentState;
-          sendText("event: state\ndata: {\"state\":\"" + JsonForms.getName(sentState) + "\"}\n\n");
+    /** Returns when the stream has ended. */
+    void sendComments() throws IOException, InterruptedException {
+      sendText("");
+      while (!isHeadRequest() && !end.await(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS)) {
+        sendText(":\n\n");
+      }
+      synchronized (this) {
+        if (writeFailure != null) {
+          throw writeFailure;
         }
       }
     }
 
+    /** Sends {@code snapshot}, or reads one if the watch has left out its large values. */
+    void handleSnapshot(Map<String, VersionedValue> snapshot) {
+      if (!snapshot.isEmpty()) {
+        sendSnapshot(snapshot);
+        return;
+      }
+      WatchState initialState = sentState;
+      while (end.getCount() > 0) {
+        try {
+          snapshots.readSnapshot(client, keys, this::sendSnapshot);
+          sendState(initialState == WatchState.CONNECTING ? sentState : initialState);
+          return;
+        } catch (UnavailableException exception) {
+          sendState(WatchState.DISCONNECTED);
+        } catch (HttpError | IOException exception) {
+          LOGGER.debug("A watch continues to wait for memory", exception);
+        } catch (CredentialException rejection) {
+          handleFailure(rejection);
+        }
+        var unused = Uninterruptibles.awaitUninterruptibly(end, RETRY_DELAY);
+      }
+    }
+
+    void sendState(WatchState state) {
+      if (sendsStates && state != sentState) {
+        sendText("event: state\ndata: {\"state\":\"" + JsonForms.getName(state) + "\"}\n\n");
+      }
+      sentState = state;
+    }
+
+    void handleFailure(CredentialException rejection) {
+      sendText(
+          "event: error\ndata: "
+              + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
+              + "\n\n");
+      close();
+    }
+
+    /** Waits for the write in progress, and prevents all later ones. */
+    synchronized void close() {
+      end.countDown();
+    }
+
     /** JSON escapes line breaks, so no value can end its event. */
-    private void sendSnapshot(Map<String, VersionedValue> snapshot) throws IOException {
-      reserveMemory(snapshot);
-      exchange.sendPart(
+    private void sendSnapshot(Map<String, VersionedValue> snapshot) {
+      Map<String, Long> versions = Maps.transformValues(snapshot, VersionedValue::getVersion);
+      if (versions.equals(sentVersions)) {
+        return;
+      }
+      sentVersions.putAll(versions);
+      sendPart(
           output -> {
             output.write("data: ".getBytes(UTF_8));
             JsonForms.writeRecords(output, snapshot);
@@ -139,8 +158,30 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
           });
     }
 
-    private void sendText(String text) throws IOException {
-      exchange.sendPart(output -> output.write(text.getBytes(UTF_8)));
+    private void sendText(String text) {
+      sendPart(output -> output.write(text.getBytes(UTF_8)));
+    }
+
+    private synchronized void sendPart(Exchange.ContentWriter part) {
+      try {
+        if (!isStarted && end.getCount() > 0) {
+          isStarted = true;
+          exchange.setHeader("Content-Type", "text/event-stream");
+          // Tells nginx not to buffer the stream.
+          exchange.setHeader("X-Accel-Buffering", "no");
+          exchange.sendPart(output -> output.write("retry: 1000\n\n".getBytes(UTF_8)));
+        }
+        if (end.getCount() > 0 && !isHeadRequest()) {
+          exchange.sendPart(part);
+        }
+      } catch (IOException exception) {
+        writeFailure = exception;
+        close();
+      }
+    }
+
+    private boolean isHeadRequest() {
+      return exchange.getMethod().equals("HEAD");
     }
   }
 }

@@ -129,6 +129,48 @@ class GatewayGuardTest {
   }
 
   @Test
+  void limitsTheNumberOfFieldsAndParameters() throws Exception {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
+      String start = "GET /health/live HTTP/1.1\r\nHost: localhost\r\n";
+      String request = start + "x:y\r\n".repeat(99) + "\r\n";
+
+      assertThat(
+              gateway.exchangeRaw(
+                  request + request + start + "x:y\r\n".repeat(100) + "Connection: close\r\n\r\n"))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 431", "or 100 fields");
+      assertThat(gateway.sendGet("/v1/snapshot?" + "key=a&".repeat(256) + "key=a").body())
+          .contains("the query has more than 256 parameters");
+    }
+  }
+
+  @Test
+  void limitsTheMemoryOfLongHeadersOverAllConnections() throws Exception {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
+      String start = "GET /health/live HTTP/1.1\r\nHost: localhost\r\nPadding: ";
+      String longest = start + "x".repeat(130_000) + "\r\n\r\n";
+      String request = start + "x".repeat(40_000) + "\r\n\r\n";
+      try (Socket first = gateway.sendRaw(longest);
+          Socket second = gateway.sendRaw(longest)) {
+        assertThat(readStatusLine(first)).isEqualTo("HTTP/1.1 200");
+        assertThat(readStatusLine(second)).isEqualTo("HTTP/1.1 200");
+
+        assertThat(readStatusLine(gateway, request)).isEqualTo("HTTP/1.1 429");
+        assertThat(gateway.sendGet("/health/live").status()).isEqualTo(200);
+      }
+
+      waitUntil(() -> readStatusLine(gateway, request).equals("HTTP/1.1 200"));
+    }
+  }
+
+  @Test
+  void disconnectsIdleConnectionAfterHeadOfWatch() throws Exception {
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(1))) {
+      assertThat(gateway.exchangeRaw("HEAD /v1/watch?key=a HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void limitsRequestsAndWatchesSeparately() throws Exception {
     try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
       try (Stream<String> watch = gateway.openWatch("key=a");
@@ -156,6 +198,8 @@ class GatewayGuardTest {
       CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close);
       waitUntil(() -> gateway.sendRequest("POST", "/v1/transactions", "").status() == 503);
       assertThat(gateway.sendGet("/health/ready").status()).isEqualTo(503);
+      assertThat(readStatusLine(gateway, "GET /v1/watch?key=a HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+          .isEqualTo("HTTP/1.1 503");
 
       socket.getOutputStream().write(body.getBytes(UTF_8));
 
@@ -181,8 +225,7 @@ class GatewayGuardTest {
 
   @Test
   void keepsIdleWatchButDisconnectsOneThatDoesNotRead() throws Exception {
-    // An idle timeout fails a write in progress, so it must not coincide with the 2 s keep-alive.
-    try (TestGateway gateway = startGateway(Duration.ofMillis(1_300));
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(1));
         Socket socket =
             gateway.sendRaw("GET /v1/watch?key=large HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
       byte[] start = socket.getInputStream().readNBytes(12);
@@ -198,6 +241,16 @@ class GatewayGuardTest {
             return gateway.exchangeRaw("GET /metrics HTTP/1.0\r\n\r\n").contains("\"watch\"} 0.0");
           });
     }
+  }
+
+  private static String readStatusLine(TestGateway gateway, String request) throws IOException {
+    try (Socket socket = gateway.sendRaw(request)) {
+      return readStatusLine(socket);
+    }
+  }
+
+  private static String readStatusLine(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes(12), UTF_8);
   }
 
   private static boolean sendSpace(Socket socket) throws IOException {

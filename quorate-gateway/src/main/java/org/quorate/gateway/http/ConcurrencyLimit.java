@@ -20,15 +20,14 @@ public final class ConcurrencyLimit {
   /** Returns {@code endpoint} under this limit. */
   public Endpoint limitEndpoint(Endpoint endpoint) {
     return exchange -> {
-      if (isDraining) {
-        throw new HttpError(Code.UNAVAILABLE, "the server is stopping");
-      }
       if (!permits.tryAcquire()) {
+        checkNotDraining();
         throw new HttpError(
             Code.OVERLOADED,
             "the number of open %s has reached the limit of %s".formatted(description, maxCount));
       }
       try {
+        checkNotDraining();
         endpoint.handleRequest(exchange);
       } finally {
         permits.release();
@@ -36,12 +35,16 @@ public final class ConcurrencyLimit {
     };
   }
 
+  /** Refuses all further requests. */
+  public void refuseRequests() {
+    isDraining = true;
+  }
+
   /** Refuses all further requests, and waits until those in flight have sent their responses. */
   public void drainRequests() {
-    if (!isDraining) {
-      isDraining = true;
-      permits.acquireUninterruptibly(maxCount);
-    }
+    refuseRequests();
+    permits.acquireUninterruptibly(maxCount);
+    permits.release(maxCount);
   }
 
   public boolean isDraining() {
@@ -50,5 +53,11 @@ public final class ConcurrencyLimit {
 
   public int getActiveCount() {
     return maxCount - permits.availablePermits();
+  }
+
+  private void checkNotDraining() {
+    if (isDraining) {
+      throw new HttpError(Code.UNAVAILABLE, "the server is stopping");
+    }
   }
 }

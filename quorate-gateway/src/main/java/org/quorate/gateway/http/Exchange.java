@@ -3,6 +3,7 @@ package org.quorate.gateway.http;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Fields;
@@ -37,6 +39,9 @@ public final class Exchange {
       (int) Longs.constrainToRange(Runtime.getRuntime().maxMemory() / 24, 9 << 20, 64 << 20);
 
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
+
+  /** A parsed parameter takes over 100 bytes of heap, however short it is. */
+  private static final int MAX_PARAMETER_COUNT = 256;
 
   private final Request request;
   private final Response response;
@@ -74,6 +79,10 @@ public final class Exchange {
   /** Parses the query, and rejects any parameter that is not in {@code allowedNames}. */
   public void parseQuery(String... allowedNames) {
     String query = request.getHttpURI().getQuery();
+    checkArgument(
+        query == null || CharMatcher.is('&').countIn(query) < MAX_PARAMETER_COUNT,
+        "the query has more than %s parameters",
+        MAX_PARAMETER_COUNT);
     try {
       if (query != null) {
         UrlEncoded.decodeUtf8To(query, 0, query.length(), parameters);
@@ -118,6 +127,8 @@ public final class Exchange {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     InputStream input = Content.Source.asInputStream(request);
     byte[] buffer = new byte[8_192];
+    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+    endPoint.setIdleTimeout(deadlines.getTimeout().toMillis());
     try {
       for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
         checkBodyLength(body.size() + length, maxBytes);
@@ -138,6 +149,8 @@ public final class Exchange {
         throw createTimeoutError();
       }
       throw exception;
+    } finally {
+      endPoint.setIdleTimeout(0);
     }
     return body.toByteArray();
   }

@@ -13,7 +13,6 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -78,15 +77,23 @@ public final class WebServer implements AutoCloseable {
     configuration.setRequestHeaderSize(MAX_HEADER_BYTES);
     // Jetty's cache would replace a token with an earlier one that differs only in case.
     configuration.setHeaderCacheSize(0);
-    connector = new ServerConnector(server, 1, 1, new HttpConnectionFactory(configuration));
+    // A header takes about 4 times its size while it is parsed.
+    int headerBudgetBytes =
+        (int)
+            Math.min(
+                Runtime.getRuntime().maxMemory() / 32, (long) maxRequestCount * MAX_HEADER_BYTES);
+    connector =
+        new ServerConnector(
+            server, 1, 1, new BoundedConnectionFactory(configuration, headerBudgetBytes));
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setAcceptQueueSize(SPARE_CONNECTION_COUNT);
-    connector.setIdleTimeout(clientTimeout.toMillis());
+    // An idle timeout would fail the write that ends a long wait for the network.
+    connector.setIdleTimeout(0);
     connector.addEventListener(deadlines);
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(maxRequestCount + SPARE_CONNECTION_COUNT, server));
-    server.setErrorHandler(WebServer::handleProtocolError);
+    server.setErrorHandler(this::handleProtocolError);
     server.setHandler(new EndpointHandler(endpoint, observer));
     try {
       server.start();
@@ -118,18 +125,34 @@ public final class WebServer implements AutoCloseable {
   }
 
   /** Reports a request that Jetty itself rejects, such as one with oversized headers. */
-  private static boolean handleProtocolError(
-      Request request, Response response, Callback callback) {
-    Code code = response.getStatus() == Code.INTERNAL.status ? Code.INTERNAL : Code.BAD_REQUEST;
+  private boolean handleProtocolError(Request request, Response response, Callback callback) {
+    Code code =
+        switch (response.getStatus()) {
+          case 429 -> Code.OVERLOADED;
+          case 500 -> Code.INTERNAL;
+          default -> Code.BAD_REQUEST;
+        };
     String message =
         switch (response.getStatus()) {
-          case 414, 431 -> "the URL and headers exceed the limit of " + MAX_HEADER_BYTES + " bytes";
+          case 414, 431 ->
+              "the URL and headers exceed the limit of %s bytes or %s fields"
+                  .formatted(MAX_HEADER_BYTES, BoundedConnectionFactory.MAX_FIELD_COUNT);
           default -> String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
         };
+    if (code == Code.OVERLOADED) {
+      logOverload(message);
+      response.getHeaders().put("Retry-After", "1");
+    }
     response.getHeaders().put("Content-Type", Exchange.JSON_TYPE);
     Content.Sink.write(
         response, true, JsonForms.formatError(JsonForms.getName(code), message), callback);
     return true;
+  }
+
+  private void logOverload(String message) {
+    if (overloadLogLimit.tryAcquire()) {
+      LOGGER.warn("Refusing requests: {}", message);
+    }
   }
 
   private final class EndpointHandler extends Handler.Abstract {
@@ -145,7 +168,7 @@ public final class WebServer implements AutoCloseable {
     public boolean handle(Request request, Response response, Callback callback) {
       long startNanos = System.nanoTime();
       deadlines.cancelDeadline(request.getConnectionMetaData().getConnection());
-      // Waiting for the network is not idleness. Reads and writes still time out.
+      // The idle timeout of Exchange.readBody ends only a read that is in progress.
       request.addIdleTimeoutListener(timeout -> false);
       Exchange exchange = new Exchange(request, response, deadlines, bodyBudget);
       exchange.setHeader("Cache-Control", "no-store");
@@ -154,6 +177,7 @@ public final class WebServer implements AutoCloseable {
       try {
         serveRequest(exchange);
         observer.observeResponse(exchange, response.getStatus(), System.nanoTime() - startNanos);
+        deadlines.startDeadline(request.getConnectionMetaData().getConnection());
         callback.succeeded();
       } catch (IOException exception) {
         LOGGER.debug("A connection failed", exception);
@@ -169,8 +193,8 @@ public final class WebServer implements AutoCloseable {
       try {
         endpoint.handleRequest(exchange);
       } catch (HttpError error) {
-        if (error.code == Code.OVERLOADED && overloadLogLimit.tryAcquire()) {
-          LOGGER.warn("Refusing requests: {}", error.getMessage());
+        if (error.code == Code.OVERLOADED) {
+          logOverload(String.valueOf(error.getMessage()));
         }
         exchange.sendError(error);
       } catch (IllegalArgumentException exception) {

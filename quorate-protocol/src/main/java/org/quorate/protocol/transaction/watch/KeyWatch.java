@@ -125,6 +125,14 @@ public final class KeyWatch {
     renewSubscriptions();
   }
 
+  /**
+   * Makes the watch pass no records in place of downloading a value over {@code byteCount}. A read
+   * that starts after that call of the listener has the change.
+   */
+  public void limitValueBytes(int byteCount) {
+    read.limitValueBytes(byteCount);
+  }
+
   List<String> getKeys() {
     return keys;
   }
@@ -226,22 +234,35 @@ public final class KeyWatch {
       handleUnavailable();
       return;
     }
-    if (snapshot.equals(records)) {
+    Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
+    if (next.equals(records)) {
       // No quorum has the reported commit, as after a recovery with data loss.
       reportedTimestamps.clear();
       scheduleRetry(MIN_RETRY_DELAY_MILLIS);
     } else {
-      unsubscribedKeys.addAll(Maps.difference(snapshot, records).entriesDiffering().keySet());
+      unsubscribedKeys.addAll(Maps.difference(next, records).entriesDiffering().keySet());
       unsubscribedKeys.removeAll(rejectedKeys);
-      records = snapshot;
+      records = next;
       isDelivering = true;
       context.countEvent("watch_snapshots");
-      Map<String, VersionedValue> decoded = Coordinator.decodeRecords(keys, snapshot);
+      Map<String, VersionedValue> decoded =
+          snapshot.isEmpty() ? ImmutableMap.of() : Coordinator.decodeRecords(keys, snapshot);
       registry.observeRecords(decoded);
       listener.handleSnapshot(decoded, this::finishDelivery);
     }
     handleAvailable();
     startNextCall();
+  }
+
+  /** Returns the newest timestamp that the watch knows of each key, in place of a snapshot. */
+  private Map<ByteString, Record> describeReportedVersions() {
+    return Maps.toMap(
+        encodedKeys,
+        key ->
+            Record.newBuilder()
+                .setTimestamp(
+                    Math.max(getKnownTimestamp(key), reportedTimestamps.getOrDefault(key, 0L)))
+                .build());
   }
 
   private void finishDelivery() {

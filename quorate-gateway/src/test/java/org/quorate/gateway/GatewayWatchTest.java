@@ -1,0 +1,94 @@
+package org.quorate.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.gateway.TestGateway.LOOPBACK;
+
+import com.google.common.collect.Iterators;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Limits;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.node.QuorateNode;
+
+/** Many watch streams at once, in this module's heap of 256 MiB. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
+class GatewayWatchTest {
+  private static final int WATCH_COUNT = 100;
+
+  private final ExecutorService readers = Executors.newCachedThreadPool();
+  private QuorateNode node;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws IOException {
+    node = TestGateway.startNode(directory);
+  }
+
+  @AfterEach
+  void stopNode() {
+    readers.shutdownNow();
+    node.close();
+  }
+
+  @Test
+  void keepsIdleWatchesWhoseCommentsCoincideWithTheClientTimeout() throws Exception {
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(2))) {
+      List<Future<Long>> commentCounts = new ArrayList<>();
+      for (int index = 0; index < WATCH_COUNT; index++) {
+        Stream<String> lines = gateway.openWatch("key=idle");
+        commentCounts.add(readers.submit(() -> lines.filter(":"::equals).limit(4).count()));
+      }
+
+      for (Future<Long> commentCount : commentCounts) {
+        assertThat(commentCount.get()).isEqualTo(4);
+      }
+    }
+  }
+
+  @Test
+  void keepsWatchesWhoseValuesOutgrowTheirShareOfTheHeap() throws Exception {
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(100))) {
+      String large = "x".repeat(Limits.MAX_VALUE_BYTES);
+      List<Iterator<String>> streams = new ArrayList<>();
+      for (int index = 0; index < WATCH_COUNT; index++) {
+        streams.add(gateway.openWatch("key=photo").iterator());
+      }
+
+      for (String value : List.of("small", large, large.replace('x', 'y'), "small again")) {
+        TransactionRequest request = TransactionRequest.newBuilder().put("photo", value).build();
+        assertThat(gateway.client.commit(gateway.client.createTransactionId(), request))
+            .isInstanceOf(TransactionResult.Committed.class);
+
+        List<Future<Boolean>> deliveries = new ArrayList<>();
+        for (Iterator<String> lines : streams) {
+          deliveries.add(readers.submit(() -> Iterators.any(lines, line -> line.contains(value))));
+        }
+        for (Future<Boolean> delivery : deliveries) {
+          assertThat(delivery.get()).as("a value of %s bytes arrives", value.length()).isTrue();
+        }
+      }
+    }
+  }
+
+  private TestGateway startGateway(Duration clientTimeout) throws IOException {
+    return new TestGateway(
+        node.getInvite(),
+        new GatewayConfig(LOOPBACK, null, Set.of(), 1, WATCH_COUNT, clientTimeout));
+  }
+}
