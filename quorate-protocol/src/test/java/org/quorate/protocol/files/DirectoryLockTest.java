@@ -1,5 +1,6 @@
 package org.quorate.protocol.files;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another process holds the lock, and has read the lock file as a backup would. */
 class DirectoryLockTest {
@@ -22,9 +24,19 @@ class DirectoryLockTest {
 
     public static void main(String[] arguments) throws IOException {
       DirectoryLock lock = requireNonNull(DirectoryLock.tryLockDirectory(Path.of(arguments[0])));
-      System.out.println("read " + Files.readAllBytes(Path.of(arguments[0], "lock")).length);
-      System.in.readAllBytes();
+      readLockFile(arguments[0]);
+      if (System.in.read() >= 0) {
+        // The monitor stops the renewals as a pause does, and with no race against them.
+        synchronized (lock) {
+          readLockFile(arguments[0]);
+          System.in.readAllBytes();
+        }
+      }
       lock.close();
+    }
+
+    private static void readLockFile(String directory) throws IOException {
+      System.out.println("read " + Files.readAllBytes(Path.of(directory, "lock")).length);
     }
   }
 
@@ -38,7 +50,7 @@ class DirectoryLockTest {
                 Holder.class.getName(),
                 directory.toString())
             .start();
-    assertThat(holder.inputReader(UTF_8).readLine()).startsWith("read");
+    awaitRead();
   }
 
   @AfterEach
@@ -64,10 +76,39 @@ class DirectoryLockTest {
   }
 
   @Test
+  void staysLockedByPausedHolder() throws IOException {
+    pauseHolder();
+
+    assertThat(canLock(directory)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "directory-lock-across-containers", withExceptions = AssertionError.class)
+  void staysLockedByPausedHolderInAnotherPidNamespace() throws IOException {
+    pauseHolder();
+    Files.writeString(directory.resolve("lock"), "1 pid:[1]\n");
+
+    assertThat(canLock(directory)).isFalse();
+  }
+
+  @Test
   void leavesCopyOfDirectoryUnlocked(@TempDir Path copy) throws IOException {
     Files.copy(directory.resolve("lock"), copy.resolve("lock"));
 
     assertThat(canLock(copy)).isTrue();
+  }
+
+  /** Makes the holder read the lock file again, and renew the lock no more. */
+  private void pauseHolder() throws IOException {
+    holder.getOutputStream().write(0);
+    holder.getOutputStream().flush();
+    awaitRead();
+  }
+
+  private void awaitRead() throws IOException {
+    String line = holder.inputReader(UTF_8).readLine();
+    checkState(
+        line != null && line.startsWith("read"), "unexpected output of the holder: %s", line);
   }
 
   private static boolean canLock(Path directory) throws IOException {

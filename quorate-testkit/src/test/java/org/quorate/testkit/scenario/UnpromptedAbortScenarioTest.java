@@ -1,6 +1,7 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
@@ -14,9 +15,11 @@ import static org.quorate.testkit.scenario.Messages.matchVote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
@@ -92,19 +95,33 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 120})
   void settlesOrphanWhoseOnlyLockIsSuperseded(int unreachableSeconds) {
-    startShardedCluster(createSettings());
-    SimulatedClient rival = addClient();
-    MessageRule outage = dropMessages(OUTCOME_REQUEST);
-    startOrphanOnOneOwner();
-
-    assertCommitted(startCommit(rival, createCheckedPut("8")));
-    awaitLocks(KEY, 0, nodeA);
+    MessageRule outage = supersedeOnlyLockOfOrphan();
 
     runSeconds(unreachableSeconds);
     outage.remove();
     runSeconds(SETTLE_BOUND.toSeconds() - 1);
 
     assertAllAborted();
+  }
+
+  @Test
+  @ExpectedToFail(value = "orphan-forgotten-at-restart", withExceptions = AssertionError.class)
+  void settlesOrphanWhoseOnlyLockIsSupersededBeforeItsOwnerRestarts() {
+    Outcome outcome =
+        runSteps(
+            () -> {
+              MessageRule outage = supersedeOnlyLockOfOrphan();
+              // The sync of this write makes the deletion of the lock durable.
+              writeRecords(Map.of(KEY, "7"));
+              nodeA.restart();
+              runSeconds(1);
+              outage.remove();
+              cluster.waitUntilSettled();
+              cluster.runFor(SETTLE_BOUND);
+              return observer.startPeekOutcome(orphans.get(0).id()).awaitResult();
+            });
+
+    assertThat(outcome).isEqualTo(Outcome.ABORTED);
   }
 
   @ParameterizedTest
@@ -145,6 +162,18 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     runSeconds(SETTLE_BOUND.toSeconds() - 1);
 
     assertAllAborted();
+  }
+
+  /** Returns the rule that keeps {@code nodeA} from asking about the orphan. */
+  private MessageRule supersedeOnlyLockOfOrphan() {
+    startShardedCluster(createSettings());
+    SimulatedClient rival = addClient();
+    MessageRule outage = dropMessages(OUTCOME_REQUEST);
+    startOrphanOnOneOwner();
+
+    assertCommitted(startCommit(rival, createCheckedPut("8")));
+    awaitLocks(KEY, 0, nodeA);
+    return outage;
   }
 
   /** Leaves a lock on {@code nodeA} alone, for an ID whose decision record is in another shard. */

@@ -1,0 +1,15 @@
+# `leave` retires a node that was just chosen as the only owner
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** In a network of two nodes, the owner was asked to leave, and the other node 1.5 to 3.5 s
+later. The second node retired and deleted its store. The first stayed sealed, and the shard had no quorum
+after a restart and three new nodes.
+
+**Cause.** `ShardManager` ends a leave as soon as the node has no role, even if it has reported a staged copy
+as ready. The sole owner chooses its successor on that report.
+
+**Not fixed.** No fix was attempted.
+
+**Test.** `LeaveScenarioTest.commitsAfterStagedSuccessorOfSoleOwnerIsAskedToLeave` is expected to fail.
+Without the second `leave`, the transaction commits.

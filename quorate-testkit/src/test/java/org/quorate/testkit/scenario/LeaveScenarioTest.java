@@ -1,0 +1,89 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** Two nodes of a small network are asked to leave at nearly the same time. */
+class LeaveScenarioTest extends Scenario {
+  @Test
+  @ExpectedToFail(value = "leave-retires-successor", withExceptions = AssertionError.class)
+  void commitsAfterStagedSuccessorOfSoleOwnerIsAskedToLeave() {
+    assertThat(runSteps(() -> commitAfterSoleOwnerLeaves(/* successorLeaves= */ true)))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
+  void commitsAfterSoleOwnerHasLeft() {
+    assertThat(commitAfterSoleOwnerLeaves(/* successorLeaves= */ false))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "two-leaves-stop-handoffs", withExceptions = AssertionError.class)
+  void replacesTwoOwnersThatStartedToLeaveWhileThirdWasDown() {
+    assertThat(runSteps(() -> listUnfinishedLeaves(/* isThirdOwnerDown= */ true))).isEmpty();
+  }
+
+  @Test
+  void replacesTwoOwnersThatStartedToLeaveWhileThirdWasRunning() {
+    assertThat(listUnfinishedLeaves(/* isThirdOwnerDown= */ false)).isEmpty();
+  }
+
+  private TransactionResult commitAfterSoleOwnerLeaves(boolean successorLeaves) {
+    cluster = SimulatedCluster.startNodes(2, createSettings());
+    writeRecords(Map.of(KEY, "10"));
+    SimulatedNode owner = Iterables.getOnlyElement(cluster.getOwners(KEY));
+    SimulatedNode successor = Iterables.find(cluster.getNodes(), node -> !node.equals(owner));
+    owner.drain(/* leaving= */ true);
+    awaitMessage(matchMessage(message -> message.getStageReply().getReady()));
+    // The owner chooses the successor, which hears of that only a second later.
+    MessageRule delay = holdMessages(matchRecipients(successor));
+    cluster.runFor(Duration.ofMillis(100));
+    if (successorLeaves) {
+      successor.drain(/* leaving= */ true);
+    }
+    runSeconds(1);
+    delay.release();
+    runSeconds(5);
+    cluster.addNodes(3);
+    cluster.runFor(SETTLE_BOUND);
+    return startCommit(cluster.addClient(), createCheckedPut("9")).awaitResult();
+  }
+
+  /** Returns the leaving nodes that still run 90 s after three new nodes have started. */
+  private List<SimulatedNode> listUnfinishedLeaves(boolean isThirdOwnerDown) {
+    startCluster(3);
+    if (isThirdOwnerDown) {
+      nodeC.crash();
+      runSeconds(30);
+    }
+    // No handoff begins before each of the two knows that the other is leaving.
+    MessageRule staging = holdMessages(matchMessage(Message::hasStageRequest));
+    nodeA.drain(/* leaving= */ true);
+    nodeB.drain(/* leaving= */ true);
+    runSeconds(10);
+    staging.remove();
+    runSeconds(10);
+    if (isThirdOwnerDown) {
+      nodeC.start();
+    }
+    cluster.addNodes(3);
+    cluster.runFor(Duration.ofSeconds(90));
+    return Stream.of(nodeA, nodeB).filter(SimulatedNode::isRunning).toList();
+  }
+}

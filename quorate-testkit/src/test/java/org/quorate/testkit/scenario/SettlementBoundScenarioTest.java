@@ -1,0 +1,187 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.LinkModel;
+
+/** The IDs and records of a vanished client, beside a backlog or another shard's outage. */
+@Tag("slow")
+class SettlementBoundScenarioTest extends ShardedScenario {
+  private static final int ORPHAN_COUNT = 20;
+
+  /** The commits of the transaction functions that have read their key and wait. */
+  private final List<Runnable> pendingCommits = new ArrayList<>();
+
+  @Test
+  @ExpectedToFail(value = "declines-delay-settlement", withExceptions = AssertionError.class)
+  void settlesOrphansAfterManyDeclines() {
+    assertThat(runSteps(() -> countLateOrphansAfterLoad((call, key) -> call.cancel()))).isZero();
+  }
+
+  @Test
+  void settlesOrphansAfterManyCommits() {
+    assertThat(countLateOrphansAfterLoad((call, key) -> call.commit(createPut(key)))).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "dead-shard-starves-recovery", withExceptions = AssertionError.class)
+  void recoversOrphansOfHealthyShardWhileCommitsWaitForLostShard() {
+    assertThat(runSteps(() -> countLateOrphansBesideLostShard(600))).isZero();
+  }
+
+  @Test
+  void recoversOrphansOfHealthyShardWhileNoCommitWaitsForLostShard() {
+    assertThat(countLateOrphansBesideLostShard(0)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "dead-shard-locks-healthy-records", withExceptions = AssertionError.class)
+  void servesRecordOfOrphanWhoseDecisionShardHadLostItsMajority() {
+    assertThat(runSteps(() -> isReadableAfterOrphan(4))).as("%s is readable", KEY).isTrue();
+  }
+
+  @Test
+  void servesRecordOfOrphanWhoseDecisionShardHadLostOneOwner() {
+    assertThat(isReadableAfterOrphan(1)).as("%s is readable", KEY).isTrue();
+  }
+
+  /** Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. */
+  private long countLateOrphansAfterLoad(BiConsumer<TransactionContext, String> finish) {
+    startCluster(
+        3,
+        createSettings()
+            .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
+    Iterator<SimulatedClient> clients = Iterators.cycle(addClients(4));
+    SimulatedClient vanishing = addClient();
+    for (int index = 0; index < 5_000; index++) {
+      String key = "load/" + index;
+      startTransaction(
+          clients.next(),
+          call -> call.read(List.of(key), records -> finish.accept(call, key), () -> {}));
+      cluster.runFor(Duration.ofMillis(5));
+    }
+    List<TransactionId> orphans =
+        startReads(vanishing, getRoute().getShard(), listKeys(KEY, "orphan/", ORPHAN_COUNT));
+    vanishing.crash();
+    return countLateIds(orphans);
+  }
+
+  /**
+   * Leaves {@code blockedCount} accepted proposals in the shard of {@link #KEY} whose writes go to
+   * a shard with no quorum, and then orphans that lie wholly in the shard of {@link #KEY}.
+   */
+  private long countLateOrphansBesideLostShard(int blockedCount) {
+    startShardedCluster(createSettings());
+    long shard = getRoute().getShard();
+    SimulatedClient vanishing = addClient();
+    List<String> blockedKeys = listKeys(otherKey, "blocked/", blockedCount);
+    dropMessages(CHANGE.and(matchRecipients(otherOwners)));
+    for (List<String> keys : Lists.partition(blockedKeys, 100)) {
+      SimulatedClient client = addClient();
+      startReads(client, shard, keys);
+      commitAndVanish(client);
+    }
+    otherOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(5);
+
+    List<TransactionId> orphans =
+        startReads(vanishing, shard, listKeys(KEY, "orphan/", ORPHAN_COUNT));
+    dropMessages(CHANGE.and(matchSenders(vanishing)));
+    commitAndVanish(vanishing);
+    return countLateIds(orphans);
+  }
+
+  /** Stops {@code stoppedCount} decision owners 5 s before a client locks {@link #KEY}. */
+  private boolean isReadableAfterOrphan(int stoppedCount) {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    SimulatedClient reader = addClient();
+    decisionOwners.subList(0, stoppedCount).forEach(SimulatedNode::crash);
+    runSeconds(5);
+    startTransaction(client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("0")));
+    awaitMessage(VOTES.and(matchRecipients(client)));
+    client.crash();
+    cluster.runFor(SETTLE_BOUND);
+    return reader.startSnapshot(List.of(KEY)).awaitResult().isPresent();
+  }
+
+  /** Starts one transaction for each key, and waits until all are in {@link #pendingCommits}. */
+  private List<TransactionId> startReads(
+      SimulatedClient client, long decisionShard, List<String> keys) {
+    List<TransactionId> ids =
+        Stream.generate(() -> createIdInShard(client, decisionShard)).limit(keys.size()).toList();
+    for (int index = 0; index < keys.size(); index++) {
+      String key = keys.get(index);
+      TransactionBody body =
+          call ->
+              call.read(
+                  List.of(key),
+                  records -> pendingCommits.add(() -> call.commit(createPut(key))),
+                  () -> {});
+      startTransaction(client, ids.get(index), body);
+    }
+    waitUntil(() -> pendingCommits.size() == keys.size());
+    return ids;
+  }
+
+  private void commitAndVanish(SimulatedClient client) {
+    int commitCount = pendingCommits.size();
+    List<?> proposals = watchMessages(Messages.BALLOT_ZERO.and(matchSenders(client)));
+    client.execute(() -> pendingCommits.forEach(Runnable::run));
+    waitUntil(() -> proposals.size() >= commitCount * keyOwners.size());
+    client.crash();
+    pendingCommits.clear();
+  }
+
+  /** Returns how many of {@code ids} have no outcome after {@link #SETTLE_BOUND}. */
+  private long countLateIds(List<TransactionId> ids) {
+    cluster.runFor(SETTLE_BOUND);
+    return ids.stream()
+        .filter(
+            id ->
+                cluster.getDecisionOwners(id).stream()
+                    .allMatch(
+                        owner ->
+                            NodeState.getStoredRecord(owner, getReceiptKey(id)).getVersion() == 0))
+        .count();
+  }
+
+  /**
+   * Returns {@code count} keys that start with {@code prefix}, in the shard of {@code neighborKey}.
+   */
+  private List<String> listKeys(String neighborKey, String prefix, int count) {
+    long shard = getConfiguration(ByteString.copyFromUtf8(neighborKey)).getRoute().getShard();
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> prefix + index)
+        .filter(key -> isInShard(ByteString.copyFromUtf8(key), shard))
+        .limit(count)
+        .toList();
+  }
+
+  private static TransactionRequest createPut(String key) {
+    return TransactionRequest.newBuilder().put(key, "1").build();
+  }
+}
