@@ -40,8 +40,8 @@ record ShardRevival(
         other shards too. Its ID may resolve as aborted although it committed, or commit again.
       - Versions may fall below those that clients have seen, and are then used again.
       If the missing owners can return, start them instead: their shards then resume with no loss.
-      After a revival they discard their copies. If they are only cut off and still serve clients,
-      stop them first.""";
+      After a revival they set their records aside in files. If they are only cut off and still
+      serve clients, stop them first.""";
 
   /** Gives the shards {@code waitDuration} to regain a quorum, and revives those that do not. */
   void reviveShards(Invite invite, Duration waitDuration) throws IOException {
@@ -54,6 +54,10 @@ record ShardRevival(
         }
         output.println("every shard has a quorum; nothing to revive");
         return;
+      }
+      if (!plans.stream().allMatch(RevivalPlan::isNetworkKnown)) {
+        throw new IOException(
+            "not revived: " + describeFailure(ReviveReply.Result.NETWORK_UNKNOWN));
       }
       plans.forEach(this::printPlan);
       InDoubtReport.printReport(client, plans, doubtPeriod, output);
@@ -162,6 +166,11 @@ record ShardRevival(
     return switch (result) {
       case DONE -> "";
       case HAS_QUORUM -> "one of its owners still reaches a majority";
+      case OWNER_RUNNING ->
+          "a node reaches an owner that this machine does not; run this command where it reaches every running node";
+      case NETWORK_UNKNOWN ->
+          "the nodes that answered know no shard, so they may not have found the network; use an invite that names another node."
+              + " If every store is lost, create a network with 'quorate init' and import a backup";
       case SUPERSEDED -> "another revival has started; check 'quorate status'";
       default -> "a surviving node stopped answering or restarted; run this command again";
     };

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +64,13 @@ final class SurplusNodes {
       throw new InterruptedIOException("interrupted while nodes were leaving");
     }
     for (int index : indexes) {
-      MoreFiles.deleteRecursively(
-          layout.getNodeDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
+      Path directory = layout.getNodeDirectory(index);
+      Path archive = DataDirectory.getArchivePath(directory);
+      if (Files.exists(archive)) {
+        LOGGER.warn("Keeping {}, because records are set aside in {}", directory, archive);
+      } else {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
     }
   }
 

@@ -75,7 +75,8 @@ final class OverloadedNode implements Closeable {
                       invite.getGenesis(),
                       List::of,
                       true,
-                      new Authority(invite)::isAuthentic));
+                      new Authority(invite)::isAuthentic,
+                      (kind, records) -> false));
           stateMachine.start();
           endpoint.start(
               (sender, message) -> {

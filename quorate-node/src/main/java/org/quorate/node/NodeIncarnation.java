@@ -42,6 +42,7 @@ final class NodeIncarnation {
 
   private final NodeRuntime runtime;
   private final OpenedStore store;
+  private final ArchiveDirectory archive;
   private final HostAddresses hostAddresses;
   private final UdpEndpoint endpoint;
   private final Consumer<StatusReply.Builder> statusExtension;
@@ -65,6 +66,8 @@ final class NodeIncarnation {
     this.statusExtension = statusExtension;
     endpoint = runtime.openEndpoint(config, invite);
     store = runtime.openStore(invite, config.storeOptions);
+    archive =
+        new ArchiveDirectory(DataDirectory.getArchivePath(config.dataDirectory.toAbsolutePath()));
     hostAddresses = new HostAddresses(config, endpoint.getLocalPeer());
     peer = hostAddresses.createPolicy(hostAddresses.listLocalAddresses()).configured();
     if (!store.isAuthentic()) {
@@ -81,7 +84,8 @@ final class NodeIncarnation {
             invite.getGenesis(),
             new BootstrapAddresses(invite.getBootstrapAddresses()),
             store.isAuthentic(),
-            new Authority(invite)::isAuthentic);
+            new Authority(invite)::isAuthentic,
+            archive);
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     stateMachine =
@@ -211,7 +215,7 @@ final class NodeIncarnation {
   private StatusReply buildStatus() {
     StatusReply.Builder status =
         stateMachine.getStatus().toBuilder().addAllWarnings(store.getStorage().getWarnings());
-    status.addAllWarnings(rejections.getWarnings());
+    status.addAllWarnings(rejections.getWarnings()).addAllWarnings(archive.getWarnings());
     Optional.ofNullable(endpoint.findVersionMismatch()).ifPresent(status::addWarnings);
     statusExtension.accept(status.addAllWarnings(hostAddresses.getWarnings()));
     return status.build();

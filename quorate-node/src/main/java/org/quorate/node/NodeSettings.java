@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import java.util.function.Predicate;
+import org.quorate.node.shard.retention.RecordArchive;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.wire.Genesis;
@@ -19,4 +20,5 @@ public record NodeSettings(
     Genesis genesis,
     BootstrapPeers bootstrapPeers,
     boolean storeAuthentic,
-    Predicate<Revocation> revocationVerifier) {}
+    Predicate<Revocation> revocationVerifier,
+    RecordArchive archive) {}

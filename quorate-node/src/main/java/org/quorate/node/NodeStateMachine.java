@@ -22,7 +22,6 @@ import org.quorate.node.shard.AddressBook;
 import org.quorate.node.shard.Availability;
 import org.quorate.node.shard.BackgroundBudget;
 import org.quorate.node.shard.DrainMode;
-import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.ShardManager;
@@ -31,6 +30,7 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoreDamage;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
@@ -134,7 +134,11 @@ public final class NodeStateMachine implements MessageHandler {
                 settings.genesis(),
                 availability,
                 addresses,
-                new BackgroundBudget(environment.scheduler(), environment.load())));
+                new BackgroundBudget(environment.scheduler(), environment.load())),
+            settings.archive());
+    if (damage.hasLostVotes()) {
+      shards.markOrphanedRows();
+    }
     OwnerContext ownerContext =
         new OwnerContext(peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this));
     owner = new RecordOwner(ownerContext);
@@ -255,9 +259,17 @@ public final class NodeStateMachine implements MessageHandler {
     return credentialGate.getOwnRejection();
   }
 
-  /** Returns whether this node is an active owner, and waits for no role of an earlier start. */
+  /**
+   * Returns whether other owners have replaced what this node lost: it is an active owner, and
+   * waits for no role of an earlier start. A revived shard, or one with a single owner, proves
+   * nothing.
+   */
   public boolean isRepaired() {
-    return !roles.getRoles().isEmpty() && roles.getRoles().stream().allMatch(Role::holdsState);
+    return !roles.getRoles().isEmpty()
+        && roles.getRoles().stream()
+            .allMatch(role -> role.holdsState() && role.getOwners().size() > 1)
+        && routes.getRoutes().stream()
+            .allMatch(route -> Epochs.getGeneration(route.getEpoch()) == 0);
   }
 
   /** Takes account of rows that were loaded straight into the storage, as by a benchmark. */

@@ -230,6 +230,13 @@ final class NodeSupervisor {
     Stream.of(failureWarning, corruptionWarning)
         .filter(Objects::nonNull)
         .forEach(status::addWarnings);
+    if (directory.hasDamagedData()) {
+      status.addWarnings(
+          "The remains of a damaged store are kept in "
+              + directory.getPath()
+              + " until co-owners have repaired this node. With one owner, or after a revival,"
+              + " remove damaged-* and store/damaged-pages yourself.");
+    }
   }
 
   private void superviseIncarnations() {

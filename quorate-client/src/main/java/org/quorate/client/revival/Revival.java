@@ -33,13 +33,16 @@ public final class Revival {
 
   /** Passes DONE once the revived configuration is active, or else the reason why it is not. */
   public static void reviveShard(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
-    new Revival(context, plan, callback)
-        .startStep(plan.survivors().isEmpty() ? Step.ACTIVATE : Step.CHECK);
+    if (plan.isNetworkKnown()) {
+      new Revival(context, plan, callback).startStep(Step.CHECK);
+    } else {
+      context.schedule(0, () -> callback.accept(Result.NETWORK_UNKNOWN));
+    }
   }
 
   private void startStep(Step step) {
     List<Peer> recipients =
-        step == Step.ACTIVATE
+        step == Step.ACTIVATE || plan.survivors().isEmpty()
             ? ShardRoute.decode(plan.configuration().getRoute()).owners()
             : plan.survivors();
     pendingCount = recipients.size();
@@ -52,6 +55,10 @@ public final class Revival {
             .setStep(step)
             .setConfiguration(plan.configuration())
             .addAllSources(Lists.transform(plan.survivors(), Peer::encode));
+    ShardRoute lostRoute = plan.lostRoute();
+    if (lostRoute != null) {
+      request.setLostRoute(lostRoute.wire());
+    }
     context
         .requester()
         .call(

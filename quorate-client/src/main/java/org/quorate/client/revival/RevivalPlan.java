@@ -31,12 +31,15 @@ import org.quorate.protocol.wire.StatusReply;
  * @param lostRoute the shard's latest known route, or null if no node knows one
  * @param missingOwners the owners in {@code lostRoute} that have no copy or do not answer
  * @param survivors the nodes that have a copy, in any epoch or phase; empty if none is left
+ * @param isNetworkKnown false if the nodes that answered have no copy and know no route at all.
+ *     They may be new nodes that have not found the network, so the revival is refused.
  */
 public record RevivalPlan(
     Configuration configuration,
     @Nullable ShardRoute lostRoute,
     List<Peer> missingOwners,
-    List<Peer> survivors) {
+    List<Peer> survivors,
+    boolean isNetworkKnown) {
 
   /** Returns a plan for each shard that has no quorum; none if no node answered. */
   public static List<RevivalPlan> createPlans(NetworkStatus status) {
@@ -70,12 +73,20 @@ public record RevivalPlan(
     List<NodeStatus> nodes =
         status.nodes().stream().filter(NodeStatus::isReachable).collect(toImmutableList());
     // The rows of different generations are different histories, which must not be merged.
-    long generation =
+    long roleGeneration =
         nodes.stream().mapToLong(node -> findGeneration(node, shard)).max().orElse(-1);
     List<NodeStatus> holders =
         nodes.stream()
-            .filter(node -> findGeneration(node, shard) == generation)
+            .filter(node -> findGeneration(node, shard) == roleGeneration)
             .collect(toImmutableList());
+    // Rows without a role cannot be merged, so only the new owner's own are used.
+    NodeStatus orphan =
+        Collections.max(nodes, Comparator.comparingLong(node -> countOrphanedShards(node, shard)));
+    boolean usesOrphan = roleGeneration < 0 && countOrphanedShards(orphan, shard) > 0;
+    long generation = usesOrphan ? 0 : roleGeneration;
+    if (usesOrphan) {
+      holders = ImmutableList.of(orphan);
+    }
     long point = Shards.computePoint(shard);
     NodeStatus owner =
         Collections.min(
@@ -116,7 +127,18 @@ public record RevivalPlan(
     for (Peer survivor : survivors) {
       missingOwners.removeIf(missing -> missing.publicKey().equals(survivor.publicKey()));
     }
-    return new RevivalPlan(configuration.build(), lostRoute, missingOwners, survivors);
+    return new RevivalPlan(
+        configuration.build(),
+        lostRoute,
+        missingOwners,
+        survivors,
+        generation >= 0 || !status.shards().isEmpty());
+  }
+
+  private static long countOrphanedShards(NodeStatus node, long shard) {
+    return requireNonNull(node.reply()).getOrphanedShardsList().stream()
+        .filter(orphaned -> Shards.overlaps(orphaned, shard))
+        .count();
   }
 
   /** Returns the generation of the rows of {@code shard} on {@code node}, or -1 if it has none. */

@@ -20,6 +20,7 @@ import org.quorate.node.shard.health.HeartbeatService;
 import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.node.shard.restart.RevivalService;
 import org.quorate.node.shard.restart.RoleResumer;
+import org.quorate.node.shard.retention.RecordArchive;
 import org.quorate.node.shard.retention.RetentionClock;
 import org.quorate.node.shard.retention.RetentionSweep;
 import org.quorate.node.shard.retention.RowCollector;
@@ -56,7 +57,7 @@ public final class ShardManager {
   private final List<Runnable> drainCallbacks = new ArrayList<>();
 
   /** Creates an idle manager. */
-  public ShardManager(ShardContext context) {
+  public ShardManager(ShardContext context, RecordArchive archive) {
     this.context = context;
     resumer = new RoleResumer(context);
     prober = new EpochProber(context);
@@ -67,9 +68,14 @@ public final class ShardManager {
     acceptor = new SuccessorAcceptor(context, retention);
     copyServer = new CopyServer(context);
     copies = new CopyManager(context, this::handleCopyDropped, this::handleCopyAbandoned);
-    collector = new RowCollector(context, copies::getShards);
+    collector = new RowCollector(context, copies::getShards, archive);
     revivals = new RevivalService(context, copies);
     context.roles().addListener(this::handleRoleChange);
+  }
+
+  /** See {@link RowCollector#markOrphanedRows}. */
+  public void markOrphanedRows() {
+    collector.markOrphanedRows();
   }
 
   /** Starts the periodic work. The start of this incarnation must be durable. */
@@ -129,6 +135,13 @@ public final class ShardManager {
   public void describeRoles(StatusReply.Builder status) {
     new RoleStatus(context, resumer, Maps.transformValues(activeRoles, ActiveRole::driver))
         .describeRoles(status);
+    status.addAllOrphanedShards(collector.listOrphanedShards());
+    if (status.getOrphanedShardsCount() > 0) {
+      status.addWarnings(
+          "Damage to the store has removed roles, whose records this node keeps. If their shard"
+              + " stays without a quorum while all nodes run, revive it with"
+              + " \"quorate recover --invite FILE\".");
+    }
   }
 
   private void handleHandoff(Peer sender, Handoff handoff) {
@@ -198,7 +211,9 @@ public final class ShardManager {
     prober.handleTick();
     copies.handleTick();
     driveHandoffs();
-    if (!drainCallbacks.isEmpty() && context.roles().getRoles().isEmpty()) {
+    if (!drainCallbacks.isEmpty()
+        && context.roles().getRoles().isEmpty()
+        && (!context.availability().isLeaving() || collector.pollArchiving())) {
       drainCallbacks.forEach(context.store()::sync);
       drainCallbacks.clear();
     }

@@ -127,6 +127,11 @@ public final class DataDirectory implements Closeable {
     return Files.exists(directory.resolve(TextFile.RETIRED.fileName));
   }
 
+  /** Returns where the node in {@code directory} sets records aside. Nothing deletes them. */
+  public static Path getArchivePath(Path directory) {
+    return directory.resolve("set-aside");
+  }
+
   /** Like the other overload, without locking {@code directory}. */
   public static boolean hasStore(Path directory) {
     return Files.exists(directory.resolve(STORE_NAME));
@@ -151,13 +156,15 @@ public final class DataDirectory implements Closeable {
   }
 
   /**
-   * Moves the closed store to the returned path. Keeps the previous damaged store, but no older.
+   * Moves the closed store to the returned path. Of earlier damaged stores it keeps the first,
+   * because the later ones started empty.
    */
   public Path quarantineStore() throws IOException {
     Path latestCopy = path.resolve(LATEST_DAMAGED_NAME);
     Path previousCopy = path.resolve(PREVIOUS_DAMAGED_NAME);
-    if (Files.exists(latestCopy)) {
-      DurableFiles.deleteDirectory(previousCopy);
+    if (Files.exists(previousCopy)) {
+      DurableFiles.deleteDirectory(latestCopy);
+    } else if (Files.exists(latestCopy)) {
       DurableFiles.moveFile(latestCopy, previousCopy);
     }
     DurableFiles.moveFile(storeDirectory, latestCopy);

@@ -158,7 +158,7 @@ class DataDirectoryTest {
   }
 
   @Test
-  void keepsTheTwoLatestDamagedStores() throws IOException {
+  void keepsFirstAndLatestDamagedStores() throws IOException {
     for (int index = 1; index <= 3; index++) {
       commitValue("value");
       store.getStorage().close();
@@ -168,7 +168,7 @@ class DataDirectoryTest {
     }
 
     assertThat(root.resolve("data/damaged-1/label")).hasContent("store 3");
-    assertThat(root.resolve("data/damaged-2/label")).hasContent("store 2");
+    assertThat(root.resolve("data/damaged-2/label")).hasContent("store 1");
     try (Stream<Path> files = Files.list(directory.getPath())) {
       assertThat(files.map(file -> file.getFileName().toString()))
           .containsExactlyInAnyOrder("lock", "store", "damaged-1", "damaged-2");

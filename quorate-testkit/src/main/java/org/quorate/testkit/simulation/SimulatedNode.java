@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Genesis;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.disk.SimulatedStorage;
@@ -38,6 +40,8 @@ public final class SimulatedNode extends SimulatedPeer {
 
   /** The incarnations whose acknowledged writes are all on the current disk. */
   private final Set<Long> intactIncarnations = new HashSet<>();
+
+  private final List<Record> archivedRecords = new ArrayList<>();
 
   private DiskImage stoppedImage = DiskImage.EMPTY;
   private @Nullable SimulatedStorage storage;
@@ -227,6 +231,11 @@ public final class SimulatedNode extends SimulatedPeer {
     return requireNonNull(storage, () -> this + " is not running");
   }
 
+  /** Returns the records, and the results of write locks, that the node has set aside. */
+  public List<Record> getArchivedRecords() {
+    return List.copyOf(archivedRecords);
+  }
+
   /** Returns the addresses that the latest start was given. */
   public List<Peer> getBootstrapPeers() {
     return bootstrapPeers;
@@ -296,7 +305,8 @@ public final class SimulatedNode extends SimulatedPeer {
             genesis,
             () -> bootstrapPeers,
             storeAuthentic,
-            SimulatedInvites.AUTHORITY::isAuthentic));
+            SimulatedInvites.AUTHORITY::isAuthentic,
+            (kind, records) -> !diskFull && archivedRecords.addAll(records)));
   }
 
   private SimulatedStorage openStorage(SimulatedProcess process) {

@@ -126,7 +126,13 @@ class RevivalTest {
     loseNodes(owners.subList(0, 4));
     RevivalPlan plan = findPlan();
     SimulatedClient operator = cluster.addClient();
+    MessageRule fences =
+        cluster.holdMessages(
+            envelope ->
+                envelope.message().getReviveRequest().getStep() == ReviveRequest.Step.FENCE);
     var unused = operator.startRevival(plan);
+    cluster.waitUntil(() -> fences.getMatchCount() > 0, DETECTION_TIME);
+    fences.release();
     cluster.runFor(Duration.ofMillis(delayMillis));
     operator.crash();
     List<SimulatedNode> running = cluster.getRunningNodes();

@@ -41,6 +41,7 @@ public final class RevivalService {
   private final RoleTable roles;
   private final CopyManager copies;
   private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
+  private final Map<ReviveRequest, LossCheck> lossChecks = new BoundedMap<>(MAX_MERGE_COUNT);
 
   public RevivalService(ShardContext context, CopyManager copies) {
     this.context = context;
@@ -60,7 +61,7 @@ public final class RevivalService {
         route.getShard());
     Result result =
         switch (request.getStep()) {
-          case CHECK -> checkRevival(route);
+          case CHECK -> pollLossCheck(request);
           case FENCE -> fenceRoles(route);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
@@ -90,6 +91,20 @@ public final class RevivalService {
     }
     role.isOpenRequested = role.getConfiguration().getAwaitsImport();
     return Result.PENDING;
+  }
+
+  private Result pollLossCheck(ReviveRequest request) {
+    Result result = checkRevival(request.getConfiguration().getRoute());
+    if (result == Result.DONE) {
+      result =
+          lossChecks
+              .computeIfAbsent(request, unused -> new LossCheck(context, request))
+              .getResult();
+    }
+    if (result != Result.PENDING) {
+      lossChecks.remove(request);
+    }
+    return result;
   }
 
   private Result checkRevival(Route route) {

@@ -19,15 +19,23 @@ import org.quorate.node.state.RecordTable;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RoleState;
 
-/** Deletes rows that no role or copy needs, and decision records below the second watermark. */
+/**
+ * Deletes rows that no role or copy needs, and decision records below the second watermark. It
+ * first archives the records that the chosen owners are not known to have.
+ */
 public final class RowCollector {
   private static final int PAGE_ROW_COUNT = 512;
   private static final long PAGE_INTERVAL_MILLIS = 20;
-  private static final long PRELOADED_BYTES = 192 * 1024;
+  private static final long PAGE_BYTES = 192 * 1024;
 
   /** Paces range deletes, because a checkpoint erases their pages in one transaction. */
   private static final int MAX_ROWS_PER_MILLISECOND = 100;
@@ -50,12 +58,48 @@ public final class RowCollector {
   /** The shards that this node has lost and expects back, whose records are not deleted yet. */
   private final Multiset<Long> retainedShards = TreeMultiset.create();
 
+  private final RecordArchive archive;
+  private final UnverifiedRows unverifiedRows;
+
+  /** The shards that the current pass keeps, because no other owner of their rows is known. */
+  private List<Long> keptShards = ImmutableList.of();
+
+  /** The size of the rows that the current page has read. */
+  private long pageBytes;
+
+  /** True if the current pass has left rows in the store that it could not archive. */
+  private boolean hasArchiveFailed;
+
   private boolean isRunning;
   private boolean isRequested;
 
-  public RowCollector(ShardContext context, Supplier<Iterable<Long>> copiedShards) {
+  public RowCollector(
+      ShardContext context, Supplier<Iterable<Long>> copiedShards, RecordArchive archive) {
     this.context = context;
     this.copiedShards = copiedShards;
+    this.archive = archive;
+    unverifiedRows = new UnverifiedRows(context);
+  }
+
+  /** Protects the rows that no role covers, after damage that may have removed roles. */
+  public void markOrphanedRows() {
+    unverifiedRows.markOrphanedRows();
+  }
+
+  /** Returns the prefixes with rows that have lost their role, and have no other known owner. */
+  public List<Long> listOrphanedShards() {
+    List<Long> shards = new ArrayList<>(unverifiedRows.listOrphanedShards());
+    shards.retainAll(unverifiedRows.listKeptShards());
+    return shards;
+  }
+
+  /** Returns whether the store may be deleted, and otherwise requests the archiving of its rows. */
+  public boolean pollArchiving() {
+    boolean isFinished = !unverifiedRows.hasRowsToArchive();
+    if (!isFinished) {
+      requestCollection();
+    }
+    return isFinished;
   }
 
   /**
@@ -74,6 +118,7 @@ public final class RowCollector {
     isRequested = true;
     if (!isRunning) {
       isRunning = true;
+      unverifiedRows.lookUpRoutes(unverifiedRows.listKeptShards());
       context.peer().schedule(START_DELAY_MILLIS, this::startPass);
     }
   }
@@ -110,6 +155,7 @@ public final class RowCollector {
   /** Requests a collection that includes any retained records of {@code shard}. */
   public void releaseRecords(long shard) {
     retainedShards.removeIf(retained -> Shards.overlaps(retained, shard));
+    unverifiedRows.releaseShard(shard);
     requestCollection();
   }
 
@@ -118,21 +164,77 @@ public final class RowCollector {
     if (context.availability().isLeaving() || context.store().exceedsDiskLimit()) {
       retainedShards.clear();
     }
-    for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
-      if (isGarbage(row.getKey(), row.getPosition())) {
-        context.rows().deleteRow(row.getKey());
+    keptShards = unverifiedRows.listKeptShards();
+    List<LiveRow> garbage = context.rows().getPendingRows(0, Shards.POSITION_LIMIT);
+    garbage.removeIf(row -> !isGarbage(row.getKey(), row.getPosition()));
+    hasArchiveFailed = !archivePendingRows(garbage);
+    if (hasArchiveFailed) {
+      finishPass();
+      return;
+    }
+    garbage.forEach(row -> context.rows().deleteRow(row.getKey()));
+    collectFrom(0);
+  }
+
+  private void finishPass() {
+    isRunning = false;
+    if (isRequested || hasArchiveFailed || !keptShards.isEmpty()) {
+      requestCollection();
+    }
+  }
+
+  /** Returns whether those of {@code rows} that need it are archived, with their write locks. */
+  private boolean archivePendingRows(List<LiveRow> rows) {
+    List<Record> records = new ArrayList<>();
+    List<Record> writes = new ArrayList<>();
+    for (LiveRow row : rows) {
+      if (!Keys.isReceiptKey(row.getKey()) && unverifiedRows.requiresArchive(row.getPosition())) {
+        Record record = row.getRecord();
+        if (record.getVersion() > 0) {
+          records.add(record);
+        }
+        for (Lock lock : row.getLocks()) {
+          Change change = lock.getChange();
+          if (Records.isShared(change) || Records.isSelfContained(change)) {
+            writes.add(Records.applyLock(record, lock, lock.getCommitTimestamp()));
+          }
+        }
       }
     }
-    collectFrom(0);
+    return archiveRecords(RecordArchive.Kind.RECORDS, records)
+        && archiveRecords(RecordArchive.Kind.LOCKS, writes);
+  }
+
+  /** Archives {@code records} in pages, and returns whether all of them are durable. */
+  private boolean archiveRecords(RecordArchive.Kind kind, List<Record> records) {
+    int start = 0;
+    long byteCount = 0;
+    for (int end = 1; end <= records.size(); end++) {
+      byteCount += records.get(end - 1).getSerializedSize();
+      if (byteCount >= PAGE_BYTES || end == records.size()) {
+        if (!archive.archiveRecords(kind, records.subList(start, end))) {
+          return false;
+        }
+        context.peer().environment().counters().add("records_archived", end - start);
+        start = end;
+        byteCount = 0;
+      }
+    }
+    return true;
   }
 
   /** Collects the positions from {@code start} on, one needed or unneeded range at a time. */
   private void collectFrom(long start) {
+    if (hasArchiveFailed) {
+      finishPass();
+      return;
+    }
     if (start == Shards.POSITION_LIMIT) {
-      isRunning = false;
-      if (isRequested) {
-        requestCollection();
-      }
+      List<Long> collectedShards = new ArrayList<>(unverifiedRows.listOrphanedShards());
+      collectedShards.removeIf(
+          shard -> Iterables.any(keptShards, kept -> Shards.overlaps(kept, shard)));
+      unverifiedRows.unmarkShards(collectedShards);
+      finishPass();
       return;
     }
     Region range =
@@ -160,13 +262,17 @@ public final class RowCollector {
         .budget()
         .submitTask(
             BackgroundBudget.MAINTENANCE,
-            task -> context.rows().getTable().preloadRegions(scanned, PRELOADED_BYTES, task),
+            task -> context.rows().getTable().preloadRegions(scanned, PAGE_BYTES, task),
             () -> collectPage(periods, end));
   }
 
   private void collectPage(Deque<Region> periods, long end) {
     int rowCount = 0;
-    while (!periods.isEmpty() && rowCount < PAGE_ROW_COUNT && !context.store().isBacklogged()) {
+    pageBytes = 0;
+    while (!periods.isEmpty()
+        && rowCount < PAGE_ROW_COUNT
+        && pageBytes < PAGE_BYTES
+        && !context.store().isBacklogged()) {
       rowCount +=
           1
               + (canDeleteRange(periods.element())
@@ -214,14 +320,37 @@ public final class RowCollector {
 
   /** Takes one page off the first of {@code periods}, and returns its number of rows. */
   private int deleteGarbage(Deque<Region> periods) {
-    Region region = periods.remove();
+    Region region = periods.element();
     List<StoredRecord> page = new ArrayList<>();
     long pageEnd =
-        context.rows().getTable().scanPage(region, () -> page.size() >= PAGE_ROW_COUNT, page::add);
+        context
+            .rows()
+            .getTable()
+            .scanPage(
+                region,
+                () -> page.size() >= PAGE_ROW_COUNT || pageBytes >= PAGE_BYTES,
+                stored -> {
+                  page.add(stored);
+                  pageBytes += stored.getByteCount();
+                });
+    List<Long> neededShards = ImmutableList.copyOf(getNeededShards());
+    List<Record> unverified = new ArrayList<>();
+    for (StoredRecord stored : page) {
+      if (stored.getPeriod() == Region.RECORD_PERIOD
+          && !containsPosition(neededShards, stored.getPosition())
+          && unverifiedRows.requiresArchive(stored.getPosition())) {
+        unverified.add(stored.parseRecord());
+      }
+    }
+    if (!archiveRecords(RecordArchive.Kind.RECORDS, unverified)) {
+      hasArchiveFailed = true;
+      periods.clear();
+      return 0;
+    }
+    periods.remove();
     if (pageEnd < region.end()) {
       periods.addFirst(new Region(region.startPeriod(), region.endPeriod(), pageEnd, region.end()));
     }
-    List<Long> neededShards = ImmutableList.copyOf(getNeededShards());
     for (StoredRecord stored : page) {
       ByteString key = stored.parseRecord().getKey();
       boolean isNeeded = containsPosition(neededShards, stored.getPosition());
@@ -271,6 +400,7 @@ public final class RowCollector {
             role ->
                 role.state.getActivated()
                     || !context.roles().getForks().isDiscarded(role.getShard()));
-    return Iterables.concat(Iterables.transform(roles, Role::getShard), copiedShards.get());
+    return Iterables.concat(
+        Iterables.transform(roles, Role::getShard), copiedShards.get(), keptShards);
   }
 }

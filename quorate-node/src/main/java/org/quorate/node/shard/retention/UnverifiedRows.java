@@ -1,0 +1,182 @@
+package org.quorate.node.shard.retention;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.ShardContext;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.Region;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.DiscardedShards;
+import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.Route;
+
+/**
+ * Finds the rows without a role that the chosen owners are not known to have. The absence of a role
+ * proves nothing, so such rows are kept until a route shows other owners, and are then archived.
+ */
+final class UnverifiedRows {
+  private static final ByteString KEY = NodeStore.createMetadataKey("orphaned-shards");
+
+  /** The length of the prefixes in {@link #orphanedShards}. */
+  private static final int ORPHAN_DEPTH = 8;
+
+  private final ShardContext context;
+
+  /** The prefixes with rows whose role damage to the store may have removed. Durable. */
+  private final Set<Long> orphanedShards;
+
+  /** Those of them that have to be empty before a copy starts. */
+  private final Set<Long> releasedShards = new TreeSet<>();
+
+  UnverifiedRows(ShardContext context) {
+    this.context = context;
+    orphanedShards =
+        new TreeSet<>(context.store().getMessage(KEY, DiscardedShards.parser()).getShardsList());
+  }
+
+  /** Marks the rows that no role covers. Runs in the task that deletes the reports of damage. */
+  void markOrphanedRows() {
+    for (long shard = 1L << ORPHAN_DEPTH; shard < 2L << ORPHAN_DEPTH; shard++) {
+      if (matchesEitherEnd(shard, position -> !hasActivatedRole(position)) && hasRows(shard)) {
+        orphanedShards.add(shard);
+      }
+    }
+    writeShards();
+  }
+
+  List<Long> listOrphanedShards() {
+    return ImmutableList.copyOf(orphanedShards);
+  }
+
+  /** Lets the orphaned rows of {@code shard} be archived, whatever their route. */
+  void releaseShard(long shard) {
+    Iterables.addAll(
+        releasedShards, Iterables.filter(orphanedShards, other -> Shards.overlaps(other, shard)));
+  }
+
+  /** Unmarks {@code shards}, after a collection that has archived their unneeded rows. */
+  void unmarkShards(List<Long> shards) {
+    releasedShards.removeAll(shards);
+    if (orphanedShards.removeAll(shards)) {
+      writeShards();
+    }
+  }
+
+  /** Returns the shards whose rows stay in the store, because no other owner is known. */
+  List<Long> listKeptShards() {
+    List<Long> shards = new ArrayList<>();
+    if (context.availability().isLeaving()) {
+      return shards;
+    }
+    for (long shard : orphanedShards) {
+      if (!releasedShards.contains(shard) && matchesEitherEnd(shard, this::lacksOtherOwners)) {
+        shards.add(shard);
+      }
+    }
+    for (RoleState pointer : listPointers()) {
+      long shard = getRoute(pointer).getShard();
+      if (matchesEitherEnd(shard, position -> lacksLaterRoute(pointer, position))
+          && !context.roles().getForks().isDiscarded(shard)
+          && hasRows(shard)) {
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  /** Returns whether the row at {@code position}, which no role needs, has to be archived. */
+  boolean requiresArchive(long position) {
+    if (orphanedShards.contains(Shards.getShardAt(position, ORPHAN_DEPTH))
+        || context.roles().getForks().isDiscarded(Shards.getShardAt(position, Shards.MAX_DEPTH))) {
+      return true;
+    }
+    RoleState latest = RoleState.getDefaultInstance();
+    for (RoleState pointer : listPointers()) {
+      if (Shards.containsPosition(getRoute(pointer).getShard(), position)
+          && getRoute(pointer).getEpoch() > getRoute(latest).getEpoch()) {
+        latest = pointer;
+      }
+    }
+    // With no pointer, the row is from an unfinished copy, whose sources had a quorum.
+    return latest.getRetired()
+        && (lacksLaterRoute(latest, position) || isOmittedByRevival(latest, position));
+  }
+
+  /** Returns whether the deletion of the whole store could delete a row that needs the archive. */
+  boolean hasRowsToArchive() {
+    return !orphanedShards.isEmpty()
+        || context.roles().getForks().isDiscarded(Shards.ROOT)
+        || Iterables.any(
+            Iterables.transform(listPointers(), pointer -> getRoute(pointer).getShard()),
+            shard -> matchesEitherEnd(shard, this::requiresArchive) && hasRows(shard));
+  }
+
+  /** Asks the DHT for the routes of one of {@code shards}. */
+  void lookUpRoutes(List<Long> shards) {
+    if (!shards.isEmpty()) {
+      long shard = shards.get(context.peer().environment().random().nextInt(shards.size()));
+      for (long position : new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1}) {
+        context
+            .directory()
+            .resolveRoute(position, context.roles().getKnownEpoch(position), () -> {});
+      }
+    }
+  }
+
+  private boolean lacksOtherOwners(long position) {
+    ShardRoute route = context.peer().routes().findRoute(position);
+    return !hasActivatedRole(position)
+        && (route == null
+            || Configurations.findOwnerIndex(route.owners(), context.roles().getSelf()) >= 0);
+  }
+
+  /** A role also retires because a co-owner has, which does not say whether a revival was why. */
+  private boolean lacksLaterRoute(RoleState pointer, long position) {
+    return context.roles().getKnownEpoch(position) <= getRoute(pointer).getEpoch();
+  }
+
+  private boolean isOmittedByRevival(RoleState pointer, long position) {
+    long generation = Epochs.getGeneration(context.roles().getKnownEpoch(position));
+    return !Configurations.includesGeneration(
+        pointer, generation, Shards.getShardAt(position, Shards.MAX_DEPTH));
+  }
+
+  private boolean hasActivatedRole(long position) {
+    return Iterables.any(
+        context.roles().getRoles(),
+        role -> role.state.getActivated() && Shards.containsPosition(role.getShard(), position));
+  }
+
+  private boolean hasRows(long shard) {
+    Region records = Region.coverShard(shard).withPeriod(Region.RECORD_PERIOD);
+    return context.rows().getTable().sumRegion(records).getRowCount() > 0
+        || !context.rows().getPendingRows(records.start(), records.end()).isEmpty();
+  }
+
+  private Iterable<RoleState> listPointers() {
+    return Iterables.filter(context.roles().listStates(), RoleState::getRetired);
+  }
+
+  private void writeShards() {
+    context
+        .store()
+        .putMessage(KEY, DiscardedShards.newBuilder().addAllShards(orphanedShards).build());
+  }
+
+  private static Route getRoute(RoleState state) {
+    return state.getConfiguration().getRoute();
+  }
+
+  private static boolean matchesEitherEnd(long shard, LongPredicate predicate) {
+    return predicate.test(Shards.getStart(shard)) || predicate.test(Shards.getEnd(shard) - 1);
+  }
+}

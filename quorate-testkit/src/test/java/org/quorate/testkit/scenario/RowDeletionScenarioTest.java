@@ -1,0 +1,188 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.Limits;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Partition;
+
+/** A record is deleted only if the chosen owners have it, or once it is set aside. */
+class RowDeletionScenarioTest extends Scenario {
+  @Test
+  void soleOwnerKeepsRecordsWhoseRoleIsDamaged() {
+    cluster = SimulatedCluster.startNodes(1, createSettings());
+    writeRecords(Map.of(KEY, "10"));
+    SimulatedNode owner = cluster.getNodes().get(0);
+    damageRoles(owner);
+    owner.start();
+    runSeconds(30);
+    owner.restart();
+    runSeconds(30);
+
+    assertThat(getStoredRecord(owner, KEY).getVersion()).isEqualTo(1);
+    assertThat(owner.getStatus().getWarningsList()).anyMatch(text -> text.contains("--invite"));
+    assertThat(reviveShard(cluster.addClient())).isEqualTo(Result.DONE);
+    runSeconds(30);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(owner.getStatus().getWarningsList()).isEmpty();
+    assertThat(owner.getArchivedRecords()).isEmpty();
+  }
+
+  @Test
+  void ownerWithDamagedRoleRejoinsWithoutArchive() {
+    startCluster(3);
+    damageRoles(nodeA);
+
+    nodeA.start();
+    runSeconds(60);
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeA);
+    assertThat(nodeA.getStatus().getWarningsList()).isEmpty();
+    assertThat(nodeA.getArchivedRecords()).isEmpty();
+  }
+
+  @Test
+  void leavingNodeArchivesRecordsWhoseRoleIsDamaged() {
+    startCluster(3);
+    damageRoles(nodeA);
+    nodeB.crash();
+    nodeC.crash();
+    nodeA.start();
+
+    nodeA.drain(/* leaving= */ true);
+    waitUntil(() -> !nodeA.isRunning());
+
+    assertThat(listArchivedValues(nodeA)).containsExactly("10");
+  }
+
+  @Test
+  void returningOwnersArchiveCommitsThatRevivalOmitted() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Partition partition = cluster.isolatePeers(List.of(nodeC));
+    writeRecords(Map.of(KEY, "9"));
+    nodeA.crash();
+    nodeB.crash();
+    partition.heal();
+    runSeconds(15);
+    assertThat(reviveShard(cluster.addClient())).isEqualTo(Result.DONE);
+
+    nodeA.start();
+    nodeB.start();
+    cluster.waitUntilSettled();
+    runSeconds(120);
+
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
+    assertThat(listArchivedValues(nodeA)).containsExactly("9");
+    assertThat(listArchivedValues(nodeB)).containsExactly("9");
+    assertThat(nodeC.getArchivedRecords()).isEmpty();
+  }
+
+  @Test
+  void keepsRecordsWhileArchiveFails() {
+    startCluster(3);
+    damageRoles(nodeA);
+    nodeB.crash();
+    nodeC.crash();
+    nodeA.start();
+    runSeconds(1);
+    nodeA.drain(/* leaving= */ true);
+    runSeconds(1);
+
+    nodeA.setDiskFull(true);
+    runSeconds(30);
+
+    assertThat(getStoredRecord(nodeA, KEY).getVersion()).isEqualTo(1);
+    nodeA.setDiskFull(false);
+    waitUntil(() -> !nodeA.isRunning());
+    assertThat(listArchivedValues(nodeA)).containsExactly("10");
+  }
+
+  @Test
+  void replacedOwnerDeletesLargeRecordsOneAtATimeWithoutArchive() {
+    startCluster(3);
+    ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+    installRecords(
+        IntStream.range(0, 16)
+            .mapToObj(
+                index ->
+                    Record.newBuilder()
+                        .setKey(ByteString.copyFromUtf8("photo/" + index))
+                        .setVersion(1)
+                        .setValue(value)
+                        .build())
+            .toList());
+    nodeA.crash();
+    cluster.addNode();
+    runSeconds(30);
+    cluster.waitUntilSettled();
+    nodeA.start();
+    nodeA.getStorage().setDiskLimitBytes(1);
+
+    cluster.waitUntil(() -> getCount(nodeA, "rows_collected") > 0, SETTLE_BOUND);
+
+    // The first page may also have the small record.
+    assertThat(getCount(nodeA, "rows_collected")).isLessThanOrEqualTo(2);
+    waitUntil(() -> getCount(nodeA, "rows_collected") >= 17);
+    assertThat(nodeA.getArchivedRecords()).isEmpty();
+  }
+
+  @Test
+  void refusesRevivalIfOnlyOperatorMissesOwners() {
+    startCluster(4);
+    runSeconds(15);
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    SimulatedClient operator = cluster.addClient();
+    cluster.blockLinks(List.of(operator), owners);
+
+    assertThat(reviveShard(operator)).isEqualTo(Result.OWNER_RUNNING);
+
+    runSeconds(30);
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void refusesRevivalOnNodeThatHasNotFoundNetwork() {
+    startCluster(3);
+    cluster.setBootstrapNodes(List.of());
+    cluster.setBootstrapNodes(List.of(cluster.addNode()));
+    runSeconds(15);
+
+    assertThat(reviveShard(cluster.addClient())).isEqualTo(Result.NETWORK_UNKNOWN);
+
+    assertThat(cluster.sumCounters()).doesNotContainKey("shards_revived");
+  }
+
+  private static Result reviveShard(SimulatedClient operator) {
+    return operator
+        .startRevival(
+            Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus())))
+        .awaitResult();
+  }
+
+  private static void damageRoles(SimulatedNode node) {
+    node.getStorage().getVisibleEntries().keySet().stream()
+        .filter(NodeStore.Table.ROLES::containsKey)
+        .toList()
+        .forEach(node::loseStoredKey);
+  }
+
+  private static List<String> listArchivedValues(SimulatedNode node) {
+    return node.getArchivedRecords().stream()
+        .map(record -> record.getValue().toStringUtf8())
+        .toList();
+  }
+}
