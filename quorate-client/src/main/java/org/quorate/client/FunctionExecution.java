@@ -233,7 +233,9 @@ final class FunctionExecution implements Transaction {
       throw new UnwindException();
     }
     keys.forEach(Limits::checkKey);
-    Limits.checkRecordCount(Sets.union(touchedKeys, new HashSet<>(keys)).size());
+    Set<String> allKeys = Sets.union(touchedKeys, new HashSet<>(keys));
+    Limits.checkRecordCount(allKeys.size());
+    Limits.checkDistinctRecords(allKeys);
     touchedKeys.addAll(keys);
   }
 

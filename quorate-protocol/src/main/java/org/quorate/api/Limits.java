@@ -3,6 +3,8 @@ package org.quorate.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
+import java.util.Set;
 
 /** Size limits of keys, values and transactions. */
 public final class Limits {
@@ -51,6 +53,22 @@ public final class Limits {
   static void checkHashedKeyUse(String key, boolean isDeletion) {
     checkArgument(
         isDeletion || !HashedKeys.isHashedKey(key), "a key hash names only a deleted record");
+  }
+
+  /**
+   * Checks that {@code keys}, which are those of one transaction, name distinct records.
+   *
+   * @throws IllegalArgumentException if {@code keys} has both a key and its hashed key
+   */
+  public static void checkDistinctRecords(Set<String> keys) {
+    if (Iterables.any(keys, HashedKeys::isHashedKey)) {
+      for (String key : keys) {
+        checkArgument(
+            HashedKeys.isHashedKey(key) || !keys.contains(HashedKeys.hashKey(key)),
+            "the transaction names \"%s\" by both its key and its hashed key",
+            key);
+      }
+    }
   }
 
   /**

@@ -101,8 +101,13 @@ public final class TransactionRequest {
       return this;
     }
 
-    /** Returns the request. */
+    /**
+     * Returns the request.
+     *
+     * @throws IllegalArgumentException if it is too large, or has both a key and its hashed key
+     */
     public TransactionRequest build() {
+      Limits.checkDistinctRecords(keys);
       checkArgument(
           byteCount <= Limits.MAX_TRANSACTION_BYTES,
           "transaction has %s bytes; the limit is %s",

@@ -173,16 +173,6 @@ public final class Records {
     return change.hasAdd() || change.hasAppend();
   }
 
-  /**
-   * Returns whether {@code lock} only keeps room for a queued update. It cannot commit, so readers
-   * and other updates pass it.
-   */
-  public static boolean isReservation(Lock lock) {
-    return isShared(lock.getChange())
-        && lock.getMaxTimestamp() == 0
-        && lock.getCommitTimestamp() == 0;
-  }
-
   /** Returns the timestamp at which {@code request} offers to commit. */
   public static long getOfferedTimestamp(LockRequest request) {
     return Math.max(request.getTimestamp(), request.getCommitTimestamp());

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Records;
@@ -74,18 +75,33 @@ final class Claims {
   /**
    * Younger locks are left out, so that the vote depends on age and not on the order of arrival.
    */
-  static boolean fitsBesideOlderLocks(LiveRow row, LockRequest request, Claim own) {
+  static boolean fitsBesideOlderClaims(
+      LiveRow row, LockRequest request, Claim own, Iterable<Claim> admittedClaims) {
     List<Claim> claims = listClaims(row, request, Long.MAX_VALUE);
     claims.removeIf(Claim::getYounger);
+    admittedClaims.forEach(claims::add);
     claims.add(own);
     return Escrow.permitsClaims(Escrow.describeBase(row.getRecord()), claims);
   }
 
+  /** Returns the claim of a guarded update, or null if {@code entry} needs an exclusive lock. */
+  static @Nullable Claim findClaim(LockRequest.Entry entry) {
+    if (entry.getMode() == LockRequest.Mode.QUEUE) {
+      return entry.getClaim();
+    }
+    return Records.isShared(entry.getChange())
+        ? Escrow.createClaim(entry.getChange()).build()
+        : null;
+  }
+
   /** A restock must not queue behind the purchases that it would satisfy. */
-  static boolean competeForRecord(Change first, Change second) {
-    return !first.hasAdd()
-        || !second.hasAdd()
-        || Long.signum(first.getAdd().getDelta()) == Long.signum(second.getAdd().getDelta());
+  static boolean competeForRecord(@Nullable Claim first, @Nullable Claim second) {
+    return first == null
+        || second == null
+        || first.getAppend()
+        || second.getAppend()
+        || Long.signum(first.getIncrease() + first.getDecrease())
+            == Long.signum(second.getIncrease() + second.getDecrease());
   }
 
   /** Returns the record of {@code row} with the committed updates that this owner holds. */

@@ -2,6 +2,7 @@ package org.quorate.node.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -24,6 +25,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
@@ -94,7 +96,7 @@ final class LockService {
           "lock request exceeds a limit");
       checkArgument(
           switch (entry.getMode()) {
-            case READ -> !entry.hasChange() && !entry.hasValueReference();
+            case READ, QUEUE -> !entry.hasChange() && !entry.hasValueReference();
             case WRITE -> Records.isSelfContained(change);
             case UPGRADE -> change.hasReplace();
             case VOTE -> change.hasReplace() || Records.isShared(change);
@@ -111,8 +113,6 @@ final class LockService {
       if (!entry.getValueReference().getHolder().isEmpty()) {
         Peer.checkEncoding(entry.getValueReference().getHolder());
       }
-      checkArgument(
-          !entry.getReserves() || Records.isShared(change), "only a guarded update reserves room");
       checkArgument(
           !entry.hasChange() || !entry.getKey().equals(receiptKey), "invalid change of a receipt");
     }
@@ -225,7 +225,11 @@ final class LockService {
     private final LockRequest request;
     private final LockRequest.Entry entry;
     private final VoteCopyBudget budget;
+    private final @Nullable Claim claim;
     private Vote vote = Vote.getDefaultInstance();
+
+    /** Whether this request, or an earlier one of its attempt that it replaces, was admitted. */
+    private boolean isAdmitted;
 
     KeyRequest(Peer sender, Message message, LockRequest.Entry entry, VoteCopyBudget budget) {
       this.sender = sender;
@@ -233,6 +237,7 @@ final class LockService {
       this.request = message.getLockRequest();
       this.entry = entry;
       this.budget = budget;
+      this.claim = Claims.findClaim(entry);
     }
 
     boolean answerIfDecided(Role role, LiveRow row) {
@@ -244,8 +249,17 @@ final class LockService {
     }
 
     Vote answerOrQueue(Role role, LiveRow row) {
-      queues.removeWaiter(row.getKey(), request.getAttemptId());
       Lock stored = row.getLock(request.getAttemptId());
+      if (LockVoter.isSuperseded(entry, stored)) {
+        // The refusal leaves the attempt's current request in the queue.
+        updateVote(role, row);
+        return vote;
+      }
+      isAdmitted =
+          queues.findWaiter(row.getKey(), LockVoter.createTicket(request))
+                  instanceof KeyRequest earlier
+              && earlier.isAdmitted;
+      queues.removeWaiter(row.getKey(), request.getAttemptId());
       boolean replacesReadLock = stored != null && !stored.hasChange() && entry.hasChange();
       updateVote(role, row);
       if (replacesReadLock || (hasLock(vote) && request.hasCommitTimestamp())) {
@@ -259,7 +273,7 @@ final class LockService {
       reportWait(role, row);
       return hasLock(vote) || !LockVoter.isRecordRead(entry)
           ? vote
-          : vote.toBuilder().setQueuePosition(Iterables.size(getOlderWaiters())).build();
+          : vote.toBuilder().setQueuePosition(countOlderCommits()).build();
     }
 
     @Override
@@ -289,10 +303,15 @@ final class LockService {
 
     private void updateVote(Role role, LiveRow row) {
       boolean hadLock = vote.hasVoter() && hasLock(vote);
-      vote =
-          voter
-              .computeVote(role, row, request, entry, !Iterables.isEmpty(getOlderWaiters()))
-              .build();
+      LockVoter.QueueState queue =
+          new LockVoter.QueueState(
+              !getOlderWaiters().isEmpty(),
+              getOlderRequests()
+                  .filter(other -> other.vote.getKind() == Vote.Kind.ADMITTED)
+                  .transform(other -> other.entry.getClaim()),
+              isAdmitted);
+      vote = voter.computeVote(role, row, request, entry, queue).build();
+      isAdmitted |= vote.getKind() == Vote.Kind.ADMITTED;
       if (vote.getKind() == Vote.Kind.LAGGING) {
         // If this owner holds the lock of the missing commit, its outcome is usually on the way.
         long delayMillis =
@@ -349,18 +368,38 @@ final class LockService {
     private boolean isFinal() {
       return vote.getKind() != Vote.Kind.WAITING
           && vote.getKind() != Vote.Kind.LAGGING
+          && vote.getKind() != Vote.Kind.ADMITTED
           && vote.getPredecessorsCount() == 0
           && !vote.getFollowsUnreadyAppend();
     }
 
-    private Iterable<KeyQueues.Waiter> getOlderWaiters() {
-      return Iterables.filter(
-          queues.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)),
-          waiter ->
-              waiter instanceof KeyRequest other
-                  && other.vote.getKind() == Vote.Kind.WAITING
-                  && (other.request.getMayQueue() || other.entry.getOverdue())
-                  && Claims.competeForRecord(other.entry.getChange(), entry.getChange()));
+    private FluentIterable<KeyRequest> getOlderRequests() {
+      return FluentIterable.from(
+              queues.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)))
+          .filter(KeyRequest.class);
+    }
+
+    /** Returns the older requests that get their locks before this one. */
+    private FluentIterable<KeyRequest> getOlderWaiters() {
+      return getOlderRequests()
+          .filter(
+              other ->
+                  other.vote.getKind() == Vote.Kind.ADMITTED
+                      ? claim == null
+                      : other.vote.getKind() == Vote.Kind.WAITING
+                          && (other.request.getMayQueue() || other.entry.getOverdue())
+                          && Claims.competeForRecord(other.claim, claim));
+    }
+
+    /** Consecutive guarded updates commit concurrently, so they count as one commit. */
+    private int countOlderCommits() {
+      int commitCount = 0;
+      boolean followsUpdate = false;
+      for (KeyRequest other : getOlderWaiters()) {
+        commitCount += followsUpdate && other.claim != null ? 0 : 1;
+        followsUpdate = other.claim != null;
+      }
+      return commitCount;
     }
 
     private @Nullable AttemptOutcome findOutcome(Role role, LiveRow row) {

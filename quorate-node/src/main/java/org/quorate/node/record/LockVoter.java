@@ -34,8 +34,20 @@ import org.quorate.protocol.wire.Vote;
  *
  * <p>Invariant: of two conflicting locks that this owner grants in one epoch, the later is a read
  * lock that names the earlier as a predecessor until the earlier has ended (R6).
+ *
+ * <p>Invariant: a grant holds for one kind of lock and one change. No later request alters either
+ * and keeps the grant, except that a read lock gets its attempt's write.
  */
 final class LockVoter {
+  /**
+   * A request's state in its key's queue. It can withhold a grant, but never overrides a lock.
+   *
+   * @param hasOlderWaiter whether an older request that conflicts with this one is queued
+   * @param admittedClaims those of the older updates that are admitted and have no lock yet
+   * @param isAdmitted whether this attempt's own update has been admitted
+   */
+  record QueueState(boolean hasOlderWaiter, Iterable<Claim> admittedClaims, boolean isAdmitted) {}
+
   private static final int MAX_LOCK_COUNT = 2_048;
   private static final int MAX_LARGE_LOCK_BYTES = HeapLimits.scaleBytes(20 << 20);
   private static final int MAX_DECLINED_KEY_COUNT = 1_024;
@@ -74,7 +86,7 @@ final class LockVoter {
     if (own != null) {
       locks.removeIf(lock -> !own.getPredecessorIdsList().contains(lock.getAttemptId()));
     } else {
-      boolean isShared = Records.isShared(entry.getChange());
+      boolean isShared = Claims.findClaim(entry) != null;
       locks.removeIf(
           lock ->
               lock.getAttemptId() == attemptId || (isShared && Records.isShared(lock.getChange())));
@@ -88,34 +100,34 @@ final class LockVoter {
   }
 
   /**
-   * Decides the vote, and stores the lock of a grant or an acknowledgement.
-   *
-   * @param hasOlderWaiter whether an older request that conflicts with this one is queued
+   * Returns whether {@code entry} is from an earlier round than {@code lock}, or contradicts it.
    */
-  Vote.Builder computeVote(
-      Role role,
-      LiveRow row,
-      LockRequest request,
-      LockRequest.Entry entry,
-      boolean hasOlderWaiter) {
-    Lock stored = row.getLock(request.getAttemptId());
-    if (stored != null
-        && Records.isReservation(stored)
-        && !entry.getReserves()
-        && stored.getGrantEpoch()
-            != 0) { // Others have passed the reservation, so this vote is a first one.
-      context.rows().putLock(row, stored.toBuilder().clearGrantEpoch().build());
+  static boolean isSuperseded(LockRequest.Entry entry, @Nullable Lock lock) {
+    if (lock == null || !lock.hasChange()) {
+      return false;
     }
+    return switch (entry.getMode()) {
+      case READ -> isRecordRead(entry);
+      case VOTE, UPGRADE -> !entry.getChange().equals(lock.getChange());
+      case WRITE -> false;
+      case QUEUE, UNRECOGNIZED -> true;
+    };
+  }
+
+  /** Decides the vote, and stores the lock of a grant or an acknowledgement. */
+  Vote.Builder computeVote(
+      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
+    Lock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
       context.rows().removeLock(row, request.getAttemptId());
     }
-    Vote.Kind kind = classifyRequest(role, row, request, entry, hasOlderWaiter);
+    Vote.Kind kind = classifyRequest(role, row, request, entry, queue);
     Vote.Builder vote =
         Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
     if (kind == Vote.Kind.WAITING || kind == Vote.Kind.GRANTED) {
       vote.setBehindOlder(
-          (kind == Vote.Kind.WAITING && hasOlderWaiter)
+          (kind == Vote.Kind.WAITING && queue.hasOlderWaiter())
               || Iterables.any(
                   listBlockingLocks(role, row, request.getAttemptId(), entry),
                   lock ->
@@ -131,7 +143,7 @@ final class LockVoter {
       if (lock.getGrantTimestamp() > request.getTimestamp()) {
         vote.setMinTimestamp(lock.getGrantTimestamp());
       }
-      if (Records.isShared(entry.getChange()) && !entry.getReserves()) {
+      if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
       } else if (isRecordRead(entry)) {
         describeRecord(row, listBlockingLocks(role, row, request.getAttemptId(), entry), vote);
@@ -141,11 +153,7 @@ final class LockVoter {
   }
 
   private Vote.Kind classifyRequest(
-      Role role,
-      LiveRow row,
-      LockRequest request,
-      LockRequest.Entry entry,
-      boolean hasOlderWaiter) {
+      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
     if (entry.getMode() == LockRequest.Mode.WRITE) {
       // COMMIT may be chosen already, and then nothing may keep its writes from a quorum.
       return Vote.Kind.ACKNOWLEDGED;
@@ -161,7 +169,8 @@ final class LockVoter {
     if (role.isBelowLockWatermark(request.getTransactionId())) {
       return Vote.Kind.EXPIRED;
     }
-    if (context.peer().clock().getMillis() > request.getExpiresAtMillis()) {
+    if (context.peer().clock().getMillis() > request.getExpiresAtMillis()
+        || isSuperseded(entry, row.getLock(request.getAttemptId()))) {
       return Vote.Kind.LATE;
     }
     if (isOverloaded(row, row.getLock(request.getAttemptId()), change)) {
@@ -175,16 +184,20 @@ final class LockVoter {
     if (version < change.getReplace().getExpectedVersion()) {
       return Vote.Kind.LAGGING;
     }
+    if (entry.getMode() == LockRequest.Mode.QUEUE) {
+      Vote.Kind kind = classifyVote(role, row, request, entry, queue);
+      return kind == Vote.Kind.GRANTED ? Vote.Kind.ADMITTED : kind;
+    }
     if (findGrantedLock(role, row, request.getAttemptId()) != null) {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
     }
-    if (entry.getSkippable() && (hasOlderWaiter || prefersSharedLock(row))) {
+    if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
     }
     return isRecordRead(entry)
-        ? classifyReadLock(row, request, hasOlderWaiter)
-        : classifyVote(role, row, request, entry, hasOlderWaiter);
+        ? classifyReadLock(row, request, queue.hasOlderWaiter())
+        : classifyVote(role, row, request, entry, queue);
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
@@ -211,22 +224,19 @@ final class LockVoter {
   }
 
   private static Vote.Kind classifyVote(
-      Role role,
-      LiveRow row,
-      LockRequest request,
-      LockRequest.Entry entry,
-      boolean hasOlderWaiter) {
+      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
     if (!listBlockingLocks(role, row, request.getAttemptId(), entry).isEmpty()) {
       return Vote.Kind.WAITING;
     }
-    if (row.getLock(request.getAttemptId()) != null) {
+    if (row.getLock(request.getAttemptId()) != null || queue.isAdmitted()) {
       return Vote.Kind.GRANTED;
     }
-    if (!Records.isShared(entry.getChange())) {
-      return hasOlderWaiter ? Vote.Kind.WAITING : Vote.Kind.GRANTED;
+    Claim own = Claims.findClaim(entry);
+    if (own == null) {
+      return queue.hasOlderWaiter() ? Vote.Kind.WAITING : Vote.Kind.GRANTED;
     }
-    Claim own = Escrow.createClaim(entry.getChange()).build();
-    if (!hasOlderWaiter && Claims.fitsBesideOlderLocks(row, request, own)) {
+    if (!queue.hasOlderWaiter()
+        && Claims.fitsBesideOlderClaims(row, request, own, queue.admittedClaims())) {
       return Vote.Kind.GRANTED;
     }
     if (!Escrow.permitsClaims(Claims.computeCommittedBase(row), ImmutableList.of(own))) {
@@ -319,9 +329,7 @@ final class LockVoter {
                 .setAttemptId(request.getAttemptId())
                 .setPriority(request.getPriority());
     lock.setTimestamp(Math.max(lock.getTimestamp(), request.getTimestamp()));
-    if (entry.getReserves()) {
-      lock.setChange(entry.getChange());
-    } else if (entry.hasChange()) {
+    if (entry.hasChange()) {
       lock.setChange(entry.getChange())
           .setMaxTimestamp(
               Longs.max(
@@ -390,7 +398,7 @@ final class LockVoter {
   private static boolean mayPrecede(Lock lock, long timestamp) {
     return lock.getCommitTimestamp() != 0
         ? lock.getCommitTimestamp() <= timestamp
-        : !Records.isReservation(lock) && lock.getTimestamp() <= timestamp;
+        : lock.getTimestamp() <= timestamp;
   }
 
   private static @Nullable Lock findGrantedLock(Role role, LiveRow row, long attemptId) {

@@ -194,7 +194,6 @@ final class ReadService {
   /** Returns whether {@code lock} could commit at or below {@code timestamp}, as the record is. */
   private static boolean holdsRead(LiveRow row, Lock lock, long timestamp) {
     return lock.getCommitTimestamp() == 0
-        && !Records.isReservation(lock)
         && !lock.getProvisional()
         && Math.max(lock.getTimestamp(), row.getRecord().getTimestamp()) <= timestamp;
   }

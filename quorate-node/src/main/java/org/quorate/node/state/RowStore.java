@@ -304,6 +304,10 @@ public final class RowStore {
     if (source.hasChange() && !merged.hasChange()) {
       merged = merged.toBuilder().setChange(source.getChange()).build();
     }
+    if (local != null && local.getProvisional() && !merged.getProvisional()) {
+      // R6: readers have passed this owner's lock, so its grant permits no commit below them.
+      merged = merged.toBuilder().clearGrantEpoch().clearGrantTimestamp().build();
+    }
     if (Records.isObsolete(merged, row.record)) {
       removeLock(row, merged.getAttemptId());
     } else if (!merged.equals(local)) {

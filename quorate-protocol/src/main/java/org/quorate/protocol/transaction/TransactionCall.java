@@ -26,6 +26,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
@@ -248,14 +249,18 @@ final class TransactionCall implements Attempt.Listener {
         request = submitted;
         declaredKeys.retainAll(RequestPlanner.findGuardedKeys(submitted));
         readsWithoutLocks = false;
-        if (!refuseIfForbidden(MemberRights.findViolation(principal, submitted))
-            && !delegateIfRestricted(submitted, readRecords)) {
-          Set<String> keys =
-              Sets.union(submitted.getWrites().keySet(), submitted.getExpectedVersions().keySet());
-          runStep(
-              addReadKeys(Collections2.transform(keys, Keys::encodeKey)),
-              () -> lockRequest(submitted));
+        if (!refuseIfForbidden(MemberRights.findViolation(principal, submitted))) {
+          startCommit(submitted);
         }
+      }
+    }
+
+    private void startCommit(TransactionRequest request) {
+      if (!delegateIfRestricted(request, readRecords)) {
+        Set<String> keys =
+            Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
+        runStep(
+            addReadKeys(Collections2.transform(keys, Keys::encodeKey)), () -> lockRequest(request));
       }
     }
 
@@ -447,16 +452,36 @@ final class TransactionCall implements Attempt.Listener {
           });
     }
 
+    /**
+     * Returns whether {@code records} fail a check. A guard is final, so it is reported only from
+     * records that also have every expected version; otherwise a snapshot of those decides.
+     */
     private boolean refuseIfCheckFails(
         TransactionRequest request, Map<ByteString, Record> records) {
       FailedCondition mismatch = RequestPlanner.findVersionMismatch(request, records);
       FailedCondition failed =
           mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
-      if (failed != null) {
-        releaseAttempt(/* isDeclined= */ true);
-        refuse(failed.createRefusal(id));
+      if (failed == null) {
+        return false;
       }
-      return failed != null;
+      Set<ByteString> keys = new LinkedHashSet<>(records.keySet());
+      keys.addAll(Collections2.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
+      boolean isFinal = mismatch != null || keys.size() == records.size();
+      releaseAttempt(/* isDeclined= */ true);
+      if (isFinal) {
+        refuse(failed.createRefusal(id));
+      } else {
+        runStep(
+            () ->
+                readSnapshot(
+                    addReadKeys(keys),
+                    snapshot -> {
+                      if (!refuseIfCheckFails(request, snapshot)) {
+                        startCommit(request);
+                      }
+                    }));
+      }
+      return true;
     }
 
     /**
@@ -485,8 +510,15 @@ final class TransactionCall implements Attempt.Listener {
         return LockRequest.Entry.newBuilder().setKey(key).build();
       }
       Change change = request == null ? null : RequestPlanner.findVotedChange(request, key);
-      return change == null
-          ? null
+      if (change == null) {
+        return null;
+      }
+      return Records.isShared(change)
+          ? LockRequest.Entry.newBuilder()
+              .setKey(key)
+              .setMode(LockRequest.Mode.QUEUE)
+              .setClaim(Escrow.createClaim(change))
+              .build()
           : WriteSet.createEntry(key, LockRequest.Mode.VOTE, change, references.get(key));
     }
 

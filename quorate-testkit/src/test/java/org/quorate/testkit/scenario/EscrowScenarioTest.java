@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -126,10 +127,13 @@ class EscrowScenarioTest extends Scenario {
     Call pending = startCommit(clients.get(0), createFullPurchase());
     awaitLocks(KEY, 1, nodeA, nodeB);
     cluster.runFor(MAX_ROUND_TRIP);
+    List<Envelope> admissions =
+        watchMessages(Messages.matchVote(Vote.Kind.ADMITTED).and(matchSenders(nodeC)));
     Call waiter = startCommit(clients.get(1), createDecrement());
     waitUntil(() -> getCount(waiter.client(), "queue_waits") == 1);
     cluster.runFor(MAX_ROUND_TRIP.multipliedBy(3));
     holdMessages(VOTES.and(matchRecipients(waiter.client())));
+    assertThat(admissions).isNotEmpty();
     votes.release();
     assertCommitted(pending);
     dropMessages(matchSenders(clients.get(2)).and(matchRecipients(nodeA)));
@@ -139,8 +143,7 @@ class EscrowScenarioTest extends Scenario {
 
     assertThat(snapshot.isDone()).isTrue();
     assertThat(snapshot.awaitResult()).contains(Map.of(KEY, createValue(2, "0")));
-
-    assertThat(countStoredLocks(nodeC, KEY)).isOne();
+    assertThat(countStoredLocks(nodeC, KEY)).isZero();
     verifyRecord(2, "0");
   }
 

@@ -193,7 +193,7 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   private @Nullable Kind findFailure(Vote vote) {
     return switch (vote.getKind()) {
-      case GRANTED, ACKNOWLEDGED, LAGGING, SKIPPED, UNLOCKED -> null;
+      case GRANTED, ACKNOWLEDGED, ADMITTED, LAGGING, SKIPPED, UNLOCKED -> null;
       case WAITING -> getSendCount() == 1 && isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : null;
       case DENIED -> isQueueTooLong(vote) ? Kind.QUEUE_TOO_LONG : Kind.DENIED;
       case ESCROW_FULL -> Kind.DENIED;
@@ -226,6 +226,7 @@ abstract class LockRound extends QuorumCall<Vote> {
   private static boolean isFinal(Vote vote) {
     return vote.getKind() == Vote.Kind.ACKNOWLEDGED
         || vote.getKind() == Vote.Kind.SKIPPED
+        || vote.getKind() == Vote.Kind.ADMITTED
         || (isGrant(vote) && !isWaiting(vote));
   }
 }

@@ -4,13 +4,12 @@ import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.protocol.QuorumTally;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Vote;
 
 /**
  * Waits for one contended key before the attempt locks any other record, so that a long queue
- * delays nobody who does not need that key.
+ * delays nobody who does not need that key. A guarded update gets no lock here, only its turn.
  */
 final class QueueRound extends LockRound {
   private final LockRequest.Entry entry;
@@ -32,29 +31,27 @@ final class QueueRound extends LockRound {
   }
 
   boolean hasChange() {
-    return entry.hasChange();
+    return entry.getMode() != LockRequest.Mode.READ;
   }
 
   @Override
   protected LockRequest.Builder createRequest() {
     // Each retransmission has a new timestamp, or the lock would hold every reader of the wait.
-    return entry.hasChange()
+    return hasChange()
         ? attempt.createLockRequest(attempt.computeVoteTimestamp())
         : attempt.createReadRequest(ImmutableSet.of(entry.getKey()));
   }
 
   @Override
   protected LockRequest.Entry.Builder createEntry(ByteString key) {
-    return key.equals(entry.getKey())
-        ? entry.toBuilder().setReserves(Records.isShared(entry.getChange()))
-        : LockRequest.Entry.newBuilder();
+    return key.equals(entry.getKey()) ? entry.toBuilder() : LockRequest.Entry.newBuilder();
   }
 
   @Override
   protected void evaluateVotes() {
     QuorumTally<Vote> tally = getTarget(entry.getKey()).getTally();
     List<Vote> guardRefusals = tally.getReplies(vote -> vote.getKind() == Vote.Kind.GUARD);
-    if (waitsForPredecessors ? tally.hasQuorum() : tally.hasQuorum(LockRound::isGrant)) {
+    if (tally.hasQuorum() || (!waitsForPredecessors && tally.hasQuorum(LockRound::isGrant))) {
       close();
       onGranted.run();
     } else if (!guardRefusals.isEmpty()) {
