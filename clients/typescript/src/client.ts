@@ -1,6 +1,7 @@
 import {
   addTimeout,
   type ClientOptions,
+  GatewayError,
   Http,
   isPermanent,
   retryUntil,
@@ -26,6 +27,11 @@ export interface RunOptions {
   readonly onTransactionId?: (id: string) => void | Promise<void>;
 }
 
+function listKeys(request: TransactionRequest): string[] {
+  const { expect, put, add, append } = request;
+  return [...Object.keys({ ...expect, ...put, ...add, ...append }), ...(request.delete ?? [])];
+}
+
 /**
  * A client of a Quorate gateway. Each call retries network errors and overload until its timeout.
  * Bad input, a wrong token and an ended credential reject at once with a `GatewayError`.
@@ -37,7 +43,7 @@ export class QuorateClient {
 
   constructor(options: ClientOptions) {
     this.#http = new Http(options);
-    this.#watches = new Watches(this.#http);
+    this.#watches = new Watches(this.#http, (keys) => this.getSnapshot(keys));
     this.#timeoutMs = options.timeoutMs ?? 20_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= 86_400_000)) {
       throw new RangeError(`timeoutMs must be from 1 to 86400000, got ${this.#timeoutMs}`);
@@ -110,8 +116,16 @@ export class QuorateClient {
   }
 
   /** Returns the final outcome of `id`, and aborts it unless it has committed. */
-  resolveOutcome(id: string): Promise<Outcome> {
-    return this.#fetchOutcome("POST", `transactions/${encodeURIComponent(id)}/resolve`);
+  async resolveOutcome(id: string): Promise<Outcome> {
+    const deadline = this.#computeDeadline();
+    const outcome = await this.#fetchOutcome(
+      "POST",
+      `transactions/${encodeURIComponent(id)}/resolve`,
+    );
+    if (outcome === "committed") {
+      await this.#watches.recordCommit(undefined, deadline);
+    }
+    return outcome;
   }
 
   /** Returns the outcome of `id` if one is recorded. It never aborts a running transaction. */
@@ -140,6 +154,7 @@ export class QuorateClient {
   ): Promise<TransactionResult> {
     const target = `transactions/${encodeURIComponent(id)}`;
     const put = { method: "PUT", target, body: encodeRequest(request) };
+    const keys = listKeys(request);
     let requestCount = 0;
     try {
       return await retryUntil(deadline, async () => {
@@ -152,11 +167,15 @@ export class QuorateClient {
         if (result.outcome === "unknown" && !("error" in result)) {
           throw new Error(`the outcome of ${id} is unknown`);
         }
+        if (result.outcome === "committed") {
+          await this.#watches.recordCommit(keys, deadline);
+        }
         return result;
       });
     } catch (error) {
-      // The rejection of a later request says nothing about an earlier one.
-      if (requestCount === 1 && isPermanent(error)) {
+      // Any other rejection of a later request says nothing about an earlier one.
+      const isIdReused = error instanceof GatewayError && error.code === "id_reused";
+      if (isIdReused || (requestCount === 1 && isPermanent(error))) {
         throw error;
       }
       return { id, outcome: "unknown" };

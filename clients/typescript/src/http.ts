@@ -113,7 +113,8 @@ export class Http {
 async function readFailure<T>(response: Response): Promise<T> {
   const text = await response.text();
   // A proxy's error page is not JSON.
-  const json = response.headers.get("Content-Type") === "application/json" ? JSON.parse(text) : {};
+  const isJson = /^application\/json\s*(;|$)/i.test(response.headers.get("Content-Type") ?? "");
+  const json = isJson ? JSON.parse(text) : {};
   if (json.outcome) {
     return json;
   }

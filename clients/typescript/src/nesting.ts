@@ -2,7 +2,10 @@
 
 interface FunctionScope {
   isRunning: boolean;
+  hasNestedCall: boolean;
 }
+
+const NESTED_MESSAGE = "a transaction function cannot start another transaction";
 
 /** Absent in browsers, which cannot tell a nested call from a concurrent one. */
 const scopes = createStorage();
@@ -18,8 +21,10 @@ function createStorage() {
 
 /** Runs `call`, which may commit, unless a transaction function is known to be its caller. */
 export async function runUnnested<T extends { outcome: string }>(call: () => Promise<T>) {
-  if (scopes?.getStore()?.isRunning) {
-    throw new Error("a transaction function cannot start another transaction");
+  const scope = scopes?.getStore();
+  if (scope?.isRunning) {
+    scope.hasNestedCall = true;
+    throw new Error(NESTED_MESSAGE);
   }
   const callNumber = ++callCount;
   const result = await call();
@@ -37,9 +42,12 @@ export async function runInScope(body: () => Promise<void>): Promise<boolean> {
     // A call that both started and ended meanwhile may be the function's own.
     return latestCommittedCall <= earlierCallCount;
   }
-  const scope = { isRunning: true };
+  const scope = { isRunning: true, hasNestedCall: false };
   try {
     await scopes.run(scope, body);
+    if (scope.hasNestedCall) {
+      throw new Error(NESTED_MESSAGE);
+    }
     return true;
   } finally {
     scope.isRunning = false;

@@ -34,6 +34,16 @@ const UNAWAITED_MESSAGE =
   "the transaction function returned before its reads and writes had finished, so nothing was " +
   "committed; await each of them, as in a for...of loop in place of forEach(async ...)";
 
+/** Resolves once the callbacks of all settled promises have run. */
+export function waitForNextTask(): Promise<unknown> {
+  return new Promise((resolve) => (globalThis.setImmediate ?? setTimeout)(resolve));
+}
+
+interface PendingRead {
+  readonly settlement: Promise<unknown>;
+  readonly deliver: () => void;
+}
+
 function copyValue(value: Value): Value {
   return value instanceof Uint8Array ? new Uint8Array(value) : value;
 }
@@ -47,7 +57,9 @@ export class Execution implements Transaction {
   #time?: Promise<Date>;
   #declineDetail?: string;
   #phase: "running" | "returned" | "sent" = "running";
-  #pendingReadCount = 0;
+  /** The reads whose results the function has not got, oldest first. */
+  readonly #pendingReads: PendingRead[] = [];
+  #isDelivering = false;
   #hasUnawaitedCall = false;
   #snapshot: Snapshot = new Map();
   #latestRead: Promise<unknown> = Promise.resolve();
@@ -67,11 +79,11 @@ export class Execution implements Transaction {
     try {
       await body(this);
       this.#phase = "returned";
-      this.#hasUnawaitedCall = this.#pendingReadCount > 0;
+      this.#hasUnawaitedCall = this.#pendingReads.length > 0;
       await this.#latestRead;
       if (this.#snapshot.size > 0 || this.#time) {
         // Lets the callbacks of finished reads run, in case the function has not awaited them.
-        await new Promise((resolve) => (globalThis.setImmediate ?? setTimeout)(resolve));
+        await waitForNextTask();
       }
     } catch (error) {
       if (!this.#isStale) {
@@ -151,12 +163,33 @@ export class Execution implements Transaction {
   }
 
   async #trackRead<T>(read: Promise<T>): Promise<T> {
-    this.#pendingReadCount++;
-    try {
-      return await read;
-    } finally {
-      this.#pendingReadCount--;
+    await new Promise<void>((deliver) => {
+      this.#pendingReads.push({ settlement: Promise.allSettled([read]), deliver });
+      void this.#deliverReads();
+    });
+    return read;
+  }
+
+  /**
+   * Delivers the newest read first, and an older one only once the function waits again. A read
+   * that it never awaits is therefore still pending when it returns after a later one.
+   */
+  async #deliverReads(): Promise<void> {
+    if (this.#isDelivering) {
+      return;
     }
+    this.#isDelivering = true;
+    for (let read = this.#pendingReads.at(-1); read; read = this.#pendingReads.at(-1)) {
+      await read.settlement;
+      if (read === this.#pendingReads.at(-1)) {
+        this.#pendingReads.pop();
+        read.deliver();
+        if (this.#pendingReads.length > 0) {
+          await waitForNextTask();
+        }
+      }
+    }
+    this.#isDelivering = false;
   }
 
   async #extendSnapshot(keys: readonly string[]): Promise<void> {

@@ -1,4 +1,5 @@
 import { addParameter, GatewayError, type Http, isPermanent, waitForBackoff } from "./http.js";
+import { waitForNextTask } from "./transaction.js";
 import type { Snapshot, Version } from "./types.js";
 import {
   decodeSnapshot,
@@ -43,29 +44,65 @@ function raiseVersions(minVersions: Map<string, Version>, snapshot: Snapshot): v
   }
 }
 
+interface OpenWatch {
+  /** The highest version of each of the watch's keys that the client has seen. */
+  readonly minVersions: Map<string, Version>;
+  /** Whether the events in the stream may lack a commit of the client. */
+  isOvertaken: boolean;
+  /** Settles when the latest read that replaces such an event has ended. */
+  refresh?: Promise<unknown> | undefined;
+}
+
 /** The open watches of one client. */
 export class Watches {
   readonly #http: Http;
-  /** For each watch, the highest version of each of its keys that the client has seen. */
-  readonly #minVersions = new Set<Map<string, Version>>();
+  readonly #readSnapshot: (keys: string[]) => Promise<Snapshot>;
+  readonly #watches = new Set<OpenWatch>();
 
-  constructor(http: Http) {
+  constructor(http: Http, readSnapshot: (keys: string[]) => Promise<Snapshot>) {
     this.#http = http;
+    this.#readSnapshot = readSnapshot;
   }
 
   /** Keeps every watch from yielding anything older than `snapshot`. */
   recordRead(snapshot: Snapshot): void {
-    for (const minVersions of this.#minVersions) {
+    for (const { minVersions } of this.#watches) {
       raiseVersions(minVersions, snapshot);
+    }
+  }
+
+  /**
+   * Keeps every watch from yielding anything older than a commit that the client is about to report.
+   * A result names no version, so the watch has to read anew. Until `deadline`, a read in progress
+   * is delivered first, because a series of commits could otherwise overtake every read.
+   *
+   * @param keys undefined if they are not known
+   */
+  async recordCommit(keys: readonly string[] | undefined, deadline: number): Promise<void> {
+    const listAffected = () =>
+      [...this.#watches].filter((watch) => keys?.some((key) => watch.minVersions.has(key)) ?? true);
+    const refreshes = listAffected().flatMap((watch) => watch.refresh ?? []);
+    if (refreshes.length > 0) {
+      await new Promise<unknown>((resolve) => {
+        const timer = setTimeout(resolve, deadline - performance.now());
+        void Promise.all(refreshes)
+          .then(waitForNextTask)
+          .then(resolve)
+          .then(() => clearTimeout(timer));
+      });
+    }
+    for (const watch of listAffected()) {
+      watch.isOvertaken = true;
     }
   }
 
   async *streamSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
     const minVersions = new Map<string, Version>(keys.map((key) => [key, 0]));
-    this.#minVersions.add(minVersions);
+    const watch: OpenWatch = { minVersions, isOvertaken: false };
+    this.#watches.add(watch);
     let previous: Snapshot = new Map();
     try {
-      for await (const snapshot of this.#receiveSnapshots(keys, options)) {
+      for await (const snapshot of this.#receiveSnapshots(keys, watch, options)) {
         const records = [...snapshot];
         // A new connection starts with the current state, which may be the previous one.
         if (
@@ -78,11 +115,26 @@ export class Watches {
         }
       }
     } finally {
-      this.#minVersions.delete(minVersions);
+      this.#watches.delete(watch);
     }
   }
 
-  async *#receiveSnapshots(keys: string[], options: WatchOptions): AsyncGenerator<Snapshot, void> {
+  async #refreshSnapshot(keys: string[], watch: OpenWatch): Promise<Snapshot> {
+    watch.isOvertaken = false;
+    const read = this.#readSnapshot(keys);
+    watch.refresh = Promise.allSettled([read]);
+    try {
+      return await read;
+    } finally {
+      watch.refresh = undefined;
+    }
+  }
+
+  async *#receiveSnapshots(
+    keys: string[],
+    watch: OpenWatch,
+    options: WatchOptions,
+  ): AsyncGenerator<Snapshot, void> {
     const { signal } = options;
     const reportState = createStateReporter(options);
     const request = addParameter(encodeKeyRequest("watch", keys), "states=true");
@@ -105,7 +157,11 @@ export class Watches {
           } else if ("state" in event) {
             void reportState(event.state);
           } else {
-            yield decodeSnapshot(event);
+            let snapshot = decodeSnapshot(event);
+            while (watch.isOvertaken) {
+              snapshot = await this.#refreshSnapshot(keys, watch);
+            }
+            yield snapshot;
           }
         }
       } catch (error) {

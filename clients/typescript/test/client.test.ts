@@ -92,6 +92,104 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     });
   }
 
+  test("commits nothing if an unawaited read precedes awaited ones", async () => {
+    const bookTools = async (transaction: Transaction) => {
+      ["rake", "hoe"].forEach(async (tool) => {
+        if ((await transaction.get(tool)).value === null && tool === "rake") {
+          transaction.put(tool, "ada");
+        }
+      });
+      await transaction.get("ban");
+      await createIncrement("fee")(transaction);
+    };
+
+    await assert.rejects(network.createClient().runTransaction(bookTools), /await each/);
+    assert.deepEqual(await readValues("rake", "fee"), [null, null]);
+  });
+
+  test("commits nothing if an unawaited callback outlasts its read and the function", {
+    todo: "typescript-partial-commit",
+  }, async () => {
+    const result = network.createClient().runTransaction(async (transaction) => {
+      await new Promise((onRead) => {
+        void (async () => {
+          onRead(await transaction.get("spade"));
+          await result;
+          transaction.put("spade", "ada");
+        })().catch(() => {});
+      });
+      transaction.put("spade/fee", "40");
+    });
+
+    await assert.rejects(result, /await each/);
+  });
+
+  test("commits a function that awaits concurrent reads", async () => {
+    const keys = ["nail", "screw", "bolt"];
+    const result = await network.createClient().runTransaction(async (transaction) => {
+      await Promise.all([
+        transaction.getNetworkTime(),
+        ...keys.map((key) => createIncrement(key)(transaction)),
+      ]);
+    });
+
+    assert.equal(result.outcome, "committed");
+    assert.deepEqual(await readValues(...keys), ["1", "1", "1"]);
+  });
+
+  test("commits nothing after a nested transaction that it has not awaited", async () => {
+    const client = network.createClient();
+    const bookDrill = (transaction: Transaction) => {
+      transaction.put("outer", "ada");
+      client.runTransaction(createIncrement("inner")).catch(() => {});
+    };
+
+    await assert.rejects(client.runTransaction(bookDrill), /another transaction/);
+    assert.deepEqual(await readValues("outer", "inner"), [null, null]);
+  });
+
+  test("yields no version below the client's own commit", async () => {
+    const records = [0, 1].map((version) => ({ key: "own", version, value: "rival" }));
+    const events = records.map((record) => `data: ${JSON.stringify({ records: [record] })}\n\n`);
+    const client = network.createClient({
+      fetch: async (url, init) =>
+        String(url).includes("/watch") ? new Response(events.join("")) : fetch(url, init),
+    });
+    const watch = client.watch(["own"]);
+    await watch.next();
+    await network.createClient().runTransaction((transaction) => transaction.put("own", "rival"));
+    await client.runTransaction((transaction) => transaction.put("own", "ada"));
+
+    assert.equal((await watch.next()).value?.get("own")?.value, "ada");
+    await watch.return();
+  });
+
+  test("returns a refusal whose content type has a charset", async () => {
+    const headers = { "Content-Type": "application/json; charset=utf-8" };
+    const client = network.createClient({
+      fetch: interceptCommits(({ body, status }) => new Response(body, { status, headers })),
+    });
+
+    const result = await client.commit(await client.createTransactionId(), {
+      add: { charset: { delta: -1, min: 0 } },
+    });
+
+    assert.equal(result.outcome === "refused" && result.reason, "guard");
+  });
+
+  test("rejects another request under a committed ID after a failed request", async () => {
+    const id = await network.createClient().createTransactionId();
+    await network.createClient().commit(id, { put: { first: "ada" } });
+    let responseCount = 0;
+    const client = network.createClient({
+      fetch: interceptCommits((response) =>
+        responseCount++ === 0 ? new Response("", { status: 502 }) : response,
+      ),
+    });
+
+    await assert.rejects(client.commit(id, { put: { second: "ben" } }), { code: "id_reused" });
+  });
+
   test("refuses a transaction inside a transaction function", async () => {
     const client = network.createClient({ timeoutMs: 5_000 });
     const nestTransaction = async (transaction: Transaction) => {
