@@ -71,6 +71,8 @@ final class ClientConnection {
   private final IdentityHashMap<CompletableFuture<?>, Runnable> closeTasks =
       new IdentityHashMap<>();
 
+  private final WaitingFunctions waitingFunctions = new WaitingFunctions();
+
   /** Used on the loop. */
   private final Set<Watch> watches = new HashSet<>();
 
@@ -330,6 +332,10 @@ final class ClientConnection {
 
   List<Peer> getBootstrapPeers() {
     return bootstrapAddresses.getPeers();
+  }
+
+  WaitingFunctions getWaitingFunctions() {
+    return waitingFunctions;
   }
 
   long getRetentionMillis() {

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
@@ -85,8 +85,8 @@ import org.quorate.protocol.routing.ShardRoute;
  * <p>With a {@link ClientOptions#stateDirectory}, every ID is stored durably before its first use,
  * and {@link #resolveUnfinishedTransactions} reports after a restart what became of it. An ID from
  * {@link #createTransactionId(String)} stays until {@link #acknowledgeTransaction}; any other one
- * only until a call returns its final result. If 4,096 IDs are stored or the disk fails, a new
- * transaction throws an unchecked exception, having sent nothing.
+ * only until a call returns its final result. If 4,096 IDs are stored or the disk fails or hangs, a
+ * new transaction throws an unchecked exception, having sent nothing.
  *
  * <h2>Threading</h2>
  *
@@ -111,6 +111,7 @@ public final class QuorateClient implements AutoCloseable {
   private final AsyncCalls asyncCalls;
   private final ClientOptions options;
   private final @Nullable TransactionOutbox outbox;
+  private final TransactionCalls calls;
 
   private QuorateClient(
       ClientConnection connection,
@@ -121,6 +122,7 @@ public final class QuorateClient implements AutoCloseable {
     this.asyncCalls = asyncCalls;
     this.connection = connection;
     this.options = options;
+    calls = new TransactionCalls(connection, outbox, getTimeoutMillis(), this::createTransactionId);
   }
 
   /** Connects with {@link ClientOptions#DEFAULT}. See {@link #connect(Invite, ClientOptions)}. */
@@ -147,7 +149,11 @@ public final class QuorateClient implements AutoCloseable {
     TransactionOutbox outbox =
         stateDirectory == null || !options.usesOutbox()
             ? null
-            : new TransactionOutbox(stateDirectory, invite.getNetworkId());
+            : TransactionOutbox.openOutbox(
+                stateDirectory,
+                invite.getNetworkId(),
+                AsyncCalls::runInBackground,
+                options.timeout().toMillis());
     try {
       return new QuorateClient(
           new ClientConnection(invite, options, instrumentation),
@@ -156,7 +162,7 @@ public final class QuorateClient implements AutoCloseable {
           options);
     } catch (IOException | RuntimeException exception) {
       if (outbox != null) {
-        outbox.close();
+        outbox.close(options.timeout().toMillis());
       }
       throw exception;
     }
@@ -255,8 +261,9 @@ public final class QuorateClient implements AutoCloseable {
   public TransactionId createTransactionId(String label) {
     Objects.requireNonNull(label, "label");
     TransactionOutbox store = getOutbox();
+    LongSupplier remainingMillis = calls.startTimeout();
     TransactionId id = createTransactionId();
-    store.storeId(id, label);
+    store.storeId(id, label, remainingMillis.getAsLong());
     return id;
   }
 
@@ -279,7 +286,7 @@ public final class QuorateClient implements AutoCloseable {
       }
       isAvailable = false;
       for (var entry :
-          Maps.toMap(batch, transaction -> startResolution(transaction.id())).entrySet()) {
+          Maps.toMap(batch, transaction -> calls.startResolution(transaction.id())).entrySet()) {
         Outcome outcome = ClientConnection.waitForResult(entry.getValue());
         isAvailable |= outcome != Outcome.UNKNOWN;
         resolved.add(
@@ -312,7 +319,7 @@ public final class QuorateClient implements AutoCloseable {
    * @throws IllegalStateException if the client has no outbox
    */
   public void acknowledgeTransaction(TransactionId id) {
-    getOutbox().removeId(id);
+    getOutbox().removeId(id, getTimeoutMillis());
   }
 
   /**
@@ -325,12 +332,15 @@ public final class QuorateClient implements AutoCloseable {
    * writes could have caused the exception, so that result is returned instead.
    *
    * <p>A transaction that {@code function} starts on a key which it has read throws {@link
-   * IllegalStateException}, because each of its commits would rerun {@code function}.
+   * IllegalStateException}, because each of its commits would rerun {@code function}. One that it
+   * starts on another thread cannot be told from a concurrent one. So if a transaction of this
+   * client on such a key both starts and commits while {@code function} is running its own code,
+   * there is no rerun, and the result is {@code Refused} with {@code CONFLICT}.
    *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
    */
   public TransactionResult runTransaction(TransactionId id, TransactionFunction function) {
-    return prepareFunction(Objects.requireNonNull(id, "id"), function).get();
+    return calls.prepareFunction(Objects.requireNonNull(id, "id"), function).get();
   }
 
   /**
@@ -338,18 +348,18 @@ public final class QuorateClient implements AutoCloseable {
    * first keys that {@code function} uses. After {@code Unknown}, retry with the result's ID.
    */
   public TransactionResult runTransaction(TransactionFunction function) {
-    return prepareFunction(null, function).get();
+    return calls.prepareFunction(null, function).get();
   }
 
   /** Starts {@link #runTransaction} on a worker thread. */
   public CompletableFuture<TransactionResult> runTransactionAsync(
       TransactionId id, TransactionFunction function) {
-    return asyncCalls.runCall(prepareFunction(Objects.requireNonNull(id, "id"), function));
+    return asyncCalls.runCall(calls.prepareFunction(Objects.requireNonNull(id, "id"), function));
   }
 
   /** Starts {@link #runTransaction(TransactionFunction)} on a worker thread. */
   public CompletableFuture<TransactionResult> runTransactionAsync(TransactionFunction function) {
-    return asyncCalls.runCall(prepareFunction(null, function));
+    return asyncCalls.runCall(calls.prepareFunction(null, function));
   }
 
   /**
@@ -360,17 +370,17 @@ public final class QuorateClient implements AutoCloseable {
    * @throws TransactionIdReusedException if {@code id} has committed a different request
    */
   public TransactionResult commit(TransactionId id, TransactionRequest request) {
-    checkRequest(request);
-    return runCommit(id, request);
+    calls.checkRequest(request);
+    return calls.runCommit(id, request);
   }
 
   /** Starts {@link #commit}. */
   public CompletableFuture<TransactionResult> commitAsync(
       TransactionId id, TransactionRequest request) {
-    checkRequest(request);
+    calls.checkRequest(request);
     return outbox == null
-        ? asyncCalls.startCall(() -> startCommit(id, request))
-        : asyncCalls.runCall(() -> runCommit(id, request));
+        ? asyncCalls.startCall(() -> calls.startCommit(id, request, getTimeoutMillis()))
+        : asyncCalls.runCall(() -> calls.runCommit(id, request));
   }
 
   /**
@@ -519,7 +529,7 @@ public final class QuorateClient implements AutoCloseable {
    */
   public Outcome resolveOutcome(TransactionId id) {
     connection.checkCallable();
-    return checkOutcomeAccess(id, () -> runResolution(id));
+    return checkOutcomeAccess(id, () -> calls.runResolution(id));
   }
 
   /**
@@ -554,8 +564,8 @@ public final class QuorateClient implements AutoCloseable {
     connection.checkCallable();
     connection.checkOwnId(id, getTimeoutMillis());
     return outbox == null
-        ? asyncCalls.startCall(() -> startResolution(id))
-        : asyncCalls.runCall(() -> runResolution(id));
+        ? asyncCalls.startCall(() -> calls.startResolution(id))
+        : asyncCalls.runCall(() -> calls.runResolution(id));
   }
 
   /**
@@ -640,7 +650,7 @@ public final class QuorateClient implements AutoCloseable {
   public void close() {
     connection.close();
     if (outbox != null) {
-      outbox.close();
+      outbox.close(getTimeoutMillis());
     }
   }
 
@@ -650,74 +660,6 @@ public final class QuorateClient implements AutoCloseable {
       throw new IllegalStateException("the client has no outbox; set ClientOptions.stateDirectory");
     }
     return outbox;
-  }
-
-  /** Returns the blocking part of a call, which creates its own ID if {@code id} is null. */
-  private Supplier<TransactionResult> prepareFunction(
-      @Nullable TransactionId id, TransactionFunction function) {
-    connection.checkCallable();
-    TransactionRunner runner =
-        new TransactionRunner(
-            connection,
-            function,
-            getTimeoutMillis(),
-            keys -> storeId(id == null ? createTransactionId(keys) : id));
-    return () -> {
-      if (id != null) {
-        runner.startCall(ImmutableList.of());
-      }
-      return runner.interpretResult(recordResult(runner.runTransaction()));
-    };
-  }
-
-  private void checkRequest(TransactionRequest request) {
-    connection.checkCallable();
-    Objects.requireNonNull(request, "request");
-    FunctionScope.captureCheck(connection)
-        .accept(Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet()));
-  }
-
-  private TransactionResult runCommit(TransactionId id, TransactionRequest request) {
-    return recordResult(ClientConnection.waitForResult(startCommit(storeId(id), request)));
-  }
-
-  private TransactionId storeId(TransactionId id) {
-    connection.checkOwnId(id, getTimeoutMillis());
-    if (outbox != null) {
-      outbox.storeId(id, null);
-    }
-    return id;
-  }
-
-  private TransactionResult recordResult(TransactionResult result) {
-    if (outbox != null && !(result instanceof TransactionResult.Unknown)) {
-      outbox.finishId(result.id());
-    }
-    return result;
-  }
-
-  private Outcome runResolution(TransactionId id) {
-    Outcome outcome = ClientConnection.waitForResult(startResolution(id));
-    if (outbox != null && outcome != Outcome.UNKNOWN) {
-      outbox.finishId(id);
-    }
-    return outcome;
-  }
-
-  private CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request) {
-    RequestBody body = new RequestBody(request);
-    return new TransactionStarter(connection, id, getTimeoutMillis(), body)
-        .startCall()
-        .thenApply(body::checkResult);
-  }
-
-  private CompletableFuture<Outcome> startResolution(TransactionId id) {
-    return connection.startOperation(
-        Outcome.UNKNOWN,
-        getTimeoutMillis(),
-        (session, callback) ->
-            session.getCoordinator().resolveOutcome(id, getTimeoutMillis(), callback));
   }
 
   void startImport() {

@@ -3,8 +3,12 @@ package org.quorate.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -15,6 +19,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -45,14 +55,63 @@ final class TransactionOutbox {
     OTHER_NETWORK
   }
 
-  private record Entry(Kind kind, @Nullable String label, Path file) {}
+  private interface DiskTask {
+    void run() throws IOException;
+  }
 
+  /**
+   * The entry's {@code file} is durable once {@code write} has completed.
+   *
+   * @param callCount the calls that have stored the ID, or are waiting to
+   */
+  private record Entry(
+      Kind kind,
+      @Nullable String label,
+      Path file,
+      CompletableFuture<?> write,
+      AtomicInteger callCount) {
+    Entry(Kind kind, @Nullable String label, Path file) {
+      this(kind, label, file, CompletableFuture.completedFuture(null), new AtomicInteger(1));
+    }
+  }
+
+  /**
+   * Runs the writes in order, off the callers' threads: a disk may hang, and an interrupt would
+   * close a file's channel. Queued removals count as entries, which bounds the queue.
+   */
+  private final Executor diskTasks;
+
+  private final AtomicInteger removalCount = new AtomicInteger();
   private final Path directory;
   private final DirectoryLock lock;
   private final Map<TransactionId, Entry> entries = new HashMap<>();
 
   /** Locks and loads the outbox of the network {@code networkId} in {@code stateDirectory}. */
-  TransactionOutbox(Path stateDirectory, String networkId) throws IOException {
+  static TransactionOutbox openOutbox(
+      Path stateDirectory, String networkId, Executor workers, long timeoutMillis)
+      throws IOException {
+    CompletableFuture<TransactionOutbox> opening =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return new TransactionOutbox(stateDirectory, networkId, workers);
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            },
+            workers);
+    try {
+      waitForDisk(opening, timeoutMillis, stateDirectory);
+      return opening.join();
+    } catch (IOException exception) {
+      var unused = opening.thenAccept(outbox -> outbox.close(0));
+      throw exception;
+    }
+  }
+
+  private TransactionOutbox(Path stateDirectory, String networkId, Executor workers)
+      throws IOException {
+    diskTasks = MoreExecutors.newSequentialExecutor(workers);
     directory = stateDirectory.resolve("outbox-" + networkId);
     DurableFiles.createDirectory(directory);
     DirectoryLock acquired = DirectoryLock.tryLockDirectory(directory);
@@ -77,12 +136,24 @@ final class TransactionOutbox {
    * Returns once {@code id} is durable. An ID that is already stored keeps its label.
    *
    * @throws IllegalStateException if the outbox is full
-   * @throws UncheckedIOException if the disk fails
+   * @throws UncheckedIOException if the disk fails, or does not answer within {@code timeoutMillis}
    */
-  synchronized void storeId(TransactionId id, @Nullable String label) {
+  void storeId(TransactionId id, @Nullable String label, long timeoutMillis) {
+    Entry entry = addEntry(id, label);
+    try {
+      waitForDisk(entry.write(), timeoutMillis, directory);
+    } catch (IOException exception) {
+      abandonEntry(id, entry);
+      throw new UncheckedIOException(
+          "cannot store transaction " + id + " in " + directory + ": " + exception, exception);
+    }
+  }
+
+  private synchronized Entry addEntry(TransactionId id, @Nullable String label) {
     Entry stored = entries.get(id);
     if (stored != null && stored.kind() != Kind.OTHER_NETWORK) {
-      return;
+      stored.callCount().incrementAndGet();
+      return stored;
     }
     int labelBytes = label == null ? 0 : Utf8.encodedLength(label);
     checkArgument(
@@ -90,34 +161,62 @@ final class TransactionOutbox {
         "label has %s bytes; the limit is %s",
         labelBytes,
         MAX_LABEL_BYTES);
+    int entryCount = entries.size() + removalCount.get();
     checkState(
-        entries.size() < MAX_ENTRY_COUNT
-            || entries.size() - listOtherNetworks().size() < MAX_ENTRY_COUNT,
+        entryCount < MAX_ENTRY_COUNT || entryCount - listOtherNetworks().size() < MAX_ENTRY_COUNT,
         "the outbox has %s transactions, which is the limit; acknowledge the finished ones",
         MAX_ENTRY_COUNT);
-    // An interrupt of the calling thread would close the file's channel.
-    entries.put(
-        id,
-        ClientConnection.waitForResult(AsyncCalls.supplyInBackground(() -> writeEntry(id, label))));
+    Entry entry =
+        new Entry(
+            label == null ? Kind.UNLABELLED : Kind.LABELLED,
+            label,
+            getFile(id),
+            CompletableFuture.runAsync(() -> writeEntry(id, label), diskTasks),
+            new AtomicInteger(1));
+    entries.put(id, entry);
+    return entry;
+  }
+
+  /** Removes an entry that was not written in time, unless another call still waits for it. */
+  private synchronized void abandonEntry(TransactionId id, Entry entry) {
+    if (entry.callCount().decrementAndGet() == 0 && entry.equals(entries.get(id))) {
+      var unused = startRemoval(id);
+    }
   }
 
   /** Records that a call has returned the final outcome of {@code id}. */
-  synchronized void finishId(TransactionId id) {
-    Entry entry = entries.get(id);
+  void finishId(TransactionId id, long timeoutMillis) {
+    Entry entry = findEntry(id);
     if (entry != null && entry.kind() == Kind.UNLABELLED) {
-      removeId(id);
+      removeId(id, timeoutMillis);
     }
   }
 
+  private synchronized @Nullable Entry findEntry(TransactionId id) {
+    return entries.get(id);
+  }
+
   /** Does not sync: an entry that comes back is only reported once more. */
-  synchronized void removeId(TransactionId id) {
+  void removeId(TransactionId id, long timeoutMillis) {
     try {
-      Entry entry = entries.get(id);
-      Files.deleteIfExists(entry == null ? getFile(id) : entry.file());
-      entries.remove(id);
+      waitForDisk(startRemoval(id), timeoutMillis, directory);
     } catch (IOException exception) {
       LOGGER.warn("Could not remove transaction {} from the outbox: {}", id, exception.toString());
     }
+  }
+
+  private synchronized CompletableFuture<?> startRemoval(TransactionId id) {
+    Entry entry = entries.remove(id);
+    if (entry == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    removalCount.incrementAndGet();
+    return CompletableFuture.runAsync(
+        () -> {
+          removalCount.decrementAndGet();
+          runDiskTask(() -> Files.deleteIfExists(entry.file()));
+        },
+        diskTasks);
   }
 
   /** Returns what earlier clients have left, oldest first, with unknown outcomes. */
@@ -142,9 +241,15 @@ final class TransactionOutbox {
     return recovered;
   }
 
-  synchronized void close() {
+  /**
+   * Unlocks the directory after the writes in progress, which may outlast {@code timeoutMillis}.
+   */
+  void close(long timeoutMillis) {
     try {
-      lock.close();
+      waitForDisk(
+          CompletableFuture.runAsync(() -> runDiskTask(lock::close), diskTasks),
+          timeoutMillis,
+          directory);
     } catch (IOException exception) {
       LOGGER.warn("Could not unlock {}: {}", directory, exception.toString());
     }
@@ -154,16 +259,34 @@ final class TransactionOutbox {
     return directory.resolve(id + SUFFIX);
   }
 
-  private Entry writeEntry(TransactionId id, @Nullable String label) {
+  private void writeEntry(TransactionId id, @Nullable String label) {
+    byte[] content =
+        label == null ? new byte[0] : StateFileFormat.encodeFile(label.getBytes(UTF_8));
+    runDiskTask(() -> DurableFiles.replaceFile(getFile(id), content));
+  }
+
+  private static void runDiskTask(DiskTask task) {
     try {
-      DurableFiles.replaceFile(
-          getFile(id),
-          label == null ? new byte[0] : StateFileFormat.encodeFile(label.getBytes(UTF_8)));
+      task.run();
     } catch (IOException exception) {
-      throw new UncheckedIOException(
-          "cannot store transaction " + id + " in " + directory, exception);
+      throw new UncheckedIOException(exception);
     }
-    return new Entry(label == null ? Kind.UNLABELLED : Kind.LABELLED, label, getFile(id));
+  }
+
+  private static void waitForDisk(CompletableFuture<?> task, long timeoutMillis, Path path)
+      throws IOException {
+    try {
+      Uninterruptibles.getUninterruptibly(task, timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException exception) {
+      throw new IOException(
+          "the disk of " + path + " did not answer within " + timeoutMillis + " ms", exception);
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof UncheckedIOException failure) {
+        throw requireNonNull(failure.getCause());
+      }
+      Throwables.throwIfUnchecked(requireNonNull(exception.getCause()));
+      throw new IOException(exception.getCause());
+    }
   }
 
   private void loadDirectory(Path outboxDirectory, Kind kind) throws IOException {

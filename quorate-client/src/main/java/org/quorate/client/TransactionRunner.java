@@ -2,18 +2,22 @@ package org.quorate.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -39,11 +43,22 @@ final class TransactionRunner implements FunctionExecution.Reader {
   private final FunctionScope scope;
   private final long deadlineMillis;
 
-  /** Returns the call's ID, ready for use, given the keys that are known. */
-  private final Function<Collection<String>, TransactionId> idSource;
+  /** Returns the call's ID, ready for use, given the known keys and the remaining timeout. */
+  private final BiFunction<Collection<String>, LongSupplier, TransactionId> idSource;
 
   /** A context for each execution that the coordinator starts, then an empty one at the end. */
   private final BlockingQueue<Optional<TransactionContext>> contexts = new LinkedBlockingQueue<>();
+
+  private final long startSequence;
+
+  /** The keys of all executions. */
+  private final Set<String> touchedKeys = new HashSet<>();
+
+  /** The keys that the current execution has read. */
+  private Set<String> readKeys = ImmutableSet.of();
+
+  private WaitingFunctions.@Nullable Interval interval;
+  private boolean hasEnclosedCommit;
 
   private @Nullable Call call;
 
@@ -58,11 +73,12 @@ final class TransactionRunner implements FunctionExecution.Reader {
       ClientConnection connection,
       TransactionFunction function,
       long timeoutMillis,
-      Function<Collection<String>, TransactionId> idSource) {
+      BiFunction<Collection<String>, LongSupplier, TransactionId> idSource) {
     this.connection = connection;
     this.function = Objects.requireNonNull(function, "function");
     this.idSource = idSource;
     scope = new FunctionScope(connection);
+    startSequence = connection.getWaitingFunctions().drawSequence();
     deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
   }
 
@@ -72,7 +88,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
    */
   TransactionId startCall(Collection<String> keys) {
     if (call == null) {
-      TransactionId id = idSource.apply(keys);
+      TransactionId id = idSource.apply(keys, this::getRemainingMillis);
       TransactionBody body = started -> contexts.add(Optional.of(started));
       CompletableFuture<TransactionResult> result =
           new TransactionStarter(connection, id, getRemainingMillis(), body).startCall();
@@ -91,7 +107,9 @@ final class TransactionRunner implements FunctionExecution.Reader {
         takeContext();
       }
     }
-    return ClientConnection.waitForResult(call.result());
+    TransactionResult result = ClientConnection.waitForResult(call.result());
+    connection.getWaitingFunctions().recordResult(startSequence, touchedKeys, result);
+    return result;
   }
 
   private void takeContext() {
@@ -113,6 +131,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
   private @Nullable TransactionRequest runFunction() {
     FunctionExecution execution = new FunctionExecution(this);
     TransactionRequest request = null;
+    readKeys = ImmutableSet.of();
     try {
       request = scope.runFunction(execution, function);
       if (request != null) {
@@ -121,11 +140,27 @@ final class TransactionRunner implements FunctionExecution.Reader {
     } catch (Throwable throwable) {
       failure = throwable;
     }
+    endInterval();
+    touchedKeys.addAll(execution.getTouchedKeys());
     TransactionId id = startCall(execution.getTouchedKeys());
     if (refusal == null) {
       refusal = execution.findRefusal(id);
     }
+    if (refusal == null && hasEnclosedCommit) {
+      refusal =
+          new TransactionResult.Refused(
+              id,
+              RefusalReason.CONFLICT,
+              "another transaction of this client started and committed on a key that the function"
+                  + " had read, while it ran; it is not rerun, because it may have started that"
+                  + " transaction itself");
+    }
     return request;
+  }
+
+  private void endInterval() {
+    hasEnclosedCommit |= interval != null && interval.endInterval();
+    interval = null;
   }
 
   private boolean isCancelled() {
@@ -137,6 +172,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
       List<String> keys, List<String> declaredKeys) {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(keys, declaredKeys));
     scope.checkKeys(allKeys);
+    endInterval();
     startCall(allKeys);
     TransactionContext current = context;
     if (current == null) {
@@ -149,7 +185,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
               current.declareWrites(declaredKeys);
               current.read(keys, callback, () -> callback.accept(null));
             });
-    return ClientConnection.waitForResult(read).orElse(null);
+    Map<String, VersionedValue> records = ClientConnection.waitForResult(read).orElse(null);
+    readKeys = ImmutableSet.copyOf(Iterables.concat(readKeys, keys));
+    interval = connection.getWaitingFunctions().startInterval(readKeys);
+    return records;
   }
 
   @Override
@@ -165,7 +204,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     return time.orElse(null);
   }
 
-  private long getRemainingMillis() {
+  long getRemainingMillis() {
     return Math.max(deadlineMillis - connection.getScheduler().getMonotonicMillis(), 0);
   }
 

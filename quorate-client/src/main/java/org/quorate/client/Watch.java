@@ -27,10 +27,17 @@ public final class Watch implements AutoCloseable {
   private final Executor listenerCalls =
       MoreExecutors.newSequentialExecutor(AsyncCalls::runInBackground);
 
-  /** Accessed only through {@link #listenerCalls}, as is {@link #reportedState}. */
+  /** Accessed only through {@link #listenerCalls}, as are the next three fields. */
   private Consumer<WatchState> stateListener = state -> {};
 
   private WatchState reportedState = WatchState.CONNECTING;
+
+  /** Whether the latest snapshot was discarded. A connected state then waits for the next one. */
+  private boolean isSnapshotDue;
+
+  /** The latest state whose turn in {@link #listenerCalls} has come. */
+  private WatchState dequeuedState = WatchState.CONNECTING;
+
   private volatile WatchState state = WatchState.CONNECTING;
   private volatile boolean isClosed;
   private final CompletableFuture<CredentialException> rejection = new CompletableFuture<>();
@@ -49,8 +56,7 @@ public final class Watch implements AutoCloseable {
             new KeyWatch.Listener() {
               @Override
               public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {
-                callListener(() -> listener.accept(records));
-                callListener(() -> connection.executeTask(onConsumed));
+                callListener(() -> deliverSnapshot(() -> listener.accept(records), onConsumed));
               }
 
               @Override
@@ -113,26 +119,47 @@ public final class Watch implements AutoCloseable {
         });
   }
 
+  /** The client may have read or committed a later version while the snapshot was queued. */
+  private void deliverSnapshot(Runnable listenerCall, Runnable onConsumed) {
+    isSnapshotDue = keyWatch.isSuperseded();
+    if (isSnapshotDue) {
+      connection.executeTask(keyWatch::discardSnapshot);
+      return;
+    }
+    runListener(listenerCall);
+    connection.executeTask(onConsumed);
+    runListener(this::deliverState);
+  }
+
   private void reportState(WatchState newState) {
     state = newState;
     callListener(
         () -> {
-          reportedState = newState;
-          stateListener.accept(newState);
+          dequeuedState = newState;
+          deliverState();
         });
   }
 
+  private void deliverState() {
+    if (dequeuedState != reportedState
+        && (!isSnapshotDue || dequeuedState == WatchState.DISCONNECTED)) {
+      reportedState = dequeuedState;
+      stateListener.accept(reportedState);
+    }
+  }
+
   private void callListener(Runnable call) {
-    listenerCalls.execute(
-        () -> {
-          try {
-            if (!isClosed && !connection.isClosed()) {
-              call.run();
-            }
-          } catch (Throwable failure) {
-            // Kotlin throws checked exceptions undeclared, and a failed assertion is an Error.
-            LOGGER.error("A watch listener failed; the watch continues", failure);
-          }
-        });
+    listenerCalls.execute(() -> runListener(call));
+  }
+
+  private void runListener(Runnable call) {
+    try {
+      if (!isClosed && !connection.isClosed()) {
+        call.run();
+      }
+    } catch (Throwable failure) {
+      // Kotlin throws checked exceptions undeclared, and a failed assertion is an Error.
+      LOGGER.error("A watch listener failed; the watch continues", failure);
+    }
   }
 }

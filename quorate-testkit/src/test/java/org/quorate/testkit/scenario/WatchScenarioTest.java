@@ -44,6 +44,21 @@ class WatchScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {600, 900, 1_200})
+  void connectsSoonAfterOutageInWhichItWasOpened(int outageSeconds) {
+    startCluster(3);
+    SimulatedClient watcher = cluster.addClient();
+    Partition partition = cluster.isolatePeers(List.of(watcher));
+    watcher.startWatch(List.of(KEY), records -> {}, events::add);
+
+    runSeconds(outageSeconds);
+    partition.heal();
+    runSeconds(25);
+
+    assertThat(events).containsExactly(WatchState.DISCONNECTED, WatchState.CONNECTED);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void reportsLossAndReturnOfQuorum(int firstOwnerIndex) {
     startCluster(7);

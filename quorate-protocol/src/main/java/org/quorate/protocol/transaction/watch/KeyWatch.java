@@ -1,6 +1,7 @@
 package org.quorate.protocol.transaction.watch;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -83,6 +84,12 @@ public final class KeyWatch {
   /** The latest snapshot; empty before the first. */
   private Map<ByteString, Record> records = ImmutableMap.of();
 
+  /** The snapshot before {@link #records}, until the listener has consumed that. */
+  private Map<ByteString, Record> consumedRecords = ImmutableMap.of();
+
+  /** See {@link #isSuperseded}. */
+  private volatile boolean isSuperseded;
+
   private WatchState state = WatchState.CONNECTING;
   private long stateChangeMillis;
   private @Nullable SubscriptionCall subscriptionCall;
@@ -137,9 +144,27 @@ public final class KeyWatch {
     return keys;
   }
 
-  /** Keeps the read in progress from delivering a version of {@code key} below {@code version}. */
+  /**
+   * Returns whether another call of this client may have returned a later version than the snapshot
+   * that the listener has not consumed yet. Thread-safe.
+   */
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
+  /** Reads a new snapshot in place of the latest one. Replaces that one's {@code onConsumed}. */
+  public void discardSnapshot() {
+    records = consumedRecords;
+    finishDelivery();
+  }
+
+  /** Keeps the watch from delivering a version of {@code key} below {@code version}. */
   void requireVersion(String key, long version) {
-    read.requireVersion(ByteString.copyFromUtf8(key), version);
+    ByteString encodedKey = Keys.encodeKey(key);
+    read.requireVersion(encodedKey, version);
+    if (isDelivering && version > requireNonNull(records.get(encodedKey)).getVersion()) {
+      isSuperseded = true;
+    }
   }
 
   /** Subscribes to every key anew at a quorum, without waiting for a pending retry. */
@@ -152,7 +177,10 @@ public final class KeyWatch {
 
   private void renewAtNextOwners() {
     renewalTimer = context.schedule(RENEWAL_INTERVAL_MILLIS, this::renewAtNextOwners);
-    if (state == WatchState.POLLING) {
+    // Without a route there is no owner to renew at, and so none whose return would be noticed.
+    if (state == WatchState.POLLING
+        || (state == WatchState.DISCONNECTED
+            && Iterables.any(encodedKeys, key -> context.routes().findOwners(key).isEmpty()))) {
       renewSubscriptions();
       return;
     }
@@ -242,7 +270,9 @@ public final class KeyWatch {
     } else {
       unsubscribedKeys.addAll(Maps.difference(next, records).entriesDiffering().keySet());
       unsubscribedKeys.removeAll(rejectedKeys);
+      consumedRecords = records;
       records = next;
+      isSuperseded = false;
       isDelivering = true;
       context.countEvent("watch_snapshots");
       Map<String, VersionedValue> decoded =
@@ -267,6 +297,7 @@ public final class KeyWatch {
 
   private void finishDelivery() {
     isDelivering = false;
+    consumedRecords = ImmutableMap.of();
     startNextCall();
   }
 

@@ -1,0 +1,129 @@
+package org.quorate.cli;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.Watch;
+import org.quorate.testcluster.TestCluster;
+
+/** The Java client's calls beside its own threads, listeners and outbox. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ConcurrentClientCallsTest {
+  private static TestCluster cluster;
+  private static QuorateClient client;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.start(1);
+    client = cluster.connectClient().withTimeout(Duration.ofSeconds(60));
+  }
+
+  @AfterAll
+  static void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void appliesTransactionThatFunctionStartsOnAnotherThreadOnce() {
+    Runnable chargeFee = () -> client.runTransaction(nested -> nested.add("deposit", -1, -99, 0));
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              transaction.get("deposit");
+              CompletableFuture.runAsync(chargeFee).join();
+              transaction.put("calendar", "booked");
+            });
+
+    assertThat(client.getRecord("deposit").getString()).isEqualTo("-1");
+    assertThat(client.getRecord("calendar").getVersion()).isZero();
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            TransactionResult.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.CONFLICT));
+  }
+
+  @Test
+  void watchSkipsQueuedSnapshotThatOwnCommitHasReplaced() throws Exception {
+    BlockingQueue<Long> versions = new LinkedBlockingQueue<>();
+    BlockingQueue<Long> otherVersions = new LinkedBlockingQueue<>();
+    CountDownLatch isBlocked = new CountDownLatch(1);
+    CountDownLatch mayReturn = new CountDownLatch(1);
+    QuorateClient rival = cluster.connectClient();
+    try (Watch watch = watchVersions(versions);
+        Watch unused = watchVersions(otherVersions)) {
+      assertThat(List.of(versions.take(), otherVersions.take())).containsOnly(0L);
+      watch.setStateListener(
+          state -> {
+            isBlocked.countDown();
+            awaitUninterruptibly(mayReturn);
+          });
+      isBlocked.await();
+      rival.runTransaction(transaction -> transaction.put("drill", "free"));
+      assertThat(otherVersions.take()).isOne();
+      client.runTransaction(transaction -> transaction.put("drill", "ada"));
+
+      mayReturn.countDown();
+
+      assertThat(versions.take()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void outboxDropsIdOfRejectedCall() throws IOException {
+    TransactionId id = client.createPortableTransactionId();
+    client.commit(id, TransactionRequest.newBuilder().put("saw", "ada").build());
+
+    try (QuorateClient phone = connectWithOutbox()) {
+      assertThatThrownBy(
+              () -> phone.commit(id, TransactionRequest.newBuilder().put("saw", "ben").build()))
+          .isInstanceOf(TransactionIdReusedException.class);
+    }
+
+    try (QuorateClient phone = connectWithOutbox()) {
+      assertThat(phone.resolveUnfinishedTransactions()).isEmpty();
+    }
+  }
+
+  @Test
+  void connectsWithOutboxOnInterruptedThread() throws IOException {
+    Thread.currentThread().interrupt();
+    try (QuorateClient phone = connectWithOutbox()) {
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(phone.resolveUnfinishedTransactions()).isEmpty();
+    }
+  }
+
+  private QuorateClient connectWithOutbox() throws IOException {
+    return QuorateClient.connect(
+        cluster.getInvite(), ClientOptions.DEFAULT.withStateDirectory(directory));
+  }
+
+  private static Watch watchVersions(BlockingQueue<Long> versions) {
+    return client.watch(
+        List.of("drill"), records -> versions.add(records.get("drill").getVersion()));
+  }
+}
