@@ -137,7 +137,7 @@ final class ImportCommand extends ClientCommand {
     if (input.hasOnlySelections()) {
       if (!client.getNetworkStatus().findClosedConfigurations().isEmpty()) {
         printError(
-            "this is not a full export, so closed shards stay closed; run 'quorate recover --open' once they are loaded");
+            "this is not a full export, so closed shards stay closed; run 'quorate recover --invite FILE --open' once they are loaded");
       }
     } else if (!keepsClosed) {
       ShardOpening.openShards(client, getErrors()::println);

@@ -27,6 +27,7 @@ final class PrefixDeletionFilter {
 
   private long[] fetchSortedHashes(String prefix) {
     LongStream.Builder hashes = LongStream.builder();
+    client.getOperatorCalls().startImport();
     client.exportRecords(
         ExportOptions.DEFAULT.withPrefix(prefix),
         (key, record) -> hashes.add(ImportFile.hashKey(key).asLong()));

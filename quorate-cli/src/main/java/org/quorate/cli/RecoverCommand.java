@@ -51,7 +51,7 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--keep-generation",
       description =
-          "With --data-directory: keep existing invites valid. Only if the original is gone.")
+          "With --data-directory: keep existing invites valid. Only if no other copy of the store runs.")
   private boolean keepsGeneration;
 
   @Mixin private InviteOption inviteOption;

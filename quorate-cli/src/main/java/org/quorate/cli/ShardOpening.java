@@ -45,7 +45,7 @@ final class ShardOpening {
       }
       if (status.countReachableNodes() == 0 || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
         throw new IOException(
-            "could not confirm that every shard is open; check 'quorate status', and run 'quorate recover --open'");
+            "could not confirm that every shard is open; check 'quorate status', and run 'quorate recover --invite FILE --open'");
       }
       for (Configuration configuration : closed) {
         openedShards.add(TextForms.formatShard(configuration.getRoute().getShard()));

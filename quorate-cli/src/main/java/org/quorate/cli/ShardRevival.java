@@ -96,7 +96,7 @@ record ShardRevival(
         output.println("revived " + formatName(plan));
         if (plan.configuration().getAwaitsImport()) {
           output.println(
-              "  it stays closed until 'quorate import' has finished, or 'quorate recover --open'");
+              "  it stays closed until a full export is imported, or 'quorate recover --invite FILE --open'");
         }
       } else {
         failures.add(formatName(plan) + ": " + failure);

@@ -34,7 +34,7 @@ record StoreAdoption(
         or half applied.
       - Versions may fall below those that clients have seen, and a lost transaction's ID can
         commit again.
-      One restored node of a running network needs no adoption; just start it.""";
+      One restored node of a shard that has a quorum needs no adoption; just start it.""";
 
   /** Adopts the store in {@code directory}, or those of the cluster in it. */
   void adoptStores(Path directory, Confirmation confirmation, PrintWriter output)
@@ -56,7 +56,7 @@ record StoreAdoption(
     output.println(LOSSES);
     if (keepsGeneration) {
       output.println(
-          "With --keep-generation the original must never run again: the two would corrupt each other.");
+          "With --keep-generation no other copy of these stores may run: the two would corrupt each other.");
     }
     confirmation.requireConsent("adopt the stores");
 
@@ -75,16 +75,23 @@ record StoreAdoption(
       locked.writeText(TextFile.INVITE, invite.withGeneration(adoptedGeneration).encode());
     }
     output.printf(
-        "The generation is %s, and must be the same on every machine. Give clients and new nodes the invite in %s.%n",
-        adoptedGeneration, inviteDirectory.resolve("invite"));
+        "The generation is %s, and must be the same on every machine. %s%n",
+        adoptedGeneration,
+        adoptedGeneration == invite.getGeneration()
+            ? "This command did not change it."
+            : "Nodes that are not adopted cannot reach this one. Give clients and new nodes the invite in "
+                + inviteDirectory.resolve("invite")
+                + ".");
     if (bootstrapAddresses.isEmpty()) {
       output.println(
           "If the nodes' addresses change, the invite needs the new ones: run this again with"
-              + " --bootstrap HOST:PORT, or start a cluster with --base-port.");
+              + " --bootstrap HOST:PORT on every machine, before any node starts, or start a cluster with --base-port.");
     }
     output.println(
-        "Start the nodes. If 'quorate status' then keeps naming a shard without a quorum, the copies"
-            + " were too far apart: revive it with 'quorate recover --invite FILE'.");
+        "Start the nodes. If 'quorate status' reaches all of them and keeps naming a shard without a"
+            + " quorum, the copies were too far apart: revive it with 'quorate recover --invite FILE'."
+            + " If it misses a running node, compare their generations instead, and adopt that node"
+            + " with --generation.");
     if (!failures.isEmpty()) {
       throw new IOException(
           "damaged stores were not adopted; their nodes start empty and copy from the others: "

@@ -363,6 +363,81 @@ class RecoveryCommandsTest {
     verifyRecords();
   }
 
+  @Test
+  void onlyFullExportOpensShardAndPrefixChainLoadsWhileClosed() throws Exception {
+    startNetwork(4);
+    String inviteOption = "--invite=" + root.resolve("invite");
+    String full = root.resolve("full.jsonl").toString();
+    String base = root.resolve("base.jsonl").toString();
+    String changes = root.resolve("changes.jsonl").toString();
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, "--prefix=initial/", base);
+    runCommand(ExitCodes.SUCCESS, "delete", inviteOption, "initial/0");
+    records.remove("initial/0");
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, "--since=" + base, changes);
+    runCommand(ExitCodes.SUCCESS, "export", inviteOption, full);
+    Path selection =
+        Files.writeString(root.resolve("selection.jsonl"), "{\"key\": \"a\", \"value\": \"1\"}");
+    QuorateNode spare = Iterables.find(nodes, node -> node.getStatus().getRolesCount() == 0);
+    invite = invite.withBootstrapAddresses(List.of("127.0.0.1:" + spare.getListenPort()));
+    // The spare node looks up the route for this client.
+    verifyRecords();
+    nodes.parallelStream().filter(node -> !node.equals(spare)).forEach(QuorateNode::close);
+    Files.writeString(root.resolve("invite"), invite.encode());
+    runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--create-empty", "--wait=0s", "--yes");
+
+    assertThat(runCommand(ExitCodes.SUCCESS, "import", inviteOption, selection.toString()).errors())
+        .contains("stay closed");
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, base);
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, "--overwrite-older", changes);
+
+    assertThat(getStatus().findClosedConfigurations()).isNotEmpty();
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, full);
+    assertThat(countRecords("initial")).isEqualTo(15);
+    verifyRecords();
+  }
+
+  @Test
+  void importsRecordsThatReturningOwnerSetAside() throws Exception {
+    startNetwork(3);
+    String inviteOption = "--invite=" + root.resolve("invite");
+    String key = "quote\" backslash\\ line\n \u00e9";
+    byte[] binary = {-1, 0, 10};
+    nodes.get(0).close();
+    try (QuorateClient client = QuorateClient.connect(nodes.get(1).getInvite())) {
+      TransactionRequest request =
+          TransactionRequest.newBuilder()
+              .put(key, key)
+              .put("binary", binary)
+              .delete("initial/0")
+              .build();
+      assertThat(client.commit(client.createTransactionId(), request))
+          .isInstanceOf(TransactionResult.Committed.class);
+    }
+    waitUntil(() -> nodes.get(1).getStatus().getLockCount() == 0);
+    closeNodes();
+    nodes.set(0, startNode(root.resolve("network/node-0"), 0));
+    runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--wait=0s", "--yes");
+    for (int index = 1; index < 3; index++) {
+      nodes.set(index, startNode(root.resolve("network/node-" + index), 0));
+    }
+    waitForTargetOwners(3);
+    Path archive = root.resolve("network/node-1/set-aside");
+    assertThat(nodes.get(1).getStatus().getWarningsList())
+        .anyMatch(warning -> warning.contains(archive.toString()));
+
+    runShell("cat network/node-1/set-aside/records-*.jsonl > archive.jsonl");
+    String archiveFile = root.resolve("archive.jsonl").toString();
+    runCommand(ExitCodes.SUCCESS, "import", inviteOption, "--overwrite-older", archiveFile);
+
+    records.remove("initial/0");
+    records.put(key, key);
+    verifyRecords();
+    assertThat(countRecords("initial")).isEqualTo(15);
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      assertThat(client.getSnapshot(List.of("binary")).get("binary").getBytes()).isEqualTo(binary);
+    }
+  }
+
   private static String findKeyInShard(ShardRoute route) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> "item/" + index)

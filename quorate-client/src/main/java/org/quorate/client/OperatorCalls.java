@@ -49,6 +49,11 @@ public final class OperatorCalls {
     return reply == null ? null : reply.getStatusReply();
   }
 
+  /** Lets every later call of this client use the shards that await an import. */
+  public void startImport() {
+    connection.startImport();
+  }
+
   /** Returns the reply of {@code node}, or null if it does not answer within the timeout. */
   public @Nullable Message callNode(Peer node, Message.Builder request) {
     return runOperation(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,12 +19,16 @@ import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.wire.RoleState;
 
 /**
  * Adopts the store of a stopped node after its whole network was moved or restored. The node moves
  * to another generation of the invite, which cannot exchange messages with the original network.
  */
 public final class Adoption {
+  /** The generation before the latest adoption. */
+  private static final ByteString ORIGINAL_GENERATION_KEY =
+      NodeStore.createMetadataKey("original-generation");
 
   private Adoption() {}
 
@@ -31,7 +36,9 @@ public final class Adoption {
    * Adopts the store in {@code dataDirectory}, and returns the invite that it now has.
    *
    * @param generation the new generation. If empty, it is derived from the current one and {@code
-   *     bootstrapAddresses}, so that all machines agree, and a repeated call keeps it.
+   *     bootstrapAddresses}, so that all machines agree. A repeated call derives it again if it has
+   *     addresses, and otherwise keeps it. So does a call that only accepts the loss of damaged
+   *     rows.
    * @param bootstrapAddresses the invite's new addresses, or none to keep the current ones
    */
   public static Invite adoptStore(
@@ -51,7 +58,8 @@ public final class Adoption {
           (bootstrapAddresses.isEmpty()
                   ? current
                   : current.withBootstrapAddresses(bootstrapAddresses))
-              .withGeneration(generation.orElse(deriveGeneration(current, bootstrapAddresses)));
+              .withGeneration(
+                  generation.orElse(deriveGeneration(current.getGeneration(), bootstrapAddresses)));
       OpenedStore store;
       try {
         store = runtime.openStore(current, new StoreOptions(engine, Long.MAX_VALUE));
@@ -60,16 +68,32 @@ public final class Adoption {
         directory.writeText(TextFile.INVITE, next.encode());
         throw exception;
       }
-      if (runtime.callOnLoop(
-          () -> StartLineage.isAwaitingAdoptedStart(new NodeStore(store.getStorage(), () -> 0)))) {
-        next = next.withGeneration(generation.orElse(current.getGeneration()));
-      }
+      NodeStore tables = runtime.callOnLoop(() -> new NodeStore(store.getStorage(), () -> 0));
+      boolean isRepeated =
+          store.isAuthentic()
+              && runtime.callOnLoop(() -> StartLineage.isAwaitingAdoptedStart(tables));
+      long originalGeneration =
+          isRepeated
+              ? runtime.callOnLoop(() -> tables.getNumber(ORIGINAL_GENERATION_KEY))
+              : current.getGeneration();
+      // A damaged store that is no copy belongs to a network whose other nodes keep running.
+      boolean keepsGeneration =
+          bootstrapAddresses.isEmpty()
+              && (isRepeated
+                  || (store.isAuthentic() && runtime.callOnLoop(() -> hasLostRegions(tables))));
+      next =
+          next.withGeneration(
+              generation.orElse(
+                  keepsGeneration
+                      ? current.getGeneration()
+                      : deriveGeneration(originalGeneration, bootstrapAddresses)));
       // The invite comes first, so that no adopted store is left in the original's generation.
       directory.writeText(TextFile.INVITE, next.encode());
       runtime.commitWrites(
           store,
           () -> {
             NodeStateMachine.adoptStore(store.getStorage());
+            tables.putNumber(ORIGINAL_GENERATION_KEY, originalGeneration);
             store.recordIdentity();
           },
           QuorateNode.COMMIT_TIMEOUT);
@@ -77,8 +101,13 @@ public final class Adoption {
     }
   }
 
-  private static long deriveGeneration(Invite current, List<String> bootstrapAddresses) {
-    String input = current.getGeneration() + " " + new TreeSet<>(bootstrapAddresses);
+  private static boolean hasLostRegions(NodeStore tables) {
+    return tables.loadTable(NodeStore.Table.ROLES, RoleState.parser()).stream()
+        .anyMatch(state -> !state.getRetired() && state.getLostRegionsCount() > 0);
+  }
+
+  private static long deriveGeneration(long originalGeneration, List<String> bootstrapAddresses) {
+    String input = originalGeneration + " " + new TreeSet<>(bootstrapAddresses);
     return Hashing.sha256().hashString(input, UTF_8).asLong() >>> 1;
   }
 }

@@ -66,6 +66,7 @@ final class NodeIncarnation {
     this.statusExtension = statusExtension;
     endpoint = runtime.openEndpoint(config, invite);
     store = runtime.openStore(invite, config.storeOptions);
+    runtime.confirmIdentity(store);
     archive =
         new ArchiveDirectory(DataDirectory.getArchivePath(config.dataDirectory.toAbsolutePath()));
     hostAddresses = new HostAddresses(config, endpoint.getLocalPeer());
@@ -74,7 +75,7 @@ final class NodeIncarnation {
       LOGGER.warn(
           "The store in {} was copied, restored or rolled back, so this node rejoins its shards"
               + " through handoffs. If the whole network was moved or restored, stop the nodes and"
-              + " run `quorate recover` on each data directory.",
+              + " run `quorate recover --data-directory DIR` on each.",
           config.dataDirectory);
     }
     NodeSettings settings =

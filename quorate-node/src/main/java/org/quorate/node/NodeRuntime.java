@@ -14,19 +14,24 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.node.shard.Configurations;
+import org.quorate.node.state.NodeStore;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.StoreOptions;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.RoleState;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Identity;
 import org.quorate.transport.Membership;
@@ -49,6 +54,7 @@ final class NodeRuntime implements Closeable {
   /** Filled before the first task, and closed on the loop. */
   private final Closer resources = Closer.create();
 
+  private @Nullable Identity identity;
   private boolean stopped;
 
   NodeRuntime(DataDirectory directory) {
@@ -77,9 +83,32 @@ final class NodeRuntime implements Closeable {
     return store;
   }
 
-  /** Binds the listen address with the directory's identity, which is generated if it is absent. */
+  /**
+   * Stores the identity of the endpoint, which is new if the directory had none.
+   *
+   * @throws IOException if {@code store} has a role of another identity
+   */
+  void confirmIdentity(OpenedStore store) throws IOException {
+    Identity own = requireNonNull(identity, "the endpoint is not open");
+    List<RoleState> states =
+        callOnLoop(
+            () ->
+                new NodeStore(store.getStorage(), () -> 0)
+                    .loadTable(NodeStore.Table.ROLES, RoleState.parser()));
+    for (RoleState state : states) {
+      if (!state.getRetired()
+          && Configurations.decodeOwners(state.getConfiguration()).stream()
+              .noneMatch(owner -> owner.publicKey().equals(own.getPublicKey()))) {
+        throw createIdentityError();
+      }
+    }
+    directory.writeText(TextFile.IDENTITY, BaseEncoding.base16().encode(own.toBytes()));
+  }
+
+  /** Binds the listen address with the directory's identity, or a new one if it has none. */
   UdpEndpoint openEndpoint(NodeConfig config, Invite invite) throws IOException {
-    Membership membership = new Membership(invite, loadIdentity(), /* isNode= */ true);
+    identity = loadIdentity();
+    Membership membership = new Membership(invite, identity, /* isNode= */ true);
     int port = config.listenAddress.getPort();
     if (port != 0) {
       return bindPort(config, port, membership);
@@ -190,17 +219,19 @@ final class NodeRuntime implements Closeable {
   private Identity loadIdentity() throws IOException {
     String text = directory.readText(TextFile.IDENTITY);
     if (text == null) {
-      Identity identity = Identity.generate();
-      directory.writeText(TextFile.IDENTITY, BaseEncoding.base16().encode(identity.toBytes()));
-      return identity;
+      return Identity.generate();
     }
     // The decoder's own error message would quote the key.
     if (text.length() != 2 * Peer.KEY_BYTES || !BaseEncoding.base16().canDecode(text)) {
-      throw new IOException(
-          "the file named identity in "
-              + directory.getPath()
-              + " is damaged; restore it, or start with an empty data directory");
+      throw createIdentityError();
     }
     return Identity.fromBytes(BaseEncoding.base16().decode(text));
+  }
+
+  private IOException createIdentityError() {
+    return new IOException(
+        "the file named identity in "
+            + directory.getPath()
+            + " is damaged or missing; restore it, or start with an empty data directory");
   }
 }

@@ -115,6 +115,7 @@ public final class QuorateNode implements AutoCloseable {
       Invite addressedInvite = addBootstrapAddresses(invite, addresses);
       directory.writeText(TextFile.PENDING_INVITE, addressedInvite.encode());
       OpenedStore store = runtime.openStore(invite, config.storeOptions);
+      runtime.confirmIdentity(store);
       runtime.commitWrites(
           store,
           () -> {
@@ -378,17 +379,19 @@ public final class QuorateNode implements AutoCloseable {
         directory.getPath(),
         storedInvite.getNetworkId(),
         configuredInvite.getNetworkId());
-    if (configuredInvite.getGeneration() != storedInvite.getGeneration()) {
+    boolean isSameGeneration = configuredInvite.getGeneration() == storedInvite.getGeneration();
+    if (!isSameGeneration) {
       LoggerFactory.getLogger(QuorateNode.class)
           .warn(
-              "The invite is to generation {} of the network, but {} stays in generation {}. Only `quorate recover` changes that.",
+              "The invite is to generation {} of the network, but {} stays in generation {} and keeps its addresses. Start the node with the invite in that directory.",
               configuredInvite.getGeneration(),
               directory.getPath(),
               storedInvite.getGeneration());
     }
     return selectCredential(storedInvite, configuredInvite)
         .withGeneration(storedInvite.getGeneration())
-        .withBootstrapAddresses(configuredInvite.getBootstrapAddresses());
+        .withBootstrapAddresses(
+            (isSameGeneration ? configuredInvite : storedInvite).getBootstrapAddresses());
   }
 
   /** Prefers {@code configured}, unless that would make the node trust a replaced secret again. */

@@ -252,11 +252,15 @@ class QuorateNodeTest {
     Path identity = root.resolve("founder/identity");
 
     Files.writeString(identity, "AB".repeat(32));
+    String expectedMessage = "file named identity in " + root.resolve("founder").toRealPath();
     assertThatThrownBy(() -> startNode(configureNode("founder")))
-        .hasMessageContaining("file named identity");
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedMessage);
     Files.delete(identity);
     assertThatThrownBy(() -> startNode(configureNode("founder")))
-        .hasMessageContaining("file named identity");
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(identity).doesNotExist();
   }
 
   @Test

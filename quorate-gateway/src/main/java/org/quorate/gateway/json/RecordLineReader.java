@@ -85,9 +85,9 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     return summaries;
   }
 
-  /** Returns whether there were exports so far, and each had only a part of its store. */
+  /** Returns whether no export so far had its whole store. Lines outside an export are no proof. */
   public boolean hasOnlySelections() {
-    return !summaries.isEmpty() && !hasFullExport;
+    return !hasFullExport;
   }
 
   @Override

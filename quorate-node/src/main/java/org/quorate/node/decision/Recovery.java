@@ -159,7 +159,9 @@ final class Recovery implements RegisterCall.Listener {
                 .setMode(LockRequest.Mode.WRITE)
                 .setChange(requireNonNull(changes.get(target.getKey()))));
       }
-      return Message.newBuilder().setLockRequest(request);
+      // A shard that awaits an import has to take these writes, or the import waits for their
+      // locks.
+      return Message.newBuilder().setIsImport(true).setLockRequest(request);
     }
 
     @Override

@@ -49,7 +49,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
         status.addWarnings(
             "A revival has stopped "
                 + role
-                + " here. If \"quorate recover\" was interrupted and"
+                + " here. If \"quorate recover --invite FILE\" was interrupted and"
                 + " the shard has no quorum, run it again.");
       }
       addClosureWarning(role, status);
@@ -59,7 +59,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + role
                 + ", so this node does not vote there until a majority of the"
                 + " owners has supplied them. If none can, stop the node and accept their loss with"
-                + " \"quorate recover --data-directory DIR\".");
+                + " \"quorate recover --data-directory DIR --keep-generation\".");
       }
       HandoffDriver driver = drivers.get(role.id);
       if (driver != null) {
@@ -74,8 +74,9 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     }
     if (requiresAdoption) {
       status.addWarnings(
-          "This store was copied or restored, so it does not vote. If the whole network was moved"
-              + " or restored, stop the node and run \"quorate recover --data-directory DIR\".");
+          "This store was copied, restored or damaged, so it does not vote. If the whole network was"
+              + " moved or restored, stop every node and run \"quorate recover --data-directory DIR\""
+              + " on each. If other nodes keep running, add --keep-generation.");
     }
 
     if (context.availability().isDiskStalled()) {
@@ -98,7 +99,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "After a revival with no copy, "
               + role
-              + " awaits an import. Run \"quorate import\", or \"quorate recover --open\".");
+              + " awaits an import. Import a full export, or run \"quorate recover --invite FILE --open\".");
     }
   }
 

@@ -2,25 +2,91 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.wire.CommitListReply;
+import org.quorate.protocol.wire.CommitListRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 
-/** The safety rule of a revival. The package {@code recovery} tests its steps. */
-class RevivalScenarioTest extends Scenario {
+/** The safety rules of a revival. The package {@code recovery} tests its steps. */
+class RevivalScenarioTest extends ShardedScenario {
+  @Test
+  void closedShardTakesWritesOfCommitThatWasInFlight() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    client.setStepListener(
+        step -> {
+          if (step == CommitStep.SENT_NEXT_STEP) {
+            keyOwners.forEach(SimulatedNode::crash);
+            client.crashAfterTask();
+          }
+        });
+    Call call =
+        startTransaction(
+            client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("7")));
+    runSeconds(30);
+    assertThat(cluster.countLocks()).isPositive();
+
+    reviveShards();
+    runSeconds(60);
+
+    assertThat(cluster.countLocks()).isZero();
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertUnreadable(addClient());
+  }
+
+  @Test
+  void listsRecentCommitOfOldId() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    long nowMillis = getCreationMillis(client.createTransactionId());
+    TransactionId id =
+        TransactionId.create(nowMillis - Duration.ofHours(3).toMillis(), new Random(1));
+    assertCommitted(startCommit(client, id, createBlindPut("9")));
+    runSeconds(5);
+    List<Envelope> replies = watchMessages(Messages.matchMessage(Message::hasCommitListReply));
+    CommitListRequest.Builder request =
+        CommitListRequest.newBuilder()
+            .setEnd(Shards.POSITION_LIMIT)
+            .setMinTimestamp(nowMillis * 1_000);
+    List<ByteString> listedIds = new ArrayList<>();
+
+    do {
+      Message.Builder message = Message.newBuilder().setCommitListRequest(request);
+      replies.clear();
+      client.execute(
+          () -> client.getSession().getContext().send(nodeA.getHost().getPeer(), message));
+      waitUntil(() -> !replies.isEmpty());
+      CommitListReply page = replies.get(0).message().getCommitListReply();
+      page.getEntriesList().forEach(entry -> listedIds.add(entry.getTransactionId()));
+      request.setPeriod(page.getNextPeriod());
+    } while (request.getPeriod() > 0);
+
+    assertThat(listedIds).contains(ByteString.copyFrom(id.toByteArray()));
+  }
+
   @Test
   void emptyShardDoesNotBookTakenItemAgain() {
     startCluster(12, createSettings().withoutInvariantChecks());
     runSeconds(15);
     cluster.getOwners(KEY).forEach(SimulatedNode::crash);
     runSeconds(15);
-    for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
-      assertThat(cluster.addClient().startRevival(plan).awaitResult())
-          .isEqualTo(ReviveReply.Result.DONE);
-    }
+    reviveShards();
     cluster.addNodes(2);
     runSeconds(30);
     cluster.getRunningNodes().forEach(SimulatedNode::restart);
@@ -30,5 +96,12 @@ class RevivalScenarioTest extends Scenario {
     assertRefused(
         startCommit(TransactionRequest.newBuilder().expect(KEY, 0).put(KEY, "bob").build()),
         RefusalReason.UNAVAILABLE);
+  }
+
+  private void reviveShards() {
+    for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
+      assertThat(cluster.addClient().startRevival(plan).awaitResult())
+          .isEqualTo(ReviveReply.Result.DONE);
+    }
   }
 }

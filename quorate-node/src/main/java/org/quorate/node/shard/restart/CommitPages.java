@@ -8,6 +8,7 @@ import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Lock;
@@ -37,9 +38,9 @@ final class CommitPages {
     if (period == Region.RECORD_PERIOD) {
       rows.getPendingRows(request.getStart(), end).forEach(page::addLocks);
     }
-    // An ID is older than its commit, so the preceding period counts too.
+    // An ID commits at any time within the retention period, so every period counts.
     int minPeriod =
-        Math.max(period + 1, Region.computePeriod(request.getMinTimestamp() / 1_000) - 1);
+        request.getMinTimestamp() >= Records.TIMESTAMP_LIMIT ? Region.PERIOD_LIMIT : period + 1;
     List<Region> later =
         rows.getTable().listPeriods(region.withPeriods(minPeriod, Region.PERIOD_LIMIT));
     return page.reply
