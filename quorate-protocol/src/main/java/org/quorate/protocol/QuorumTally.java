@@ -11,13 +11,15 @@ import org.quorate.protocol.wire.Voter;
 
 /**
  * The replies of one shard's owners to one request. A quorum is a majority of one configuration,
- * all replying in that epoch (R3), so a reply from a later epoch discards the earlier ones unless
- * they already form a quorum.
+ * all replying in that epoch and in one term (R3), so a reply from a later epoch or term discards
+ * the earlier ones unless they already form a quorum.
  */
 public final class QuorumTally<T> {
   private final Predicate<T> isPositive;
   private final List<@Nullable T> replies = new ArrayList<>(Shards.OWNER_COUNT);
   private long epoch = -1;
+  private long term;
+  private int branch;
   private int positiveCount;
 
   /** Creates a tally in which the replies that satisfy {@code isPositive} form the quorum. */
@@ -38,13 +40,19 @@ public final class QuorumTally<T> {
         "invalid voter index %s of %s",
         voter.getIndex(),
         ownerCount);
-    if (voter.getEpoch() > epoch && !hasQuorum()) {
+    boolean isLater =
+        voter.getEpoch() > epoch || (voter.getEpoch() == epoch && voter.getTerm() > term);
+    if (isLater && !hasQuorum()) {
       epoch = voter.getEpoch();
+      term = voter.getTerm();
+      branch = voter.getBranch();
       positiveCount = 0;
       replies.clear();
       replies.addAll(Collections.nCopies(ownerCount, null));
     }
     if (voter.getEpoch() != epoch
+        || voter.getTerm() != term
+        || voter.getBranch() != branch
         || ownerCount != replies.size()
         || hasPositiveReply(epoch, voter.getIndex())) {
       return false;

@@ -39,6 +39,27 @@ class QuorumTallyTest {
   }
 
   @Test
+  void formsNoQuorumAcrossBranchesOfOneEpoch() {
+    addReply(1, 0, true);
+    tally.addReply(
+        Voter.newBuilder().setEpoch(1).setBranch(7).setIndex(1).setCount(3).build(), true);
+
+    assertThat(tally.hasQuorum()).isFalse();
+  }
+
+  @Test
+  void discardsRepliesOfEarlierTerm() {
+    Voter.Builder later = Voter.newBuilder().setEpoch(1).setTerm(7).setCount(3);
+    addReply(1, 0, true);
+    tally.addReply(later.setIndex(1).build(), true);
+    addReply(1, 2, true);
+    assertThat(tally.hasQuorum()).isFalse();
+
+    tally.addReply(later.setIndex(0).build(), true);
+    assertThat(tally.hasQuorum()).isTrue();
+  }
+
+  @Test
   void keepsQuorumWhenLaterEpochReplies() {
     addReply(1, 0, true);
     addReply(1, 1, true);

@@ -73,7 +73,7 @@ final class OpenAttempt {
   private final long position;
   private final long startMillis;
 
-  private final OutcomeProof proof = new OutcomeProof();
+  private final OutcomeProof proof;
   private final Subscribers subscribers;
   private final ConditionVotes conditionVotes = new ConditionVotes();
 
@@ -111,6 +111,7 @@ final class OpenAttempt {
     this.attemptId = attemptId;
     this.receiptKey = receiptKey;
     this.position = context.rows().getPosition(receiptKey);
+    this.proof = new OutcomeProof(transactionId, peer::admitVoter);
     this.subscribers = new Subscribers(peer);
     this.startMillis = peer.getMonotonicMillis();
     // News from a third peer has taken several hops, so the coordinator's own request is late.
@@ -178,6 +179,7 @@ final class OpenAttempt {
       }
       hasNewQuorum |=
           votes.getOfferedTimestamp() != 0
+              && peer.admitVoter(Keys.computePosition(vote.getKey()), vote.getVoter())
               && conditionVotes.addVote(vote, votes.getOfferedTimestamp());
       proof.addVote(vote);
     }

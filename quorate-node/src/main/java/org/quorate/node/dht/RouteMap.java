@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
@@ -120,7 +121,6 @@ final class RouteMap {
     ShardRoute route = findRoute(position);
     return reply.getFromOwner()
         && route != null
-        && route.getShard() == reply.getRoute().getShard()
-        && route.getEpoch() == reply.getRoute().getEpoch();
+        && Branches.getRoleId(route.wire()).equals(Branches.getRoleId(reply.getRoute()));
   }
 }

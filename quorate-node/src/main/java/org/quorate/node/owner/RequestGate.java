@@ -17,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.MessageHandler;
+import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
@@ -68,6 +69,16 @@ public final class RequestGate {
   public @Nullable Role admitRequest(
       Peer sender, Message message, long position, long senderEpoch) {
     Role role = roles.findActiveRole(position);
+    if (role != null && isReplaced(role, position, senderEpoch)) {
+      role = null;
+    }
+    if (role != null
+        && message.getRouteBranchesCount() > 0
+        && !message.getRouteBranchesList().contains(role.getId().getBranch())) {
+      // The sender's cache decides whether this route succeeds its own, or is a fork.
+      sendRoute(sender, message, role.getConfiguration().getRoute());
+      return null;
+    }
     if (role != null && isClosed(role, sender, message, position)) {
       return null;
     }
@@ -79,7 +90,8 @@ public final class RequestGate {
       return role;
     }
     Role latest = roles.findLatestRole(position);
-    if (latest != null && latest.getPhase() == RolePhase.ROLE_JOINING) {
+    // An active role that does not answer may be about to learn of its handoff.
+    if (latest != null && (latest.getPhase() == RolePhase.ROLE_JOINING || latest.isActive())) {
       deferRequest(sender, message);
     }
     ShardRoute known = context.routes().findRoute(position);
@@ -87,6 +99,13 @@ public final class RequestGate {
       sendRoute(sender, message, known.wire());
     }
     return null;
+  }
+
+  /** Returns whether the sender or this node knows a later epoch than that of {@code role} (R3). */
+  private boolean isReplaced(Role role, long position, long senderEpoch) {
+    long epoch = role.getId().getEpoch();
+    return roles.getKnownEpoch(position) > epoch
+        || (senderEpoch > epoch && senderEpoch != OutcomeQuery.LEARNER_EPOCH);
   }
 
   /** A shard that awaits an import still serves decision records, so that other shards settle. */

@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.health.PeerHealth;
 import org.quorate.node.state.Region;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -60,7 +59,7 @@ public final class Role {
   public final ShardRoute route;
   public final List<OwnerView> views = new ArrayList<>();
   public final long createdMillis;
-  private final Voter voter;
+  private Voter voter;
 
   /** The latest state written; it may not be durable yet. */
   public RoleState state;
@@ -82,8 +81,11 @@ public final class Role {
   /** When the latest such lookup started; negative infinity if none has. */
   public long routeLookupMillis = Long.MIN_VALUE / 2;
 
-  /** When a member last reported a route at least two epochs later; negative infinity if never. */
+  /** When a peer last reported a route at least two epochs later; negative infinity if never. */
   public long reportedOutlivedMillis = Long.MIN_VALUE / 2;
+
+  /** When a peer last reported a route of the next epoch; negative infinity if never. */
+  public long reportedSuccessorMillis = Long.MIN_VALUE / 2;
 
   /** True once an operator has asked to open this configuration, which awaits an import. */
   public boolean isOpenRequested;
@@ -112,6 +114,7 @@ public final class Role {
     this.voter =
         Voter.newBuilder()
             .setEpoch(id.getEpoch())
+            .setBranch(id.getBranch())
             .setIndex(ownerIndex)
             .setCount(ownerCount)
             .build();
@@ -148,6 +151,22 @@ public final class Role {
   /** Returns how this node signs its replies in this configuration. */
   public Voter getVoter() {
     return voter;
+  }
+
+  /**
+   * Keeps this node's later votes from forming a quorum with earlier ones (R7). A resuming owner
+   * may have lost a vote that is still being counted, and its merge covers only the votes cast so
+   * far. Terms follow {@code clockMillis}, because a restart forgets them.
+   */
+  public void startTerm(long clockMillis) {
+    raiseTerm(Math.max(voter.getTerm() + 1, clockMillis));
+  }
+
+  /** Adopts the {@code term} of a co-owner if it is later. */
+  public void raiseTerm(long term) {
+    if (term > voter.getTerm()) {
+      voter = voter.toBuilder().setTerm(term).build();
+    }
   }
 
   public int getOwnerIndex() {
@@ -242,13 +261,7 @@ public final class Role {
 
   /** Returns whether this role's rows of {@code shard} belong to {@code generation}. */
   public boolean includesGeneration(long generation, long shard) {
-    return Epochs.getGeneration(id.getEpoch()) == generation
-        || Iterables.any(
-            state.getFencesList(),
-            fence ->
-                fence.getMerged()
-                    && Epochs.getGeneration(fence.getRoute().getEpoch()) == generation
-                    && Shards.containsShard(fence.getRoute().getShard(), shard));
+    return Configurations.includesGeneration(state, generation, shard);
   }
 
   /** Returns the change that sealed this role, or null. */

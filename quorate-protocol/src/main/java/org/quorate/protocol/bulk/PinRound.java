@@ -148,7 +148,9 @@ final class PinRound {
             .requester()
             .call(
                 owner,
-                Message.newBuilder().setPinRequest(pin.getRequest()),
+                Message.newBuilder()
+                    .setPinRequest(pin.getRequest())
+                    .addRouteBranches(route.getBranch()),
                 Math.max(4 * context.getSlowRoundTripMillis(), 1_000),
                 reply -> handleReply(owner, reply));
       }

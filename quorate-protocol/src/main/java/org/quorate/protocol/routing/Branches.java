@@ -1,6 +1,8 @@
 package org.quorate.protocol.routing;
 
 import com.google.common.collect.ComparisonChain;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
@@ -16,7 +18,10 @@ import org.quorate.protocol.wire.Route;
  * lists the latest ones among its predecessors.
  */
 public final class Branches {
-  static final int MAX_RESUMPTION_COUNT = 16;
+  static final int MAX_RESUMPTION_COUNT = 256;
+
+  /** Earlier releases kept only this many, so a list of this length may have dropped some. */
+  private static final int MIN_TRUNCATED_COUNT = 16;
 
   private Branches() {}
 
@@ -75,10 +80,11 @@ public final class Branches {
 
   /** Returns the first resumption of {@code first} that {@code second} should list and does not. */
   private static @Nullable Resumption findUnsharedResumption(Route first, Route second) {
+    Set<Resumption> listed = new HashSet<>(second.getResumptionsList());
     for (Resumption resumption : first.getResumptionsList()) {
       if (resumption.getEpoch() >= getFirstListedEpoch(second)
           && resumption.getEpoch() < second.getEpoch()
-          && !second.getResumptionsList().contains(resumption)) {
+          && !listed.contains(resumption)) {
         return resumption;
       }
     }
@@ -87,7 +93,7 @@ public final class Branches {
 
   /** Returns the epoch from which {@code route} lists every resumption. */
   private static long getFirstListedEpoch(Route route) {
-    return route.getResumptionsCount() < MAX_RESUMPTION_COUNT
+    return route.getResumptionsCount() < MIN_TRUNCATED_COUNT
         ? 0
         : route.getResumptions(0).getEpoch();
   }

@@ -15,7 +15,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
 
-/** The newest known route of each shard. Routes are hints: no answer depends on them. */
+/** The newest known route of each shard. No reply of an earlier configuration counts (R3). */
 public final class RouteCache {
   private static final int MAX_ROUTE_COUNT = 65_536;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
@@ -152,11 +152,6 @@ public final class RouteCache {
   /** Returns the number of cached routes. */
   public int countRoutes() {
     return routesByShard.size();
-  }
-
-  /** Forgets the route of {@code shard}. */
-  public void removeRoute(long shard) {
-    routesByShard.remove(shard);
   }
 
   /** Returns every cached route, those of shards that have since split included. */

@@ -14,6 +14,7 @@ import org.quorate.protocol.wire.Route;
 /** A validated {@link Route}. Immutable. */
 public final class ShardRoute {
   private final Route wire;
+  private final int branch;
 
   /**
    * Decoded on first use: it is larger than the wire form, and most cached routes are never used.
@@ -22,6 +23,7 @@ public final class ShardRoute {
 
   private ShardRoute(Route wire) {
     this.wire = wire;
+    this.branch = Branches.getRoleId(wire).getBranch();
   }
 
   /**
@@ -73,6 +75,11 @@ public final class ShardRoute {
   /** Returns the epoch. */
   public long getEpoch() {
     return wire.getEpoch();
+  }
+
+  /** Returns what separates this configuration from a fork of the same epoch. */
+  public int getBranch() {
+    return branch;
   }
 
   @Override

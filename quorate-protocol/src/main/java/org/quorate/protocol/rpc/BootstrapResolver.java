@@ -19,6 +19,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.RouteResolver;
 import org.quorate.protocol.routing.ShardRoute;
@@ -190,14 +191,13 @@ public final class BootstrapResolver implements RouteResolver {
     queuedPositions.clear();
   }
 
-  /** A node's lookup outranks a failing route, whose epoch may date from before a restore. */
+  /** Owners may move within an epoch. A route of an earlier epoch never replaces a cached one. */
   private void replaceFailingRoute(long position, Route route) {
     ShardRoute cached = routes.findRoute(position);
     if (cached != null
         && cached.getEpoch() == requireNonNull(lookups.get(position)).knownEpoch()
         && !cached.wire().equals(route)
-        && !routes.isFork(route)) {
-      routes.removeRoute(cached.getShard());
+        && Branches.getRoleId(cached.wire()).equals(Branches.getRoleId(route))) {
       routes.replaceRoute(route);
     }
   }

@@ -6,9 +6,11 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.RouteResolver;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Voter;
 
 /**
  * What a client or a node needs in order to call the owners of a key.
@@ -37,6 +39,24 @@ public record PeerContext(
 
   public PeerContext withEpochObserver(ObjLongConsumer<ByteString> observer) {
     return new PeerContext(environment, requester, routes, resolver, clock, observer);
+  }
+
+  /**
+   * Returns whether a reply of {@code voter} about {@code position} may count (R3): it is neither
+   * older than the cached route nor on another branch. A later epoch on another branch may be a
+   * fork, which only its route shows, so that route is looked up.
+   */
+  public boolean admitVoter(long position, Voter voter) {
+    ShardRoute known = routes.findRoute(position);
+    if (known == null
+        || (voter.getEpoch() >= known.getEpoch() && voter.getBranch() == known.getBranch())) {
+      return true;
+    }
+    countEvent("replies_of_other_configurations");
+    if (voter.getEpoch() >= known.getEpoch()) {
+      resolver.resolveRoute(position, known.getEpoch(), () -> {});
+    }
+    return false;
   }
 
   /** Runs {@code task} after {@code delayMillis}. */

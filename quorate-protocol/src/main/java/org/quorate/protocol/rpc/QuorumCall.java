@@ -1,5 +1,7 @@
 package org.quorate.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -49,6 +51,9 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     private final QuorumTally<T> tally;
     private @Nullable ShardRoute route;
     private long oldestReplyEpoch = Long.MAX_VALUE;
+
+    /** True once a reply has been ignored, because it was from another configuration. */
+    private boolean hasIgnoredReply;
 
     private Target(ByteString key, Predicate<T> isPositive) {
       this.key = key;
@@ -238,8 +243,24 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     return expectedMillis - context.clock().getMillis() > MAX_ADMITTED_CLOCK_ERROR_MILLIS;
   }
 
-  /** Adds a reply to the tally of {@code target}. */
+  /** Returns whether a reply of {@code voter} may count for {@code target}. */
+  protected final boolean admitVoter(Target<T> target, Voter voter) {
+    if (context.admitVoter(target.position, voter)) {
+      return true;
+    }
+    if (!target.hasIgnoredReply) {
+      // The sender may have been skipped when the route changed.
+      target.hasIgnoredReply = true;
+      sendDuplicates(ImmutableList.of(target));
+    }
+    return false;
+  }
+
+  /** Adds a reply to the tally of {@code target}, if {@link #admitVoter} allows it. */
   protected final void addReply(Target<T> target, Voter voter, T reply) {
+    if (!admitVoter(target, voter)) {
+      return;
+    }
     boolean hadQuorum = target.tally.hasQuorum();
     target.oldestReplyEpoch = Math.min(target.oldestReplyEpoch, voter.getEpoch());
     if (target.tally.addReply(voter, reply)) {
@@ -391,8 +412,11 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         continue;
       }
       // An owner answers in its current epoch, so one that has the request needs it again only if
-      // the replies so far are from an earlier epoch.
-      boolean hasOlderReplies = target.oldestReplyEpoch < route.getEpoch();
+      // the replies so far are from an earlier epoch, or the request named another branch.
+      boolean hasOlderReplies =
+          target.hasIgnoredReply
+              || target.oldestReplyEpoch < route.getEpoch()
+              || (target.route != null && target.route.getBranch() != route.getBranch());
       List<Peer> skipped =
           onlyRerouted && !hasOlderReplies ? target.getOwners() : ImmutableList.of();
       if (target.route != null && route.getEpoch() > target.route.getEpoch()) {
@@ -411,6 +435,12 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
 
   private void sendToOwner(Peer owner, List<Target<T>> owned) {
     Message.Builder request = buildRequest(owned).setRequestId(getRequestId());
+    for (Target<T> target : owned) {
+      int branch = requireNonNull(target.route).getBranch();
+      if (!request.getRouteBranchesList().contains(branch)) {
+        request.addRouteBranches(branch);
+      }
+    }
     if (admission != null && !rejections.isServedBy(owner)) {
       request.setSheddingRank(admission.getRank());
       rejections.removeRejection(owner);

@@ -200,6 +200,10 @@ class RepairScenarioTest extends Scenario {
         DELTA_REPLY
             .and(matchSenders(nodeB))
             .and(sent -> getPhase(nodeB, epoch) == RolePhase.ROLE_SEALED));
+    // The handoff may ask either owner to copy the old outcomes, and the substitute receives none.
+    dropMessages(
+        matchMessage(message -> message.getStageRequest().getRequiresOutcomes())
+            .and(matchRecipients(substitute)));
     SimulatedNode newOwner = cluster.addNode();
 
     nodeB.drain(/* leaving= */ false);

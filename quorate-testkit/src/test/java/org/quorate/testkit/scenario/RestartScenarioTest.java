@@ -187,9 +187,7 @@ class RestartScenarioTest extends Scenario {
     assertThat(getCount(nodeA, "rollbacks_witnessed")).isZero();
   }
 
-  /**
-   * A client reports only until it has the nodes' older route, so a second one renews the report.
-   */
+  /** A second client renews the report after the first one has stopped asking. */
   @Test
   void resumesEpochSixtySecondsAfterLastReport() {
     startCluster(3);
@@ -206,7 +204,7 @@ class RestartScenarioTest extends Scenario {
     assertUnreadable(firstClient);
     assertThat(firstClient.getSession().getRouteCache().getRoutes())
         .extracting(ShardRoute::getEpoch)
-        .containsExactly(epoch);
+        .containsExactly(epoch + 2);
     runSeconds(30);
     secondClient.startSnapshot(List.of(KEY));
     awaitMessage(

@@ -61,6 +61,8 @@ class SnapshotScenarioTest extends ShardedScenario {
         startTransaction(
             rival, createRemoteId(rival), TransferLoad.createTransfer(KEY, otherKey, reads::add));
     awaitMatches(rivalLocks, 1);
+    // The rival is older, so each of its retries could make the transfer give way.
+    MessageRule rivalRetries = holdMessages(Messages.LOCK_REQUEST.and(matchSenders(rival)));
     Call transfer = startTransfer(addClient());
     MessageRule outcomes =
         holdMessages(
@@ -68,6 +70,7 @@ class SnapshotScenarioTest extends ShardedScenario {
     assertCommitted(transfer);
     waitUntil(() -> getStoredRecord(nodeA, KEY).getVersion() == 2);
 
+    rivalRetries.release();
     rivalLocks.release();
     PendingResult<Optional<Map<String, VersionedValue>>> snapshot =
         addClient().startSnapshot(List.of(KEY, otherKey));

@@ -140,6 +140,7 @@ public final class CopyServer {
             .setCursor(renewCursor(role))
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
+      role.startTerm(context.peer().clock().getMillis());
       reply.setRoleState(describeState(role));
     }
     if (!isWithheld(role)) {

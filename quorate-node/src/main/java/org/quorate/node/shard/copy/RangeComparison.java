@@ -81,7 +81,8 @@ final class RangeComparison {
       table.scanRegion(
           region,
           row -> {
-            if (knownDigests.isEmpty() || !knownDigests.contains(row.computeDigest())) {
+            if (knownDigests.isEmpty()
+                || !(knownDigests.contains(row.computeDigest()) || isObsolete(row, probe))) {
               rowsByPeriod.put(row.getPeriod(), row);
             }
           });
@@ -93,6 +94,12 @@ final class RangeComparison {
                   role.isBelowDeleteWatermark(Keys.getTransactionId(row.parseRecord().getKey())));
       addRows(rowsByPeriod, reply);
     }
+  }
+
+  private static boolean isObsolete(StoredRecord row, RangeRequest.Probe probe) {
+    return row.getPeriod() == Region.RECORD_PERIOD
+        && probe.containsVersions(row.getPosition())
+        && row.parseRecord().getVersion() < probe.getVersionsOrThrow(row.getPosition());
   }
 
   private static Region omitOutcomesBelow(Region region, int period) {

@@ -154,12 +154,22 @@ final class RangePull {
             .setRegion(range.region().encode())
             .setDigest(totals.getDigest());
     // A region that no source has named is usually equal, and then its digest is enough.
+    boolean isSingleLargeRow =
+        totals.getRowCount() == 1 && range.byteCount() > RecordTable.MAX_LEAF_BYTES;
     if (totals.getRowCount() <= (range.byteCount() == 0 ? 0 : RecordTable.MAX_LEAF_ROW_COUNT)
-        && totals.getByteCount() <= CopyServer.PAGE_BYTES) {
-      table.scanRegion(range.region(), row -> probe.addRowDigests(row.computeDigest()));
+        && (totals.getByteCount() <= CopyServer.PAGE_BYTES || isSingleLargeRow)) {
+      table.scanRegion(range.region(), row -> listRow(row, probe));
       probe.setListsRows(true);
     }
     return probe.build();
+  }
+
+  /** A recovery waits for its stalest source, so it lists the versions that it does not need. */
+  private void listRow(StoredRecord row, RangeRequest.Probe.Builder probe) {
+    probe.addRowDigests(row.computeDigest());
+    if (template.getIsRecovery() && row.getPeriod() == Region.RECORD_PERIOD) {
+      probe.putVersions(row.getPosition(), row.parseRecord().getVersion());
+    }
   }
 
   private void preloadRanges(Iterable<Range> preloaded, Runnable task) {

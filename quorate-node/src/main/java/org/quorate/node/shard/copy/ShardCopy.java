@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -325,7 +326,12 @@ final class ShardCopy {
     if (defersOutcomes) {
       ranges.removeRanges(oldOutcomes);
     }
-    for (SourceCopy source : Iterables.concat(sources, fallbacksByOwnerIndex.values())) {
+    // The source for whose speed a page was aborted must get it, or two slow ones alternate
+    // forever.
+    for (SourceCopy source :
+        ImmutableList.sortedCopyOf(
+            Comparator.comparingLong(SourceCopy::getIdlePageMillis),
+            Iterables.concat(sources, fallbacksByOwnerIndex.values()))) {
       if (source.isComparing()) {
         source.wakeUp();
       }

@@ -52,6 +52,7 @@ public final class SuccessorAcceptor {
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
             .setIsResumed(role.state.getResumed())
+            .setTerm(role.getVoter().getTerm())
             .setPromisedBallot(role.state.getPromisedBallot())
             .setAcceptedBallot(role.state.getAcceptedBallot())
             .setElapsed(retention.measureElapsed(role));

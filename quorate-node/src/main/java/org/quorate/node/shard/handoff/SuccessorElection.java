@@ -99,6 +99,10 @@ final class SuccessorElection {
       return;
     }
     grants.add(message.getSuccessorReply());
+    if (message.getSuccessorReply().getTerm() != grants.get(0).getTerm()) {
+      fail();
+      return;
+    }
     if (grants.size() < role.getQuorumSize()) {
       return;
     }

@@ -201,6 +201,9 @@ public final class HeartbeatService {
     for (PeerHealth health : detector.getPeers()) {
       hash = 31 * hash + Booleans.countTrue(health.isDoubted(), health.isSuspected());
     }
+    for (Role role : roles.getRoles()) {
+      hash += Long.hashCode(role.getVoter().getTerm());
+    }
     return hash;
   }
 
@@ -230,6 +233,7 @@ public final class HeartbeatService {
       FailureDetector.describeOwners(
           role,
           entry
+              .setTerm(role.getVoter().getTerm())
               .setLacksOutcomes(role.missingOutcomes != null)
               .setSurplus(capacity.getSurplusShard() == id.getShard()));
     }
@@ -280,6 +284,7 @@ public final class HeartbeatService {
       view.phase = RolePhase.ROLE_SUSPENDED;
     }
     view.incarnation = incarnation;
+    role.raiseTerm(entry.getTerm());
     view.isSurplus = entry.getSurplus();
     view.lacksOutcomes = entry.getLacksOutcomes();
     FailureDetector.recordOpinion(role, view, entry);

@@ -75,11 +75,9 @@ public final class EpochProber {
       if (replacing != null && (!role.isActing || role.state.getResumed())) {
         sendProbes(role, replacing.owners());
       } else if (role.getConfiguration().getFormerOwnersCount() > 0 && isProber(role, interval)) {
+        // This includes current owners, because idle heartbeats are too rare for their wait.
         List<Peer> peers =
-            new ArrayList<>(
-                Lists.transform(role.getConfiguration().getFormerOwnersList(), Peer::decode));
-        // Heartbeats reach the current owners.
-        peers.removeAll(role.getOwners());
+            Lists.transform(role.getConfiguration().getFormerOwnersList(), Peer::decode);
         sendProbes(role, peers);
       }
     }

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -74,18 +74,19 @@ public final class RoleResumer {
     }
   }
 
-  /**
-   * Notes the suspended roles that are at least two epochs older than the route that a member has
-   * cached for {@code target}. One epoch is not enough: its predecessor may still be needed.
-   */
+  /** Notes the suspended roles that are older than the route that a peer has for {@code target}. */
   public void recordReportedEpoch(RouteRequest.Target target) {
     long epoch = target.getKnownEpoch();
     for (Role role : context.roles().getRoles()) {
       if (!role.isActing
-          && epoch >= role.id.getEpoch() + 2
+          && epoch > role.id.getEpoch()
           && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
           && Shards.containsPosition(role.getShard(), target.getPosition())) {
-        role.reportedOutlivedMillis = context.getMonotonicMillis();
+        if (epoch == role.id.getEpoch() + 1) {
+          role.reportedSuccessorMillis = context.getMonotonicMillis();
+        } else {
+          role.reportedOutlivedMillis = context.getMonotonicMillis();
+        }
       }
     }
   }
@@ -103,7 +104,7 @@ public final class RoleResumer {
   private void suspendIfReplaced(Role role) {
     if (role.isActing
         && (context.roles().getForks().isFork(role.state)
-            || (role.state.getResumed() && isOutlived(role)))) {
+            || (role.state.getResumed() && (isOutlived(role) || lacksChosenSuccessor(role))))) {
       context.peer().countEvent("forks_stopped");
       LOGGER.warn("Stopping {}, because the network has replaced it", role);
       context.roles().setActing(role, false);
@@ -133,9 +134,17 @@ public final class RoleResumer {
       context.peer().countEvent("resumptions_deferred");
       return;
     }
+    if (lacksChosenSuccessor(role)) {
+      // A co-owner may have accepted that successor since the merge.
+      context.peer().countEvent("resumptions_deferred");
+      endAttempt(role.id);
+      return;
+    }
     context.peer().countEvent("roles_resumed");
     LOGGER.info("Resuming {}, which has too few running owners", role);
     endAttempt(role.id);
+    context.lineage().recordResumption();
+    role.startTerm(context.peer().clock().getMillis());
     context.readMarks().restoreMarks();
     context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
     if (!role.state.hasSuccessors()) {
@@ -165,12 +174,7 @@ public final class RoleResumer {
   /** Returns how long peers that have not answered get to contradict {@code role}. */
   private long computeWaitMillis(Role role) {
     boolean isComplete = 1 + countReplies(role, view -> true) == role.views.size();
-    boolean isNewNetwork =
-        role.id.getEpoch() == RoleTable.FIRST_EPOCH
-            && context.lineage().isFirstRestartOf(getNamedIncarnation(role));
-    if (isNewNetwork) {
-      return 0;
-    }
+
     boolean needsProbe =
         Configurations.isSmall(role.route.wire())
             && !role.state.hasSuccessors()
@@ -184,7 +188,8 @@ public final class RoleResumer {
       // The joining owners are about to make a running majority.
       return 2 * GRACE_MILLIS;
     }
-    return isComplete && role.isRouteChecked && !needsProbe ? 0 : GRACE_MILLIS;
+    // A sealed role serves only copies.
+    return isComplete && role.isRouteChecked && role.state.hasSuccessors() ? 0 : GRACE_MILLIS;
   }
 
   private Attempt startAttempt(Role role) {
@@ -216,10 +221,27 @@ public final class RoleResumer {
   }
 
   /**
+   * Returns whether a later route is known that {@code role} has not accepted as its successor. A
+   * majority has accepted the chosen one, so after the merge only a rollback explains its absence.
+   */
+  private boolean lacksChosenSuccessor(Role role) {
+    ShardRoute replacing = context.roles().getForks().findReplacingRoute(role);
+    return replacing != null
+        && !Iterables.any(
+            role.state.getAccepted().getConfigurationsList(),
+            accepted ->
+                Configurations.getRoleId(accepted).equals(Branches.getRoleId(replacing.wire())));
+  }
+
+  /**
    * A sealed role only serves copies, and an adopted store is expected to be behind its clients.
    */
   private boolean isReportedOutlived(Role role) {
-    return context.getMonotonicMillis() - role.reportedOutlivedMillis <= REPORT_VALIDITY_MILLIS
+    long reportedMillis =
+        role.state.hasAccepted()
+            ? role.reportedOutlivedMillis
+            : Math.max(role.reportedOutlivedMillis, role.reportedSuccessorMillis);
+    return context.getMonotonicMillis() - reportedMillis <= REPORT_VALIDITY_MILLIS
         && !role.state.hasSuccessors()
         && !context.lineage().isAdopted(getNamedIncarnation(role));
   }

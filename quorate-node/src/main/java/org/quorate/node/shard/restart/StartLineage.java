@@ -3,10 +3,15 @@ package org.quorate.node.shard.restart;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Lineage;
+import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.WriteMark;
 
 /** The starts that this store has seen, and the two rollback checks of R7. */
@@ -17,6 +22,7 @@ public final class StartLineage {
   private final NodeStore store;
   private final List<Lineage.Start> starts;
   private final long incarnation;
+  private long evictedSequence;
 
   /**
    * Records the start of {@code incarnation}. Nothing may have been synced since the store opened.
@@ -27,6 +33,7 @@ public final class StartLineage {
     this.store = store;
     this.incarnation = incarnation;
     starts = new ArrayList<>(store.getMessage(KEY, Lineage.parser()).getStartsList());
+    evictedSequence = store.getMessage(KEY, Lineage.parser()).getEvictedSequence();
     if (!starts.isEmpty()) {
       Lineage.Start last = starts.remove(starts.size() - 1);
       starts.add(
@@ -34,9 +41,7 @@ public final class StartLineage {
               .setMark(last.getMark().toBuilder().setSequence(store.getSyncedSequence()))
               .build());
     }
-    if (starts.size() == MAX_START_COUNT) {
-      starts.remove(0);
-    }
+    evictStarts();
     starts.add(
         Lineage.Start.newBuilder()
             .setMark(WriteMark.newBuilder().setIncarnation(incarnation))
@@ -50,7 +55,7 @@ public final class StartLineage {
 
   /** Makes every start in {@code store} resumable, at an operator's request. */
   public static void adoptStarts(NodeStore store) {
-    Lineage.Builder adopted = Lineage.newBuilder();
+    Lineage.Builder adopted = store.getMessage(KEY, Lineage.parser()).toBuilder().clearStarts();
     for (Lineage.Start start : store.getMessage(KEY, Lineage.parser()).getStartsList()) {
       adopted.addStarts(start.toBuilder().setDistrusted(false).setAdopted(true));
     }
@@ -74,9 +79,12 @@ public final class StartLineage {
         .build();
   }
 
-  /** Returns whether the only earlier start is that of {@code other}. */
-  boolean isFirstRestartOf(long other) {
-    return starts.size() == 2 && starts.get(0).getMark().getIncarnation() == other;
+  /** Records that this start resumes a role, after which co-owners witness its marks. */
+  void recordResumption() {
+    int index = starts.size() - 1;
+    starts.set(index, starts.get(index).toBuilder().setResumed(true).build());
+    writeStarts();
+    store.sync(() -> {});
   }
 
   /** Returns whether this store has seen the start of {@code other}. */
@@ -108,7 +116,9 @@ public final class StartLineage {
       return false;
     }
     Lineage.Start start = findStart(witnessed.getIncarnation());
-    return start == null || start.getMark().getSequence() < witnessed.getSequence();
+    return start == null
+        ? evictedSequence == 0 || evictedSequence < witnessed.getSequence()
+        : start.getMark().getSequence() < witnessed.getSequence();
   }
 
   /** Forbids resuming the roles of all earlier starts, after later restarts too. */
@@ -120,11 +130,33 @@ public final class StartLineage {
     writeStarts();
   }
 
+  /** Evicts the oldest starts that no stored role names, until one more fits. */
+  private void evictStarts() {
+    Set<Long> namedIncarnations = new HashSet<>();
+    for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
+      namedIncarnations.addAll(state.getConfiguration().getIncarnationsList());
+      for (Configuration accepted : state.getAccepted().getConfigurationsList()) {
+        namedIncarnations.addAll(accepted.getIncarnationsList());
+      }
+    }
+    Iterator<Lineage.Start> oldestFirst = starts.iterator();
+    while (starts.size() >= MAX_START_COUNT && oldestFirst.hasNext()) {
+      Lineage.Start start = oldestFirst.next();
+      if (!namedIncarnations.contains(start.getMark().getIncarnation())) {
+        oldestFirst.remove();
+        if (start.getResumed()) {
+          evictedSequence = Math.max(evictedSequence, start.getMark().getSequence());
+        }
+      }
+    }
+  }
+
   private Lineage.@Nullable Start findStart(long other) {
     return Iterables.find(starts, start -> start.getMark().getIncarnation() == other, null);
   }
 
   private void writeStarts() {
-    store.putMessage(KEY, Lineage.newBuilder().addAllStarts(starts).build());
+    store.putMessage(
+        KEY, Lineage.newBuilder().addAllStarts(starts).setEvictedSequence(evictedSequence).build());
   }
 }

@@ -82,7 +82,7 @@ public final class Attempt implements RegisterCall.Listener {
   private final long attemptId;
   private final VersionAges ages;
   private final ByteString receiptKey;
-  private final OutcomeProof proof = new OutcomeProof();
+  private final OutcomeProof proof;
   private final DeadlockDetector deadlocks = new DeadlockDetector(this);
   private final WaiterChecks waiterChecks;
 
@@ -143,6 +143,7 @@ public final class Attempt implements RegisterCall.Listener {
     this.ages = new VersionAges(context);
     this.listener = listener;
     this.receiptKey = Keys.getReceiptKey(plan.transactionId());
+    this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
     this.nonce = context.environment().createId();
     this.attemptId = AttemptIds.computeAttemptId(plan.transactionId(), nonce);
     this.waiterChecks =

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.wire.LockCheckReply;
 import org.quorate.protocol.wire.LockRequest;
@@ -74,6 +75,11 @@ final class LockCheck {
 
   /** Counts a reply to the requests of a writer. */
   void addReply(LockCheckReply reply) {
+    if (!attempt
+        .getContext()
+        .admitVoter(Keys.computePosition(attempt.getReceiptKey()), reply.getVoter())) {
+      return;
+    }
     QuorumTally<Boolean> tally =
         repliesByWriter.computeIfAbsent(
             reply.getWriterAttemptId(), writerId -> new QuorumTally<>(unused -> true));

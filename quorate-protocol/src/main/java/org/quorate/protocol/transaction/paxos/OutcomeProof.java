@@ -1,6 +1,8 @@
 package org.quorate.protocol.transaction.paxos;
 
+import com.google.protobuf.ByteString;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.Ballots;
@@ -29,6 +31,18 @@ public final class OutcomeProof {
   private final QuorumTally<Boolean> emptyPromises = createTally();
   private boolean isUnanimouslyEmpty;
   private @Nullable RegisterReply chosen;
+  private final BiPredicate<Long, Voter> admitsVoter;
+  private final long receiptPosition;
+
+  /**
+   * Creates the proof of an attempt of {@code transactionId}.
+   *
+   * @param admitsVoter tells whether a voter's reply about a position may count
+   */
+  public OutcomeProof(ByteString transactionId, BiPredicate<Long, Voter> admitsVoter) {
+    this.admitsVoter = admitsVoter;
+    this.receiptPosition = Keys.computePosition(Keys.getReceiptKey(transactionId));
+  }
 
   /** Returns whether {@code reply} can be part of a proof. */
   public static boolean isEvidence(RegisterReply reply) {
@@ -38,6 +52,9 @@ public final class OutcomeProof {
   /** Counts a decision owner's reply. */
   public void addRegisterReply(RegisterReply reply) {
     Voter voter = reply.getVoter();
+    if (!admitsVoter.test(receiptPosition, voter)) {
+      return;
+    }
     if (reply.getKind() == RegisterReply.Kind.ACCEPTED) {
       QuorumTally<Boolean> accepts =
           acceptsByBallot.computeIfAbsent(reply.getBallot(), ballot -> createTally());
@@ -51,9 +68,13 @@ public final class OutcomeProof {
 
   /** Counts {@code vote} if it is an acknowledgement. */
   public void addVote(Vote vote) {
-    if (vote.getKind() == Vote.Kind.ACKNOWLEDGED) {
+    if (vote.getKind() != Vote.Kind.ACKNOWLEDGED) {
+      return;
+    }
+    long position = Keys.computePosition(vote.getKey());
+    if (admitsVoter.test(position, vote.getVoter())) {
       acknowledgementsByPosition
-          .computeIfAbsent(Keys.computePosition(vote.getKey()), position -> createTally())
+          .computeIfAbsent(position, unused -> createTally())
           .addReply(vote.getVoter(), true);
     }
   }

@@ -41,7 +41,11 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   /** Creates a query that sends {@code request} to the decision owners. */
   public OutcomeQuery(
       PeerContext context, OutcomeRequest request, Consumer<AttemptOutcome> callback) {
-    this(context, request, new OutcomeProof(), callback);
+    this(
+        context,
+        request,
+        new OutcomeProof(request.getTransactionId(), context::admitVoter),
+        callback);
   }
 
   public OutcomeQuery(

@@ -283,6 +283,9 @@ public final class SnapshotRead {
       long requiredTimestamp = 0;
       for (ReadReply.Entry entry : entries) {
         Target<ReadReply.Entry> target = getTarget(entry.getRecord().getKey());
+        if (!admitVoter(target, entry.getVoter())) {
+          continue;
+        }
         addReply(target, entry.getVoter(), entry);
         if (!entry.hasHoldingLock()) {
           requiredTimestamp = Math.max(requiredTimestamp, computeRequiredTimestamp(entry));

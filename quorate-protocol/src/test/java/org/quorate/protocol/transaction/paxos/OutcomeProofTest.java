@@ -17,7 +17,9 @@ class OutcomeProofTest {
   private static final ByteString KEY = ByteString.copyFromUtf8("drill");
   private static final Decision COMMIT = Records.createCommit(7);
 
-  private final OutcomeProof proof = new OutcomeProof();
+  private final OutcomeProof proof =
+      new OutcomeProof(
+          ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]), (position, voter) -> true);
 
   @Test
   void commitNeedsQuorumsOfAcceptsAndAcknowledgements() {

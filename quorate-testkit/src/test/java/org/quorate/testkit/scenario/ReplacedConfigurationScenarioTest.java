@@ -1,0 +1,276 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.READ_REPLY;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+import static org.quorate.testkit.scenario.NodeState.getPhase;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.wire.Lineage;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.ClusterSettings;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** Restored nodes hold a configuration that the network has replaced (R3 and R7). */
+class ReplacedConfigurationScenarioTest extends Scenario {
+  /** With no handoff the fork stays in the restored epoch; with 12 it passes the network's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 12})
+  void clientWithLaterRouteGetsNoAnswerFromFork(int forkHandoffCount) {
+    SimulatedClient client = commitAndRollBackTwoOwners();
+    cluster.isolatePeers(List.of(nodeA, nodeB, client));
+    startFork(forkHandoffCount);
+
+    List<Envelope> answers =
+        watchMessages(READ_REPLY.or(Messages.VOTES).and(matchRecipients(client)));
+
+    // The second read follows a route lookup, which only the fork answers.
+    assertUnreadable(client);
+    assertUnreadable(client);
+    assertRefused(startCommit(client, createCheckedPut("bob")), RefusalReason.UNAVAILABLE);
+
+    assertThat(answers).isEmpty();
+    removeNetworkFaults();
+    runSeconds(60);
+    assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void clientThatReachesBothChainsWaitsForChosenOne(int forkHandoffCount) {
+    SimulatedClient client = commitAndRollBackTwoOwners();
+    List<SimulatedNode> fork = List.of(nodeA, nodeB);
+    List<SimulatedNode> others = cluster.getRunningNodes();
+    cluster.blockLinks(fork, others);
+    cluster.blockLinks(others, fork);
+    startFork(forkHandoffCount);
+    MessageRule delay = dropMessages(READ_REPLY.and(matchSenders(nodeA, nodeB).negate()));
+
+    var snapshot = client.startSnapshot(List.of(KEY));
+    runSeconds(1);
+    delay.remove();
+
+    assertThat(snapshot.awaitResult()).contains(Map.of(KEY, createValue(2, "ada")));
+  }
+
+  /** The fork answers while the client knows no better, and its replies arrive afterwards. */
+  @Test
+  void delayedRepliesOfEarlierEpochDoNotCount() {
+    SimulatedClient informedClient = commitAndRollBackTwoOwners();
+    SimulatedClient client = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, client));
+    startFork(/* handoffCount= */ 0);
+    client.readSnapshot(List.of(KEY));
+    MessageRule delay = holdMessages(READ_REPLY.and(matchRecipients(client)));
+    var snapshot = client.startSnapshot(List.of(KEY));
+    awaitMatches(delay, 2);
+
+    informedClient
+        .getSession()
+        .getRouteCache()
+        .getRoutes()
+        .forEach(route -> client.getSession().getRouteCache().addRoute(route.wire()));
+    delay.release();
+
+    assertThat(snapshot.awaitResult()).isEmpty();
+  }
+
+  @Test
+  void founderRestoredToImageBeforeFirstStartWaitsForProbe() {
+    cluster = new SimulatedCluster(createSingleNodeSettings());
+    nodeA = cluster.addNode();
+    DiskImage image = createFounderImage();
+    cluster.addNodes(4);
+    cluster.waitUntilSettled();
+    writeRecords(Map.of(KEY, "ada"));
+    cluster.setBootstrapNodes(List.of(nodeA));
+    long resumptionCount = getCount(nodeA, "roles_resumed");
+
+    nodeA.rollBackDisk(image);
+    MessageRule delay = holdMessages(Messages.FROM_NODE.and(matchRecipients(nodeA)));
+    nodeA.start();
+    Call call =
+        startCommit(
+            cluster.addClient(),
+            TransactionRequest.newBuilder().expect(KEY, 0).put(KEY, "bob").build());
+    runSeconds(1);
+    delay.remove();
+
+    assertRefused(call, RefusalReason.CONFLICT);
+    assertThat(getCount(nodeA, "roles_resumed")).isLessThanOrEqualTo(resumptionCount);
+    cluster.waitUntilSettled();
+    verifyRecord(1, "ada");
+  }
+
+  @Test
+  void founderThatKnowsNextEpochDoesNotResume() {
+    long imageEpoch = commitAndRollBackFounder();
+    SimulatedNode nonOwner = cluster.addNode();
+    runSeconds(10);
+    assertThat(getRoute().getEpoch()).isEqualTo(imageEpoch + 1);
+    cluster.setBootstrapNodes(List.of(nonOwner));
+    addClient();
+    cluster.isolatePeers(List.of(nodeB, nodeC));
+    nodeA.start();
+
+    assertSuspendedForSeconds(imageEpoch, 40);
+
+    removeNetworkFaults();
+    cluster.waitUntilSettled();
+    verifyRecord(2, "ada");
+  }
+
+  @Test
+  void founderDoesNotResumeWhileClientReportsNextEpoch() {
+    long imageEpoch = commitAndRollBackFounder();
+    cluster.setBootstrapNodes(List.of(nodeB));
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(List.of(nodeB, nodeC));
+    client.startSnapshot(List.of(KEY));
+    nodeA.start();
+
+    assertSuspendedForSeconds(imageEpoch, 20);
+  }
+
+  /** The owners know only the route of the next epoch, and their majority has accepted it. */
+  @Test
+  void resumesToChooseKnownSuccessorAgainAndServesNothingMeanwhile() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(matchKind(Message.BodyCase.HANDOFF).or(Messages.FINAL_MERGE));
+    nodeC.restart();
+    waitUntil(
+        () ->
+            getPhase(nodeA, epoch) == RolePhase.ROLE_SEALED
+                || getPhase(nodeB, epoch) == RolePhase.ROLE_SEALED);
+    SimulatedNode proposer = getPhase(nodeA, epoch) == RolePhase.ROLE_SEALED ? nodeA : nodeB;
+    SimulatedNode acceptor = proposer.equals(nodeA) ? nodeB : nodeA;
+    dropMessages(ELECTION);
+    dropMessages(Messages.DELTA_REPLY.and(matchSenders(proposer)));
+    acceptor.restart();
+    runSeconds(8);
+    proposer.crash();
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, acceptor, nodeC);
+    List<Envelope> replies = watchMessages(READ_REPLY);
+
+    assertUnreadable(cluster.addClient());
+
+    assertThat(replies).isEmpty();
+    removeNetworkFaults();
+    waitUntil(() -> getRoute().getEpoch() > epoch && cluster.getOwners(KEY).size() == 2);
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void forkWithThirtyResumptionsRetires() {
+    SimulatedClient client = commitAndRollBackTwoOwners();
+    SimulatedClient forkClient = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+    startFork(/* handoffCount= */ 30);
+    for (int commitCount = 0; commitCount < 3; commitCount++) {
+      assertCommitted(startCommit(forkClient, createBlindPut("fork")));
+    }
+
+    removeNetworkFaults();
+    runSeconds(60);
+    cluster.waitUntilSettled();
+
+    assertThat(cluster.getOwners(KEY))
+        .allMatch(owner -> getStoredRecord(owner, KEY).getVersion() == 2);
+    assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  private static ClusterSettings createSingleNodeSettings() {
+    return createSettings()
+        .withGenesis(genesis -> genesis.setSingleNode(true))
+        .withoutInvariantChecks();
+  }
+
+  /** Returns the disk of A, which has just been added, as it was before its first start. */
+  private DiskImage createFounderImage() {
+    NodeStore store = new NodeStore(nodeA.getStorage(), () -> 0);
+    ByteString key = NodeStore.createMetadataKey("lineage");
+    store.putMessage(
+        key, store.getMessage(key, Lineage.parser()).toBuilder().removeStarts(1).build());
+    store.sync(() -> {});
+    DiskImage image = nodeA.getStorage().captureSyncedImage();
+    nodeA.rollBackDisk(image);
+    nodeA.start();
+    return image;
+  }
+
+  private void assertSuspendedForSeconds(long epoch, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      runSeconds(1);
+      assertThat(getPhase(nodeA, epoch)).isEqualTo(RolePhase.ROLE_SUSPENDED);
+    }
+  }
+
+  /** Commits "ada" at version 2 in the epoch after that of A's image, and returns the latter. */
+  private long commitAndRollBackFounder() {
+    cluster = SimulatedCluster.startNodes(1, createSingleNodeSettings());
+    nodeA = cluster.getNodes().get(0);
+    writeRecords(Map.of(KEY, "10"));
+    long imageEpoch = getRoute().getEpoch();
+    DiskImage image = nodeA.captureDisk();
+    nodeB = cluster.addNode();
+    nodeC = cluster.addNode();
+    cluster.waitUntilSettled();
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    assertThat(getRoute().getEpoch()).isEqualTo(imageEpoch + 1);
+    nodeA.rollBackDisk(image);
+    dropMessages(ELECTION.and(matchSenders(nodeA).negate()));
+    return imageEpoch;
+  }
+
+  /** Returns the client that has committed "ada" at version 2 with 7 owners, A and B among them. */
+  private SimulatedClient commitAndRollBackTwoOwners() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    DiskImage imageA = nodeA.captureDisk();
+    DiskImage imageB = nodeB.captureDisk();
+    cluster.addNodes(4);
+    cluster.waitUntilSettled();
+    SimulatedClient client = addClient();
+    assertCommitted(startCommit(client, createCheckedPut("ada")));
+    runSeconds(2);
+    nodeA.rollBackDisk(imageA);
+    nodeB.rollBackDisk(imageB);
+    return client;
+  }
+
+  private void startFork(int handoffCount) {
+    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)).and(envelope -> handoffCount == 0));
+    nodeA.start();
+    nodeB.start();
+    runSeconds(20);
+    assertThat(List.of(nodeA, nodeB))
+        .allMatch(
+            node ->
+                node.getStatus().getRolesList().stream()
+                    .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE));
+    for (int count = 1; count < handoffCount; count++) {
+      nodeB.restart();
+      runSeconds(20);
+    }
+  }
+}

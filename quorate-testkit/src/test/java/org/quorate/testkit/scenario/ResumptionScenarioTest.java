@@ -1,0 +1,131 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.COMMIT_PROTOCOL;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
+import static org.quorate.testkit.scenario.Messages.READ_REPLY;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** What a restarted owner needs in order to resume its role (R7). */
+class ResumptionScenarioTest extends Scenario {
+  @Test
+  void resumesAfterThreeHundredStartsWithoutMajority() {
+    startCluster(3);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    for (int startCount = 0; startCount < 300; startCount++) {
+      nodeA.restart();
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    nodeB.start();
+
+    waitUntil(() -> cluster.getOwners(KEY).size() == 2);
+    verifyRecord(1, "10");
+  }
+
+  /** C has witnessed a start of A that the lineage has evicted since. */
+  @Test
+  void resumesAfterEvictionOfWitnessedStart() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(ELECTION);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA);
+    runSeconds(5);
+    nodeC.restart();
+    runSeconds(1);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    for (int startCount = 0; startCount < 300; startCount++) {
+      nodeA.restart();
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    nodeC.start();
+
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeC);
+    assertThat(getCount(nodeA, "rollbacks_witnessed")).isZero();
+    verifyRecord(1, "10");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 8000", "3, 262144"})
+  void currentOwnersDownloadNoObsoleteValue(int recordCount, int valueBytes) {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(ELECTION);
+    for (String letter : List.of("a", "b")) {
+      for (int index = 0; index < recordCount; index++) {
+        cluster.writeRecords(Map.of("item/" + index, letter.repeat(valueBytes)));
+      }
+      runSeconds(5);
+      nodeC.crash();
+    }
+    List<Envelope> pages = watchMessages(RANGE_REPLY.and(matchSenders(nodeC)));
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+
+    assertThat(pages)
+        .isNotEmpty()
+        .allMatch(page -> page.message().getRangeReply().getRecordsCount() == 0);
+    verifyRecord(1, "10");
+  }
+
+  /**
+   * A grants a lock and then loses that grant in a rollback. B, which keeps running, grants it only
+   * after A has merged from it and has committed a rival with C.
+   */
+  @Test
+  void voteFromBeforeRollbackFormsNoQuorumWithLaterOne() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    SimulatedClient rivalClient = addClient();
+    dropMessages(ELECTION);
+    runSeconds(30);
+    DiskImage image = nodeA.captureDisk();
+    MessageRule delay = dropMessages(matchSenders(client).and(matchRecipients(nodeB, nodeC)));
+    dropMessages(
+        COMMIT_PROTOCOL
+            .or(READ_REPLY)
+            .or(RANGE_REPLY)
+            .or(Messages.DELTA_REPLY)
+            .and(matchSenders(client).negate())
+            .and(matchRecipients(nodeB)));
+    dropMessages(Messages.RECOVERY);
+    MessageRule marks = dropMessages(Messages.HEARTBEAT.and(matchSenders(nodeA)));
+    Call call = startCommit(client, createCheckedPut("ada"));
+    awaitMessage(Messages.VOTES.and(matchSenders(nodeA)).and(matchRecipients(client)));
+    cluster.runFor(Duration.ofMillis(100));
+    dropMessages(LOCK_REQUEST.and(matchSenders(client)).and(matchRecipients(nodeA, nodeC)));
+    nodeA.rollBackDisk(image);
+    marks.remove();
+    nodeA.start();
+    nodeC.restart();
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeC);
+    assertCommitted(startCommit(rivalClient, createCheckedPut("bob")));
+
+    delay.remove();
+
+    assertThat(call.awaitResult()).isNotInstanceOf(TransactionResult.Committed.class);
+    verifyRecord(2, "bob");
+  }
+}
