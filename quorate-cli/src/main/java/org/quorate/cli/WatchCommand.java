@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
 import org.quorate.client.Watch;
@@ -24,6 +26,10 @@ import picocli.CommandLine.Parameters;
       "  quorate watch --invite network/invite --json calendar/drill deposit/ada"
     })
 final class WatchCommand extends ClientCommand {
+  /** After a signal, a snapshot that the reader does not take in this time is cut off. */
+  private static final Executor OUTPUT_TIMEOUT =
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
+
   @Parameters(paramLabel = "KEY", arity = "1..*", description = "Up to 64 keys.")
   private List<String> keys;
 
@@ -41,7 +47,10 @@ final class WatchCommand extends ClientCommand {
         client -> {
           // A watch retries forever, which would hide a wrong invite.
           client.getSnapshot(keys);
-          var unused = StopSignal.installHandlers().thenAccept(stopReason::complete);
+          var unused =
+              StopSignal.installHandlers()
+                  .thenAccept(stopReason::complete)
+                  .thenRunAsync(() -> System.exit(ExitCodes.ERROR), OUTPUT_TIMEOUT);
           Watch watch = client.watch(keys, this::printSnapshot);
           watch.setStateListener(this::reportState);
           watch.addFailureListener(stopReason::completeExceptionally);

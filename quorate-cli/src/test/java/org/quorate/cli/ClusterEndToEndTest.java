@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -22,6 +24,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.testcluster.TestCluster;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /** The commands against node processes that the launcher script starts on loopback. */
@@ -55,6 +60,40 @@ class ClusterEndToEndTest {
   @AfterEach
   void stopProcesses() {
     processes.forEach(ClusterEndToEndTest::stopProcess);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
+  void startsDespiteCollectorOfEnvironment(String variable) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(launcher.toString(), "--version").redirectErrorStream(true);
+    builder.environment().put(variable, "-XX:+UseG1GC");
+    Process process = builder.start();
+
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void watchExitsOnSigtermWhileItsPipeIsFull() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1)) {
+      cluster
+          .connectClient()
+          .runTransaction(transaction -> transaction.put("photo", "x".repeat(250_000)));
+      ProcessBuilder builder = new ProcessBuilder(launcher.toString(), "watch", "photo");
+      builder.environment().put("QUORATE_INVITE", cluster.getInvite().encode());
+      Process watch = builder.start();
+      try {
+        assertThat(watch.getInputStream().read()).isPositive();
+
+        // Unlike Process.destroy, this leaves the pipe open.
+        watch.toHandle().destroy();
+
+        assertThat(watch.waitFor(60, TimeUnit.SECONDS)).isTrue();
+      } finally {
+        watch.destroyForcibly();
+      }
+    }
   }
 
   @Test

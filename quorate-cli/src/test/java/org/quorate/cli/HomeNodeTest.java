@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.reflect.Reflection;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +26,7 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -59,6 +63,34 @@ class HomeNodeTest {
       waitUntilOwner(node);
       assertThat(node.getAddress()).isEqualTo(peer.toNodeAddress());
       node.pause(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void pausesNodeThatCannotRestart() throws Exception {
+    NodeConfig config = createConfig().build();
+    QuorateNode.createNetwork(config);
+    AtomicBoolean isFailing = new AtomicBoolean();
+    CountDownLatch failedStart = new CountDownLatch(1);
+    SqliteEngine engine =
+        Reflection.newProxy(
+            SqliteEngine.class,
+            (proxy, method, arguments) -> {
+              if (isFailing.get()) {
+                failedStart.countDown();
+                throw new IllegalStateException("the disk is gone");
+              }
+              return method.invoke(new JdbcSqliteEngine(), arguments);
+            });
+    try (QuorateNode node = QuorateNode.start(createConfig().setStorageEngine(engine).build())) {
+      node.pause(Duration.ZERO);
+      isFailing.set(true);
+      node.resume();
+      failedStart.await();
+
+      assertTimeoutPreemptively(Duration.ofSeconds(60), () -> node.pause(Duration.ZERO));
+
+      assertThat(node.getStatus().getWarningsList()).contains("The node is paused.");
     }
   }
 

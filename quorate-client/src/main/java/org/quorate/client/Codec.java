@@ -1,9 +1,12 @@
 package org.quorate.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 
 /**
@@ -14,8 +17,14 @@ import org.quorate.api.VersionedValue;
  * }</pre>
  */
 public interface Codec<T> {
-  /** Text in UTF-8. */
-  Codec<String> STRING = create(text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+  /** Text in UTF-8. Malformed text or bytes throw {@link IllegalArgumentException}. */
+  Codec<String> STRING =
+      create(
+          Limits::encodeText,
+          bytes -> {
+            checkArgument(Utf8.isWellFormed(bytes), "the value is not UTF-8");
+            return new String(bytes, UTF_8);
+          });
 
   /** Integers in decimal, the form that {@link Transaction#add} works on. */
   Codec<Long> LONG =

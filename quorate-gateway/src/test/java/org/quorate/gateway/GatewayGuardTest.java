@@ -163,6 +163,17 @@ class GatewayGuardTest {
   }
 
   @Test
+  void rejectsUnescapedQueryByteThatIsNotUtf8() throws Exception {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT);
+        Socket socket = gateway.sendRaw("GET /v1/snapshot?key=caf")) {
+      socket.getOutputStream().write(0xe9);
+      socket.getOutputStream().write(" HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(readStatusLine(socket)).isEqualTo("HTTP/1.1 400");
+    }
+  }
+
+  @Test
   void disconnectsIdleConnectionAfterHeadOfWatch() throws Exception {
     try (TestGateway gateway = startGateway(Duration.ofSeconds(1))) {
       assertThat(gateway.exchangeRaw("HEAD /v1/watch?key=a HTTP/1.1\r\nHost: localhost\r\n\r\n"))

@@ -258,12 +258,11 @@ final class NodeSupervisor {
           }
           LOGGER.error("Node {} failed and restarts in {} ms", getPeer(), backoffMillis, failure);
           failureWarning = "The node was restarted after a failure: " + failure + ".";
-          if (Uninterruptibles.awaitUninterruptibly(
-              stopRequested, backoffMillis, TimeUnit.MILLISECONDS)) {
-            break;
-          }
+          var unusedWakeUp =
+              Uninterruptibles.tryAcquireUninterruptibly(
+                  wakeUps, backoffMillis, TimeUnit.MILLISECONDS);
           backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-          failure = restartIncarnation();
+          failure = servePause();
           restartCount.addAndGet(failure == null ? 1 : 0);
         }
         if (stopRequested.getCount() == 0) {
@@ -308,7 +307,7 @@ final class NodeSupervisor {
     return failure.join();
   }
 
-  /** Returns null, or the exception that prevented the start after a pause. */
+  /** Restarts the node after any pause. Returns null, or the exception that prevented the start. */
   private @Nullable Throwable servePause() {
     Pause request = pause.get();
     if (stopRequested.getCount() == 0) {

@@ -1,6 +1,7 @@
 package org.quorate.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
@@ -82,6 +83,16 @@ public final class Limits {
     checkArgument(
         length <= MAX_KEY_BYTES, "key has %s bytes; the limit is %s", length, MAX_KEY_BYTES);
     return length;
+  }
+
+  /**
+   * Returns the UTF-8 bytes of {@code text}.
+   *
+   * @throws IllegalArgumentException if {@code text} has an unpaired surrogate
+   */
+  public static byte[] encodeText(String text) {
+    int unused = Utf8.encodedLength(text);
+    return text.getBytes(UTF_8);
   }
 
   /**

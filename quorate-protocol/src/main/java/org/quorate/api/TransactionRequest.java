@@ -1,7 +1,6 @@
 package org.quorate.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.HashSet;
@@ -61,7 +60,7 @@ public final class TransactionRequest {
 
     /** Sets {@code key} to the UTF-8 bytes of {@code value}. */
     public Builder put(String key, String value) {
-      return write(key, new Write.Put(value.getBytes(UTF_8), 0));
+      return write(key, new Write.Put(Limits.encodeText(value), 0));
     }
 
     /** Deletes {@code key}. */
@@ -81,7 +80,7 @@ public final class TransactionRequest {
 
     /** Appends the UTF-8 bytes of {@code suffix}. An absent record counts as empty. */
     public Builder append(String key, String suffix) {
-      return write(key, new Write.Append(suffix.getBytes(UTF_8)));
+      return write(key, new Write.Append(Limits.encodeText(suffix)));
     }
 
     /** Applies {@code write} to {@code key}. */

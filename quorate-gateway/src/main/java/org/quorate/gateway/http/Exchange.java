@@ -34,6 +34,8 @@ public final class Exchange {
   /** The media type of every body apart from pages, metrics and events. */
   public static final String JSON_TYPE = "application/json";
 
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
   /** A body takes about 6 times its size while it is parsed. */
   static final int MAX_BUFFERED_BODY_BYTES =
       (int) Longs.constrainToRange(Runtime.getRuntime().maxMemory() / 24, 9 << 20, 64 << 20);
@@ -85,6 +87,8 @@ public final class Exchange {
         MAX_PARAMETER_COUNT);
     try {
       if (query != null) {
+        // Jetty has replaced each unescaped byte that is not UTF-8.
+        checkArgument(query.indexOf(REPLACEMENT_CHARACTER) < 0);
         UrlEncoded.decodeUtf8To(query, 0, query.length(), parameters);
       }
     } catch (IllegalArgumentException exception) {

@@ -67,9 +67,17 @@ final class Accounts {
   }
 
   static void payDeposit(Transaction transaction, String name, long amount) {
+    declineIfNegative(transaction, "amount", amount);
     declareBalanceChange(transaction, name);
     readMember(transaction, name)
         .ifPresent(member -> changeBalance(transaction, member, amount, "paid in"));
+  }
+
+  /** Declining also discards the caller's later writes. */
+  static void declineIfNegative(Transaction transaction, String name, long amount) {
+    if (amount < 0) {
+      transaction.decline(name + " must not be negative, got " + amount);
+    }
   }
 
   /** Called before the first read, this saves a round trip where the caller may write balances. */

@@ -23,6 +23,7 @@ final class Commons {
 
   static void addItem(Transaction transaction, String item, long deposit) {
     Booking.checkName(item);
+    Accounts.declineIfNegative(transaction, "deposit", deposit);
     if (transaction.get(getCalendarKey(item)).isPresent()) {
       transaction.decline("item " + item + " already exists");
       return;
@@ -31,6 +32,7 @@ final class Commons {
   }
 
   static void setFee(Transaction transaction, long fee) {
+    Accounts.declineIfNegative(transaction, "fee", fee);
     transaction.put(FEE_KEY, fee, Codec.LONG);
   }
 
@@ -64,6 +66,8 @@ final class Commons {
         transaction,
         booking,
         (calendar, member) -> {
+          Accounts.declineIfNegative(transaction, "fee", fee);
+          Accounts.declineIfNegative(transaction, "deposit", calendar.deposit());
           reserveDay(transaction, calendar, booking, new Reservation(booking.member()));
           member.bookings().add(booking);
           Accounts.changeBalance(

@@ -65,9 +65,10 @@ class CommonsTest {
         List.of(
             transaction -> transaction.put("deposit/ada", "900"),
             transaction -> Accounts.payDeposit(transaction, "ada", 900),
-            transaction ->
-                Commons.bookItem(
-                    transaction, new Booking("ada", "drill", LocalDate.MAX), /* fee= */ -900),
+            transaction -> {
+              transaction.add("deposit/ada", 880, 0, Long.MAX_VALUE);
+              transaction.add("deposit/ada/drill/later", 20, 0, Long.MAX_VALUE);
+            },
             transaction -> Commons.cancelBooking(transaction, BOOKING),
             transaction -> transferToAda(transaction, "deposit/ben"),
             transaction -> transferToAda(transaction, Commons.getHeldDepositKey(BOOKING)));
@@ -91,6 +92,22 @@ class CommonsTest {
     commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
 
     assertThat(readAccount("ada").balance()).isEqualTo(30);
+  }
+
+  @Test
+  void declinesNegativeAmounts() {
+    Booking nextDay = new Booking("ada", "drill", BOOKING.day().plusDays(1));
+    List<TransactionFunction> attempts =
+        List.of(
+            transaction -> Commons.addItem(transaction, "saw", -20),
+            transaction -> Commons.setFee(transaction, -1),
+            transaction -> Commons.bookItem(transaction, nextDay, /* fee= */ -15),
+            transaction -> Accounts.payDeposit(transaction, "ada", -5));
+
+    assertThat(attempts)
+        .extracting(attempt -> expectRefusal(attempt).detail())
+        .allMatch(detail -> detail.contains("must not be negative"));
+    assertThat(readAccount("ada").balance()).isEqualTo(10);
   }
 
   @Test
