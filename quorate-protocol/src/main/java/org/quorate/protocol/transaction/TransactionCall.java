@@ -26,7 +26,6 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
@@ -319,8 +318,7 @@ final class TransactionCall implements Attempt.Listener {
       Attempt open = attempt;
       if (isOptimistic && readRecords.keySet().containsAll(keys)) {
         uploadValues(request, readRecords);
-      } else if (isOptimistic
-          || (open != null && !Sets.union(keys, declaredKeys).containsAll(open.getReadKeys()))) {
+      } else if (isOptimistic || (open != null && !canReuseLocks(open, request, keys))) {
         isOptimistic = false;
         releaseAttempt(/* isDeclined= */ false);
         lockRequest(request);
@@ -329,6 +327,17 @@ final class TransactionCall implements Attempt.Listener {
       } else {
         lockRecords(keys, valueKeys, records -> uploadValues(request, records));
       }
+    }
+
+    /**
+     * Returns whether {@code request} has a use for each read lock of {@code open}. An earlier
+     * execution may have locked a large record for a put, without the value that an update needs.
+     */
+    private boolean canReuseLocks(Attempt open, TransactionRequest request, Set<ByteString> keys) {
+      Set<ByteString> updatedKeys =
+          Sets.intersection(RequestPlanner.findGuardedKeys(request), open.getRecords().keySet());
+      return Sets.union(keys, declaredKeys).containsAll(open.getReadKeys())
+          && holdsRecords(updatedKeys, updatedKeys);
     }
 
     private void uploadValues(TransactionRequest request, Map<ByteString, Record> records) {
@@ -510,16 +519,7 @@ final class TransactionCall implements Attempt.Listener {
         return LockRequest.Entry.newBuilder().setKey(key).build();
       }
       Change change = request == null ? null : RequestPlanner.findVotedChange(request, key);
-      if (change == null) {
-        return null;
-      }
-      return Records.isShared(change)
-          ? LockRequest.Entry.newBuilder()
-              .setKey(key)
-              .setMode(LockRequest.Mode.QUEUE)
-              .setClaim(Escrow.createClaim(change))
-              .build()
-          : WriteSet.createEntry(key, LockRequest.Mode.VOTE, change, references.get(key));
+      return change == null ? null : WriteSet.createQueueEntry(key, change, references.get(key));
     }
 
     private Set<ByteString> addReadKeys(Collection<ByteString> keys) {

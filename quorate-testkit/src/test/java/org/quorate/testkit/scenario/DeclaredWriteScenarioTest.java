@@ -7,6 +7,7 @@ import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,39 @@ class DeclaredWriteScenarioTest extends Scenario {
     assertCommitted(put);
     assertRefused(debit, RefusalReason.GUARD);
     verifyRecord(2, "5");
+  }
+
+  /** The first execution read-locks the large ledger for a put, which needs no value. */
+  @Test
+  void rerunAppendsToValueThatEarlierPutDidNotRead() {
+    startCluster(3);
+    String ledger = "x".repeat(2_000);
+    writeRecords(Map.of(KEY, ledger, "flag", "reset"));
+    SimulatedClient client = addClient();
+    List<Runnable> resets = new ArrayList<>();
+    Call call =
+        startTransaction(
+            client,
+            transaction -> {
+              transaction.declareWrites(List.of(KEY));
+              transaction.read(
+                  List.of("flag"),
+                  records -> {
+                    if ("reset".equals(records.get("flag").getString())) {
+                      resets.add(() -> transaction.commit(createBlindPut("")));
+                    } else {
+                      transaction.commit(TransactionRequest.newBuilder().append(KEY, "y").build());
+                    }
+                  },
+                  () -> {});
+            });
+    waitUntil(() -> NodeState.getCount(client, "attempts_released") == 1);
+    cluster.writeRecords(Map.of("flag", "keep"));
+
+    client.execute(resets.get(0));
+
+    assertCommitted(call);
+    verifyRecord(3, ledger + "y");
   }
 
   private Call startBooking(SimulatedClient client, String readKey, TransactionRequest request) {

@@ -79,8 +79,20 @@ public final class WriteSet {
         proposal.toBuilder().addConditions(Proposal.Condition.newBuilder().setKey(key)).build());
   }
 
+  /** Returns the entry that waits for a voted key. A guarded update sends only its claim. */
+  public static LockRequest.Entry createQueueEntry(
+      ByteString key, Change change, @Nullable ValueReference reference) {
+    return Records.isShared(change)
+        ? LockRequest.Entry.newBuilder()
+            .setKey(key)
+            .setMode(LockRequest.Mode.QUEUE)
+            .setClaim(Escrow.createClaim(change))
+            .build()
+        : createEntry(key, LockRequest.Mode.VOTE, change, reference);
+  }
+
   /** Returns the entry for {@code change}, with {@code reference} in place of its value. */
-  public static LockRequest.Entry createEntry(
+  private static LockRequest.Entry createEntry(
       ByteString key, LockRequest.Mode mode, Change change, @Nullable ValueReference reference) {
     LockRequest.Entry.Builder entry =
         LockRequest.Entry.newBuilder().setKey(key).setMode(mode).setChange(change);
