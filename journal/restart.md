@@ -42,8 +42,8 @@ probe in about 2% of restarts, by calculation.
 ## What failed
 
 - The first version listed 4 resumptions. A fork that restarted 11 times had dropped the entry at
-  which it diverged, looked like a descendant, and replaced the real value on every owner. The limit
-  is 16 now, at 10 bytes each. It is still a limit.
+  which it diverged, looked like a descendant, and replaced the real value on every owner. A limit
+  of 16 [failed too](bug-fork-replaces-chain.md).
 - The planner built successors' routes from nothing, which dropped the list: 881 of 1,000 seeds
   stopped their own chain as a fork.
 - A resuming node looked up its route once, with an empty routing table. A random run restored a

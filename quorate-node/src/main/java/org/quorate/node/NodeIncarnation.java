@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.node.shard.DrainMode;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.protocol.Credentials;
@@ -89,9 +90,11 @@ final class NodeIncarnation {
             archive);
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
+    long location = StoreLocation.computeHash(config.dataDirectory);
     stateMachine =
         runtime.callOnLoop(
             () -> {
+              StartLineage.recordLocation(store.getStorage(), location);
               NodeStateMachine machine =
                   new NodeStateMachine(environment, store.getStorage(), settings);
               // One task, so the store becomes authentic in the batch that distrusts its roles.

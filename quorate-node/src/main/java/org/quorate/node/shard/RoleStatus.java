@@ -89,8 +89,15 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "Restored nodes forked "
               + role
-              + " from the network, so it is stopped here. Its commits are deleted once the"
+              + " from the network, so it is stopped here. Its records are set aside once the"
               + " network's own configuration has a quorum.");
+    } else if (resumer.mayHaveRivalQuorum(role)
+        && role.countActivatedOwners() < role.getQuorumSize()) {
+      status.addWarnings(
+          "This node may be a clone, because its address and its volume or machine have changed, so it does not vote in "
+              + role
+              + " until more owners answer. If they are gone and no other copy of it runs, stop it and run"
+              + " \"quorate recover --data-directory DIR --keep-generation\".");
     } else if (role.getConfiguration().getAwaitsOwners() && !role.state.hasSuccessors()) {
       status.addWarnings(
           "This network serves no request until it has three owners. Start two more nodes, or create"

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
 
@@ -55,6 +56,17 @@ class BranchesTest {
     for (Route first : chain) {
       assertThat(chain).noneMatch(second -> Branches.isFork(first, second));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "fork-replaces-chain", withExceptions = AssertionError.class)
+  void forkIsRecognizedAfterItHasDroppedItsFirstResumption() {
+    Route fork = createRoute(2, 3);
+    for (int epoch = 2; epoch <= 2 + 2 * Branches.MAX_RESUMPTION_COUNT; epoch++) {
+      fork = Branches.addResumption(fork.toBuilder().setEpoch(epoch + 1).build(), epoch, epoch);
+    }
+
+    assertThat(Branches.isFork(fork, createRoute(4, 3))).isTrue();
   }
 
   private static Route createRoute(long epoch, int ownerCount) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.NodeSettings;
 import org.quorate.node.NodeStateMachine;
 import org.quorate.node.shard.DrainMode;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
@@ -51,6 +52,7 @@ public final class SimulatedNode extends SimulatedPeer {
   private List<Peer> bootstrapPeers = List.of();
   private boolean storeAuthentic = true;
   private boolean diskFull;
+  private long location = 1;
 
   SimulatedNode(SimulatedCluster cluster, SimulatedHost host) {
     super(cluster, host);
@@ -110,6 +112,12 @@ public final class SimulatedNode extends SimulatedPeer {
     crash();
     storeAuthentic = true;
     storePreparation = NodeStateMachine::adoptStore;
+  }
+
+  /** Crashes the node and moves its disk, block by block, to another volume or machine. */
+  public void changeLocation() {
+    crash();
+    location++;
   }
 
   /** Crashes the node and moves it to a new address. */
@@ -295,6 +303,7 @@ public final class SimulatedNode extends SimulatedPeer {
           checker.accept(key, value);
         });
     stoppedImage = DiskImage.EMPTY;
+    StartLineage.recordLocation(storage, location);
     Genesis genesis = cluster.getSettings().genesis();
     return new NodeStateMachine(
         environment,

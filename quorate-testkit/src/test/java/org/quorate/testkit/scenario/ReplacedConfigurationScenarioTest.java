@@ -16,8 +16,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.wire.Lineage;
 import org.quorate.protocol.wire.Message;
@@ -197,6 +199,48 @@ class ReplacedConfigurationScenarioTest extends Scenario {
     assertThat(cluster.getOwners(KEY))
         .allMatch(owner -> getStoredRecord(owner, KEY).getVersion() == 2);
     assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 12})
+  void forkSetsItsCommitsAside(int forkHandoffCount) {
+    commitAndRollBackTwoOwners();
+    SimulatedClient forkClient = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+    startFork(forkHandoffCount);
+    assertCommitted(
+        startCommit(
+            forkClient,
+            TransactionRequest.newBuilder()
+                .expect(KEY, 1)
+                .put(KEY, "bob")
+                .put("payment", "paid")
+                .build()));
+
+    removeNetworkFaults();
+    runSeconds(60);
+    cluster.waitUntilSettled();
+
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      assertThat(node.getArchivedRecords())
+          .extracting(
+              record -> record.getKey().toStringUtf8() + "=" + record.getValue().toStringUtf8())
+          .contains(KEY + "=bob", "payment=paid");
+    }
+    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  /** The restored nodes and the new client see what they would after a power cut. */
+  @Test
+  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
+  void forkAcknowledgesNoRivalToNewClient() {
+    commitAndRollBackTwoOwners();
+    SimulatedClient forkClient = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+    startFork(/* handoffCount= */ 1);
+
+    assertThat(startCommit(forkClient, createCheckedPut("bob")).awaitResult())
+        .isNotInstanceOf(TransactionResult.Committed.class);
   }
 
   private static ClusterSettings createSingleNodeSettings() {

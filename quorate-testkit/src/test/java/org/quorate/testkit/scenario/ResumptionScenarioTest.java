@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -87,6 +88,27 @@ class ResumptionScenarioTest extends Scenario {
         .isNotEmpty()
         .allMatch(page -> page.message().getRangeReply().getRecordsCount() == 0);
     verifyRecord(1, "10");
+  }
+
+  /** A and C see what they would if B had failed before the commit, and no disk were restored. */
+  @Test
+  @ExpectedToFail(value = "unwitnessed-rollback", withExceptions = AssertionError.class)
+  void commitSurvivesRollbackOfOneVoterWhileOtherIsDown() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    runSeconds(30);
+    nodeC.crash();
+    DiskImage image = nodeA.captureDisk();
+    assertCommitted(startCommit(client, createCheckedPut("ada")));
+    nodeB.crash();
+    nodeA.rollBackDisk(image);
+
+    nodeA.start();
+    nodeC.start();
+    runSeconds(20);
+
+    assertThat(startCommit(createCheckedPut("bob")).awaitResult())
+        .isNotInstanceOf(TransactionResult.Committed.class);
   }
 
   /**

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the state of a fork out of the chosen chain (R7). A fork's roles stop as soon as the chosen
- * route is known, and are deleted with their rows once that route is known to have a quorum.
+ * route is known, and are deleted once that route is known to have a quorum. The {@code
+ * RowCollector} then sets their records aside.
  */
 public final class ForkGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForkGuard.class);
@@ -91,7 +92,7 @@ public final class ForkGuard {
       if (Shards.overlaps(route.getShard(), chosen.getShard()) && isFork(state)) {
         context.countEvent("forks_deleted");
         LOGGER.warn(
-            "Deleting epoch {} of shard \"{}\" and its commits: restored nodes forked it from the network",
+            "Deleting epoch {} of shard \"{}\", which restored nodes forked from the network. Its commits are not in the network, and its records are set aside",
             route.getEpoch(),
             Shards.formatPrefix(route.getShard()));
         discardRows(route);
@@ -119,6 +120,8 @@ public final class ForkGuard {
     if (isFork(role.state)) {
       discardRows(role.route.wire());
     } else if (mayHaveDiverged(role, (route == null ? role.route : route).wire())) {
+      LOGGER.warn(
+          "The network has replaced {} after it resumed here, so its records are set aside", role);
       addDiscardedShard(role.getShard());
     }
   }

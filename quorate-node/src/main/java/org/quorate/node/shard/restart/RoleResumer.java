@@ -8,6 +8,7 @@ import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
@@ -100,6 +101,43 @@ public final class RoleResumer {
         && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
   }
 
+  /**
+   * Returns whether this node may be a clone, and the originals of the owners that have moved could
+   * form a second majority with the owners that do not answer. At most a minority counts as cloned.
+   */
+  public boolean mayHaveRivalQuorum(Role role) {
+    if (!mayBeClone(role)) {
+      return false;
+    }
+    int silentCount = 0;
+    int movedCount = 0;
+    for (int index = 0; index < role.views.size(); index++) {
+      if (index != role.getOwnerIndex() && !hasReplied(role.views.get(index))) {
+        silentCount++;
+      } else if (hasMoved(role.getOwners().get(index))) {
+        movedCount++;
+      }
+    }
+    return silentCount + Math.min(movedCount, role.getQuorumSize() - 1) >= role.getQuorumSize();
+  }
+
+  /**
+   * Returns whether {@code role} would vote from another address, and another volume or machine,
+   * than its named incarnation had. It then waits longer than an original does.
+   */
+  private boolean mayBeClone(Role role) {
+    long named = getNamedIncarnation(role);
+    return !role.isActing
+        && !role.state.hasSuccessors()
+        && context.lineage().isRelocatedSince(named)
+        && !context.lineage().isAdopted(named)
+        && hasMoved(role.getOwners().get(role.getOwnerIndex()));
+  }
+
+  private boolean hasMoved(Peer owner) {
+    return !context.addresses().resolveAddress(owner).equals(owner);
+  }
+
   /** Stops a role of a fork, and a resumed role whose configuration had already ended. */
   private void suspendIfReplaced(Role role) {
     if (role.isActing
@@ -127,7 +165,9 @@ public final class RoleResumer {
     }
     if (!isMerged
         || !attempt.merge().hasRepairedLostRegions()
-        || context.getMonotonicMillis() - attempt.startMillis() < computeWaitMillis(role)) {
+        || context.getMonotonicMillis() - attempt.startMillis()
+            < computeWaitMillis(role) + (mayBeClone(role) ? GRACE_MILLIS : 0)
+        || mayHaveRivalQuorum(role)) {
       return;
     }
     if (isReportedOutlived(role)) {

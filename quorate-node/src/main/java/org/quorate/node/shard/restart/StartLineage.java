@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Lineage;
 import org.quorate.protocol.wire.RoleState;
@@ -22,6 +23,7 @@ public final class StartLineage {
   private final NodeStore store;
   private final List<Lineage.Start> starts;
   private final long incarnation;
+  private final long location;
   private long evictedSequence;
 
   /**
@@ -32,8 +34,10 @@ public final class StartLineage {
   public StartLineage(NodeStore store, long incarnation, boolean isAuthentic) {
     this.store = store;
     this.incarnation = incarnation;
-    starts = new ArrayList<>(store.getMessage(KEY, Lineage.parser()).getStartsList());
-    evictedSequence = store.getMessage(KEY, Lineage.parser()).getEvictedSequence();
+    Lineage stored = store.getMessage(KEY, Lineage.parser());
+    starts = new ArrayList<>(stored.getStartsList());
+    evictedSequence = stored.getEvictedSequence();
+    location = stored.getLocation();
     if (!starts.isEmpty()) {
       Lineage.Start last = starts.remove(starts.size() - 1);
       starts.add(
@@ -45,12 +49,20 @@ public final class StartLineage {
     starts.add(
         Lineage.Start.newBuilder()
             .setMark(WriteMark.newBuilder().setIncarnation(incarnation))
+            .setLocation(location)
             .build());
     if (isAuthentic) {
       writeStarts();
     } else {
       distrustEarlierStarts();
     }
+  }
+
+  /** Records a hash of the volume and machine on which {@code storage} is about to start. */
+  public static void recordLocation(Storage storage, long location) {
+    NodeStore store = new NodeStore(storage, () -> 0);
+    store.putMessage(
+        KEY, store.getMessage(KEY, Lineage.parser()).toBuilder().setLocation(location).build());
   }
 
   /** Makes every start in {@code store} resumable, at an operator's request. */
@@ -96,6 +108,12 @@ public final class StartLineage {
   public boolean isTrusted(long other) {
     Lineage.Start start = findStart(other);
     return start != null && !start.getDistrusted();
+  }
+
+  /** Returns whether the start of {@code other} was on another volume or machine than this one. */
+  boolean isRelocatedSince(long other) {
+    Lineage.Start start = findStart(other);
+    return start != null && start.getLocation() != 0 && start.getLocation() != location;
   }
 
   /** Returns whether an operator has adopted the start of {@code other}. */

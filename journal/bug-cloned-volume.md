@@ -1,0 +1,35 @@
+# Two clones of one node both resumed
+
+Found by an independent, model-run test of ownership and storage.
+
+**Symptom.** The volume of one of three stopped nodes was cloned. All four processes started in a partition
+that left each copy one co-owner, and two rival bookings both committed.
+
+**Cause.** A store is identified by its inode number, which a clone keeps. Each copy had a majority.
+
+**Fix.** Each start records a hash of the directory's device and inode and of the machine's hardware addresses. A node
+whose address and hash both differ from those of its named incarnation may be a clone. It resumes only if the silent
+owners, with the originals of the moved ones, are no majority (`RoleResumer.mayHaveRivalQuorum`). It also waits 3.5 s longer, so
+an original that is reachable goes first. `status` names the command that overrides this.
+
+**Cost.** A node that restarts with a new address and new hardware addresses, as a recreated container may, resumes 3.5 s later.
+If it is needed while too many owners are away (1 of 3, or 3 of 7; fewer if others have moved too), the shard
+waits for them or for an operator.
+
+**Rejected.** The address alone as evidence. Devices change their addresses daily, and a power cut that also
+took one of three owners would have needed an operator.
+
+**What no fix can cover.** With owners A, B and C, take two runs.
+
+1. All stop. B and its exact clone B' start, A reaches only B, and C only B'.
+2. All stop, and A never returns. B starts at the address of B', and C starts.
+
+In run 2 only a minority has failed, so B and C must commit. B' and C have the same disks, hardware and
+messages in run 1, so they commit there too. A and B must commit in the mirror image of run 2, and therefore
+in run 1. One duplicated node is enough, because two majorities of three share one node. Only evidence from outside the disk
+separates the runs, and the fix uses what there is.
+
+**Also open.** If two relocated clones start together without their original, and all owners answer, both resume. The
+witnessed marks then stop one of them. This was found by reading the code, and not reproduced.
+
+**Tests.** `ClonedNodeScenarioTest`. `cloneWithIdenticalHardwareInPartitionDoesNotResume` is run 1, and is expected to fail.

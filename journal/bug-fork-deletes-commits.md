@@ -1,0 +1,27 @@
+# A fork's commits were deleted without a trace
+
+Known from the design, and shown on real nodes by an independent, model-run test of restored nodes.
+
+**Symptom.** Two nodes were restored to a three-owner configuration, and cut off from the other five. They acknowledged
+a booking, and deleted it when the partition ended.
+
+**Cause.** The rows of a fork cannot be merged, because they hold other values under the same versions. They were collected like
+any rows that no role needs.
+
+**Fix.** `RowCollector` [sets them aside](../docs/storage.md#records-that-are-set-aside) first, as it does those of a
+resumed owner that no successor names. The log and `status` tell the operator. A client that knows a later route no longer
+[uses a fork](bug-old-epoch-quorum.md), and a node that knows one [starts none](bug-resume-despite-later-epoch.md).
+
+**Cost.** Disk space for one copy of the shard's records, until the operator removes it.
+
+**What no fix can cover.** The fork still acknowledges the commits of a client that knows no later route. Take owners A, B and C.
+
+1. The network grows to 7 owners and commits. A and B are restored to their earlier images and cut off, with a new client.
+2. The network never grows. Power fails when the images are taken, and C never returns. A new client connects.
+
+In run 2 only a minority is lost, so A and B must commit. They and the client have the same state and messages in run 1.
+That A and B are a minority of the current owners is known only to nodes that they cannot reach. A clock does not help, because an outage
+can be as long as the image is old.
+
+**Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
+expected to fail.

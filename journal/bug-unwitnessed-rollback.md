@@ -1,0 +1,33 @@
+# A rollback that no co-owner had witnessed lost a commit
+
+Known from the design in two forms, both reproduced in the simulator.
+
+## A vote on its way
+
+**Symptom.** A granted a lock, was rolled back, and resumed with C after merging from both co-owners. A and C committed a rival.
+The first request then reached B, whose grant made a quorum with A's lost one. Both transactions committed, with
+one disk rolled back and every node reachable.
+
+**Cause.** The merge finds the votes cast so far, but a resumption keeps the epoch, so later votes combined with earlier ones.
+
+**Fix.** An owner starts a new *term* when it serves such a merge, and when it resumes. Heartbeats spread the highest term, and a
+quorum of votes, or of promises or accepts of successors, must have one term. Terms follow the network time, because they are not stored.
+
+**Cost.** 7 bytes in each reply until the next handoff. Quorums can wait for one heartbeat after a resumption. Not measured.
+
+**Rejected.** Letting a resumed role only choose its successor. B would keep voting in the old epoch until it was sealed.
+
+**Test.** `ResumptionScenarioTest.voteFromBeforeRollbackFormsNoQuorumWithLaterOne`.
+
+## Every other voter is silent
+
+No fix can cover this. Take owners A, B and C.
+
+1. C is down, and A and B commit. B fails, A is restored to an image from before the commit, and A and C start.
+2. C is down. Before any commit, B fails and A loses power. A and C start.
+
+In run 2 only B is lost, so A and C must serve. They have the same disks and messages in run 1, where that loses the commit.
+Run 1 needs every voter of the commit to be rolled back or silent, which is a majority of the owners. If one of them answers
+within the wait, the merge restores the commit.
+
+**Test.** `ResumptionScenarioTest.commitSurvivesRollbackOfOneVoterWhileOtherIsDown` is run 1, and is expected to fail.

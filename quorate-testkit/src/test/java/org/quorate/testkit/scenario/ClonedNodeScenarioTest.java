@@ -1,0 +1,97 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.NodeState.getCount;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+
+/** Block-level copies of a node, which pass both rollback checks (R7). */
+class ClonedNodeScenarioTest extends Scenario {
+  @Test
+  void cloneInPartitionDoesNotResume() {
+    SimulatedNode clone = stopClusterAndCloneNodeB();
+    clone.changeLocation();
+
+    assertThat(countCommits(commitOnBothSides(clone))).isOne();
+
+    assertThat(clone.getStatus().getWarningsList()).anyMatch(text -> text.contains("clone"));
+    clone.crash();
+    removeNetworkFaults();
+    cluster.waitUntilSettled();
+    verifyRecord(2, "ada");
+  }
+
+  /** The clone and C see what they would if B had changed its address, and A were down. */
+  @Test
+  @ExpectedToFail(value = "cloned-volume", withExceptions = AssertionError.class)
+  void cloneWithIdenticalHardwareInPartitionDoesNotResume() {
+    assertThat(countCommits(commitOnBothSides(stopClusterAndCloneNodeB()))).isOne();
+  }
+
+  @Test
+  void cloneLeavesResumptionToOriginal() {
+    SimulatedNode clone = stopClusterAndCloneNodeB();
+    clone.changeLocation();
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    assertThat(getCount(clone, "roles_resumed")).isZero();
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void relocatedNodesResumeOnceAllOwnersAnswer() {
+    startCluster(3);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.changeAddress();
+      node.changeLocation();
+    }
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    cluster.waitUntilSettled();
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void adoptedRelocatedNodeResumesWithoutSilentOwner() {
+    SimulatedNode clone = stopClusterAndCloneNodeB();
+    clone.changeLocation();
+
+    clone.adoptStore();
+    clone.start();
+    nodeC.start();
+
+    waitUntil(() -> cluster.getOwners(KEY).size() == 2);
+    verifyRecord(1, "10");
+  }
+
+  /** Returns a stopped node with the identity and the disk of B, at another address. */
+  private SimulatedNode stopClusterAndCloneNodeB() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    SimulatedNode clone = cluster.cloneNode(nodeB);
+    clone.rollBackDisk(nodeB.captureDisk());
+    cluster.setBootstrapNodes(cluster.getNodes());
+    return clone;
+  }
+
+  /** Starts A and B in one partition, and C and {@code clone} in another. */
+  private List<Call> commitOnBothSides(SimulatedNode clone) {
+    SimulatedClient client = cluster.addClient();
+    SimulatedClient cloneClient = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeC, clone, cloneClient));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(40);
+    Call call = startCommit(client, createCheckedPut("ada"));
+    assertCommitted(call);
+    Call rival = startCommit(cloneClient, createCheckedPut("bob"));
+    rival.awaitResult();
+    return List.of(call, rival);
+  }
+}
