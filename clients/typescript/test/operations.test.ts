@@ -10,6 +10,7 @@ import { type Browser, chromium, type Page } from "playwright-core";
 import { stopService, TestNetwork } from "./network.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
+const STATUS_PAGE_BUG = { todo: "status-page-false-statements" };
 
 /** Runs in the page, and returns the WCAG contrast ratio of a badge. */
 function measureBadgeContrast(className: string): number {
@@ -136,6 +137,16 @@ describe("operating three nodes and a gateway", { timeout: 600_000 }, () => {
       await submitLookup("Transaction", id);
       await waitForText("#lookup-result", "not a transaction ID");
     }
+  });
+
+  test("a lookup escapes characters that hide or reorder text", STATUS_PAGE_BUG, async () => {
+    await network
+      .createClient()
+      .runTransaction((transaction) => transaction.put("controls", "ab\rcd \u202e0001"));
+    await submitLookup("Key", "controls");
+    await waitForText("#lookup-result", "Version");
+
+    assert.doesNotMatch((await page.textContent("#lookup-result")) ?? "", /[\r\u202e]/);
   });
 
   test("a lookup never shows the previous result while it loads", async () => {

@@ -1,0 +1,53 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
+import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.PREPARE;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionResult;
+import org.quorate.testkit.simulation.GrayFailure;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.LinkModel;
+
+/** The decision owner that recovers an orphan fails as it sends its first prepare request. */
+class SendOnlyOwnerScenarioTest extends Scenario {
+  @Test
+  @ExpectedToFail(value = "failing-seeds", withExceptions = AssertionError.class)
+  void commitsBehindOrphanWhoseRecoveringOwnerReceivesNothing() {
+    assertThat(
+            runSteps(
+                () ->
+                    commitBehindOrphan(owner -> GrayFailure.SENDS_ONLY.injectInto(cluster, owner))))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
+  void commitsBehindOrphanWhoseRecoveringOwnerCrashes() {
+    assertThat(commitBehindOrphan(SimulatedNode::crash))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  private TransactionResult commitBehindOrphan(Consumer<SimulatedNode> injectFailure) {
+    startCluster(
+        7,
+        createSettings()
+            .withLinks(LinkModel.createUniform(Duration.ofMillis(280), Duration.ofMillis(300))));
+    SimulatedClient vanishing = addClient();
+    SimulatedClient client = addClient();
+    dropMessages(CHANGE.and(matchSenders(vanishing)));
+    startCommit(vanishing, createBlindPut("9"));
+    awaitMessage(BALLOT_ZERO);
+    vanishing.crashAfterTask();
+    injectFailure.accept(findNode(awaitMessage(PREPARE.and(FROM_NODE)).sender()));
+    return startCommit(client, createBlindPut("8")).awaitResult();
+  }
+}
