@@ -222,10 +222,26 @@ public final class NodeStateMachine implements MessageHandler {
   /**
    * Handles one message.
    *
-   * @throws IllegalArgumentException if it is malformed; the caller counts and drops it
+   * @throws IllegalArgumentException if it is malformed and has changed no row or role; the caller
+   *     counts and drops it
    */
   @Override
   public void handleMessage(Peer sender, Message message) {
+    long changeCount = store.getChangeCount();
+    try {
+      routeMessage(sender, message);
+    } catch (IllegalArgumentException exception) {
+      if (store.getChangeCount() == changeCount) {
+        throw exception;
+      }
+      // Only a restart from the store discards the writes of this task.
+      throw new IllegalStateException(
+          "a " + message.getBodyCase() + " message from " + sender + " failed after a write",
+          exception);
+    }
+  }
+
+  private void routeMessage(Peer sender, Message message) {
     if (!admitCredential(sender, message) || !access.admitMessage(sender, message)) {
       return;
     }

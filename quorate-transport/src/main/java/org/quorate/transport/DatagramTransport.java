@@ -1,14 +1,14 @@
 package org.quorate.transport;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
@@ -16,6 +16,8 @@ import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns messages into encrypted datagrams and back. Deterministic and socket-free; every method is
@@ -28,6 +30,7 @@ public final class DatagramTransport implements Network {
   /** The largest UDP payload. */
   public static final int MAX_DATAGRAM_BYTES = 1_200;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(DatagramTransport.class);
   private static final int MAX_LOCAL_MESSAGES = 65_536;
   private static final Frame CHALLENGE_RESPONSE = new Frame.Ping(/* isChallenge= */ false);
 
@@ -45,6 +48,7 @@ public final class DatagramTransport implements Network {
   private final BulkSender.Shared bulkState;
   private final Reassembler reassembler;
   private final ArrayDeque<LocalMessage> localMessages = new ArrayDeque<>();
+  private final Set<Message.BodyCase> oversizedKinds = EnumSet.noneOf(Message.BodyCase.class);
   private Timer flushTimer = Timer.NONE;
   private boolean closed;
 
@@ -72,14 +76,11 @@ public final class DatagramTransport implements Network {
     reassembler = new Reassembler(context, outbox);
   }
 
-  /**
-   * {@inheritDoc}
-   *
-   * @throws IllegalArgumentException if {@code message} exceeds {@link #MAX_MESSAGE_BYTES}
-   */
   @Override
   public void send(Peer peer, Message message, int expectedReplyBytes) {
-    checkSize(message, MAX_MESSAGE_BYTES);
+    if (dropIfOversized(message, MAX_MESSAGE_BYTES)) {
+      return;
+    }
     Connection connection = routeMessage(peer, message);
     if (connection == null) {
       return;
@@ -108,7 +109,9 @@ public final class DatagramTransport implements Network {
   public void sendFromFreshPort(Peer peer, Message message) {
     // The receiver cannot ask a closed port for the credential.
     Frame presentation = credentials.getPresentation();
-    checkSize(message, Frame.Whole.MAX_MESSAGE_BYTES - presentation.getEncodedBytes());
+    if (dropIfOversized(message, Frame.Whole.MAX_MESSAGE_BYTES - presentation.getEncodedBytes())) {
+      return;
+    }
     Connection connection = routeMessage(peer, message);
     if (connection != null) {
       outbox.sendFromFreshPort(connection, presentation, new Frame.Whole(message.toByteArray()));
@@ -206,12 +209,21 @@ public final class DatagramTransport implements Network {
     return reassembler.getReservedBytes();
   }
 
-  private static void checkSize(Message message, int maxBytes) {
-    checkArgument(
-        message.getSerializedSize() <= maxBytes,
-        "message has %s bytes; the limit is %s",
-        message.getSerializedSize(),
-        maxBytes);
+  /** An exception would restart every owner that builds the same reply, and again after that. */
+  private boolean dropIfOversized(Message message, int maxBytes) {
+    if (message.getSerializedSize() <= maxBytes) {
+      return false;
+    }
+    context.counters().increment(TransportCounters.MESSAGES_OVERSIZED);
+    if (oversizedKinds.add(message.getBodyCase())) {
+      LOGGER.error(
+          "Dropped a {} message of {} bytes; the limit is {}. This is a defect. {} counts further ones.",
+          message.getBodyCase(),
+          message.getSerializedSize(),
+          maxBytes,
+          TransportCounters.MESSAGES_OVERSIZED);
+    }
+    return true;
   }
 
   /** Returns the connection to send on, or null if the message was queued locally or dropped. */

@@ -19,6 +19,7 @@ public final class TransportCounters {
   public static final String DROPPED_OVERLOAD = "datagrams_dropped_overload";
   public static final String MESSAGES_MALFORMED = "messages_dropped_malformed";
   public static final String MESSAGES_OVERFLOW = "messages_dropped_overflow";
+  public static final String MESSAGES_OVERSIZED = "messages_dropped_oversized";
   public static final String MESSAGES_UNDELIVERABLE = "messages_dropped_undeliverable";
 
   private TransportCounters() {}

@@ -86,11 +86,15 @@ class DatagramTransportTest {
   }
 
   @Test
-  void rejectsOversizedMessage() {
+  void dropsAndCountsOversizedMessage() {
     Message oversized = createMessage(1, Network.MAX_MESSAGE_BYTES + 1);
 
-    assertThatThrownBy(() -> client.sendMessage(node, oversized))
-        .hasMessage("message has 2097153 bytes; the limit is 2097152");
+    client.sendMessage(node, oversized);
+    client.sendMessage(node, MESSAGE);
+    network.runFor(1_000);
+
+    assertThat(node.deliveries).hasSize(1);
+    assertThat(client.getCount(TransportCounters.MESSAGES_OVERSIZED)).isEqualTo(1);
   }
 
   @Test

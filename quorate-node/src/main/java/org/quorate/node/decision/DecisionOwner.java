@@ -255,6 +255,9 @@ public final class DecisionOwner {
       Records.checkDecision(proposal.getDecision());
     }
     proposal.getBackupsList().forEach(Peer::checkEncoding);
+    if (!proposal.getLearner().isEmpty()) {
+      Peer.checkEncoding(proposal.getLearner());
+    }
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     for (KeyChange write : proposal.getWritesList()) {
       Change.Replace replace = write.getChange().getReplace();

@@ -19,6 +19,7 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.MessageParts;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
@@ -115,6 +116,9 @@ final class LockService {
       }
       checkArgument(
           !entry.hasChange() || !entry.getKey().equals(receiptKey), "invalid change of a receipt");
+      if (Keys.isReceiptKey(entry.getKey())) {
+        Records.parseReceipt(change.getReplace().getValue());
+      }
     }
   }
 
@@ -161,7 +165,9 @@ final class LockService {
   private void sendVotes(
       Peer coordinator, Message message, List<Vote> votes, VoteCopyBudget budget) {
     if (Iterables.any(votes, LockService::hasLock)) {
-      context.store().sync(() -> transmitVotes(coordinator, message, votes, budget));
+      for (List<Vote> part : MessageParts.splitBySize(votes, Vote::getSerializedSize)) {
+        context.store().sync(() -> transmitVotes(coordinator, message, part, budget));
+      }
     } else if (!votes.isEmpty()) {
       context.peer().countEvent("lock_requests_denied");
       transmitVotes(coordinator, message, votes, budget);

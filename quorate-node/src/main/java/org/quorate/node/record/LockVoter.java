@@ -22,6 +22,7 @@ import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Lock;
@@ -363,11 +364,19 @@ final class LockVoter {
         .setAgeMillis(
             context.rows().getPinnedRows().getRecordAges().getProposalAgeMillis(row.getPosition()))
         .setExceedsDiskLimit(context.store().exceedsDiskLimit());
+    int byteCount = 0;
     for (Lock lock : predecessors) {
-      vote.addPredecessors(
-          Vote.Predecessor.newBuilder()
-              .setLock(Records.describeLock(lock))
-              .addAllPositions(holders.getPositions(lock.getAttemptId())));
+      Lock description = Records.describeLock(lock);
+      // Without the change, a coordinator waits for a later vote, in which that lock has ended.
+      Vote.Predecessor predecessor =
+          byteCount > Network.MAX_PART_BYTES
+              ? Vote.Predecessor.newBuilder().setLock(description.toBuilder().clearChange()).build()
+              : Vote.Predecessor.newBuilder()
+                  .setLock(description)
+                  .addAllPositions(holders.getPositions(lock.getAttemptId()))
+                  .build();
+      vote.addPredecessors(predecessor);
+      byteCount += predecessor.getSerializedSize();
     }
   }
 

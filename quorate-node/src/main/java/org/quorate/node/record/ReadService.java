@@ -12,6 +12,7 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RecordAges;
+import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -25,6 +26,7 @@ import org.quorate.protocol.wire.Record;
 /** Answers reads, and holds those that an undecided lock could still affect. */
 final class ReadService {
   private static final int MAX_REPLY_BYTES = 256 * 1024;
+  private static final int MAX_UNSYNCED_REPLY_BYTES = HeapLimits.scaleBytes(8 << 20);
   private static final int MAX_TIMED_REPLY_BYTES = 4_096;
 
   private static final int MAX_MEMBER_HELD_COUNT = 512;
@@ -35,6 +37,9 @@ final class ReadService {
   private final MemberQuota<HeldKey> memberReads;
   private final KeyQueues queues;
   private final LockHolders holders;
+
+  /** The size of the replies that wait for a sync. */
+  private int unsyncedReplyBytes;
 
   ReadService(OwnerContext context, KeyQueues queues, LockHolders holders) {
     this.context = context;
@@ -284,8 +289,19 @@ final class ReadService {
     Runnable send = () -> transmitReply(reader, requestId, reply);
     if (!isDurable && context.readMarks().isDurable(timestamp)) {
       send.run();
-    } else if (!context.store().isBacklogged()) {
-      context.store().sync(send);
+    } else if (context.store().isBacklogged() || unsyncedReplyBytes > MAX_UNSYNCED_REPLY_BYTES) {
+      // The reader repeats its request.
+      context.peer().countEvent("read_replies_shed");
+    } else {
+      int byteCount = reply.build().getSerializedSize();
+      unsyncedReplyBytes += byteCount;
+      context
+          .store()
+          .sync(
+              () -> {
+                unsyncedReplyBytes -= byteCount;
+                send.run();
+              });
     }
   }
 

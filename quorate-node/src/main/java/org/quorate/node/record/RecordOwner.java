@@ -1,5 +1,7 @@
 package org.quorate.node.record;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -187,6 +189,11 @@ public final class RecordOwner {
     if (!outcome.getExpired()) {
       Records.checkDecision(outcome.getDecision());
     }
+    checkArgument(
+        outcome.getEntriesCount() <= Records.MAX_KEY_COUNT,
+        "outcome has %s keys; the limit is %s",
+        outcome.getEntriesCount(),
+        Records.MAX_KEY_COUNT);
     ByteString receiptKey = OwnerContext.toReceiptKey(outcome.getTransactionId());
     long attemptId = outcome.getAttemptId();
     long heldMillis = holders.getHeldMillis(attemptId);

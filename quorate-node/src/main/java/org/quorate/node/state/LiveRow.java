@@ -20,17 +20,25 @@ public final class LiveRow {
   final Map<Long, Lock> locks;
 
   final Map<Long, Register> registers = new LinkedHashMap<>(2);
-  Record record;
+  private final LargeRecordCache cache;
+
+  /** Null until it is first read, and after {@link #cache} has dropped it. */
+  @Nullable Record cachedRecord;
+
   boolean isRecentlyUsed;
   boolean isEvictionCandidate;
 
   LiveRow(
-      ByteString key, long position, ByteString storageKey, Record record, Map<Long, Lock> locks) {
+      ByteString key,
+      long position,
+      ByteString storageKey,
+      LargeRecordCache cache,
+      Map<Long, Lock> locks) {
     this.storageKey = storageKey;
     this.locks = locks;
     this.key = key;
     this.position = position;
-    this.record = record;
+    this.cache = cache;
   }
 
   public ByteString getKey() {
@@ -41,8 +49,9 @@ public final class LiveRow {
     return position;
   }
 
+  /** Returns the record. It may read the store. */
   public Record getRecord() {
-    return record;
+    return cachedRecord != null ? cachedRecord : cache.loadRecord(this);
   }
 
   /** Returns a view of the locks. */
@@ -82,7 +91,7 @@ public final class LiveRow {
 
   /** Returns the row as it moves to another owner, without this owner's votes (R6). */
   public Row toRow() {
-    Row.Builder row = Row.newBuilder().setRecord(record).addAllRegisters(registers.values());
+    Row.Builder row = Row.newBuilder().setRecord(getRecord()).addAllRegisters(registers.values());
     for (Lock lock : locks.values()) {
       row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp().clearPredecessorIds());
     }

@@ -80,6 +80,7 @@ public final class NodeStore {
   private final Deque<Long> syncStartMillis = new ArrayDeque<>();
   private long sequence;
   private long syncedSequence;
+  private long changeCount;
 
   /** Wraps {@code storage} and reads its write sequence number. */
   public NodeStore(Storage storage, LongSupplier monotonicClock) {
@@ -150,16 +151,18 @@ public final class NodeStore {
   }
 
   void putValue(ByteString key, ByteString value) {
+    countChange(key);
     storage.put(key, value);
   }
 
   public void putMessage(ByteString key, MessageLite message) {
-    storage.put(key, message.toByteString());
+    putValue(key, message.toByteString());
   }
 
   /** Like {@link #putMessage}; {@code isAbsent} says that the store does not hold {@code key}. */
   public void putTransientMessage(ByteString key, MessageLite message, boolean isAbsent) {
     if (isAbsent) {
+      countChange(key);
       storage.insert(key, message.toByteString());
     } else {
       putMessage(key, message);
@@ -177,11 +180,22 @@ public final class NodeStore {
   }
 
   public void delete(ByteString key) {
+    countChange(key);
     storage.delete(key);
   }
 
   void replaceRange(KeyRange range, StoredRows rows) {
+    countChange(range.start());
     storage.replaceRange(range, rows);
+  }
+
+  /** Returns how many writes there were to rows and roles. Metadata is valid by itself. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  private void countChange(ByteString key) {
+    changeCount += Table.METADATA.containsKey(key) ? 0 : 1;
   }
 
   void preloadRanges(List<KeyRange> ranges, long maxBytes, Runnable callback) {

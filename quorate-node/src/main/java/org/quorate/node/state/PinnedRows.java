@@ -148,8 +148,8 @@ public final class PinnedRows {
                   }
                 });
     for (LiveRow row : rows.getPendingRows(start, recordsEnd)) {
-      if (!Keys.isReceiptKey(row.key) && row.record.getTimestamp() <= pin.timestamp()) {
-        putRow(page, copyRow(pin, row.record, row.getLocks()));
+      if (!Keys.isReceiptKey(row.key) && row.getRecord().getTimestamp() <= pin.timestamp()) {
+        putRow(page, copyRow(pin, row.getRecord(), row.getLocks()));
       }
     }
     long copiesEnd = overlayCopies(page, pin, start, recordsEnd);

@@ -70,7 +70,7 @@ public final class RecordAges {
    * Returns the version of {@code row} after which every commit also updated {@code busyPosition}.
    */
   public Version findVersionBeforeUpdates(LiveRow row, long busyPosition) {
-    long timestamp = row.record.getTimestamp();
+    long timestamp = row.getRecord().getTimestamp();
     Change change = changesByPosition.get(row.position);
     while (change != null
         && change.timestamp == timestamp

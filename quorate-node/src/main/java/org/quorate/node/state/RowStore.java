@@ -42,6 +42,7 @@ public final class RowStore {
   private final ChangeLog changeLog;
   private final PinnedRows pinnedRows;
   private final RecordTable table;
+  private final LargeRecordCache largeRecords;
   private final Map<ByteString, LiveRow> rowsByKey = new LinkedHashMap<>();
 
   // The rows of rowsByKey, by storage key: those named by a hashed key, and all others.
@@ -51,7 +52,7 @@ public final class RowStore {
   /** Includes every row of rowsByKey that has neither locks nor registers. */
   private final List<LiveRow> evictionCandidates = new ArrayList<>();
 
-  /** A lock keeps its record in memory, and its commit writes even an unchanged value again. */
+  /** The commit of a lock writes even an unchanged value again. */
   private final Map<ByteString, Integer> lockedValueBytesByKey = new HashMap<>();
 
   private Consumer<LiveRow> listener = row -> {};
@@ -67,11 +68,11 @@ public final class RowStore {
     this.changeLog = new ChangeLog(environment);
     this.pinnedRows = new PinnedRows(environment, store, this);
     this.table = new RecordTable(store);
+    this.largeRecords = new LargeRecordCache(table);
     table.loadDigests();
     for (Row stored : store.loadTable(NodeStore.Table.LOCKS, Row.parser())) {
       Lock lock = stored.getLocks(0);
-      getRow(stored.getRecord().getKey()).locks.put(lock.getAttemptId(), lock);
-      lockBytes += getLockBytes(lock);
+      addLock(getRow(stored.getRecord().getKey()), lock);
     }
     for (Row stored : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
       Register register = stored.getRegisters(0);
@@ -96,7 +97,7 @@ public final class RowStore {
     return changeLog;
   }
 
-  /** Returns the memory that all locks, and the large values under them, use. */
+  /** Returns the size of all locks, and of the large values under them. */
   public long getLockBytes() {
     return lockBytes;
   }
@@ -115,7 +116,7 @@ public final class RowStore {
       rowsByKey.put(key, row);
       getRowsOfSameForm(key).put(row.storageKey, row);
       addEvictionCandidate(row);
-      countLoadedBytes(row.record);
+      countLoadedBytes(row.getRecord());
     }
     row.isRecentlyUsed = true;
     return row;
@@ -149,16 +150,22 @@ public final class RowStore {
   }
 
   public void putLock(LiveRow row, Lock lock) {
-    if (row.locks.isEmpty() && row.record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
-      lockedValueBytesByKey.put(row.storageKey, row.record.getValue().size());
-      lockBytes += row.record.getValue().size();
-    }
-    Lock previous = row.locks.put(lock.getAttemptId(), lock);
-    lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
+    Lock previous = addLock(row, lock);
     store.putTransientMessage(
         NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),
         createStoredRow(row).addLocks(lock).build(),
         /* isAbsent= */ previous == null);
+  }
+
+  /** Puts {@code lock} into memory, and returns the one that it replaces. */
+  private @Nullable Lock addLock(LiveRow row, Lock lock) {
+    if (row.locks.isEmpty() && row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+      lockedValueBytesByKey.put(row.storageKey, row.getRecord().getValue().size());
+      lockBytes += row.getRecord().getValue().size();
+    }
+    Lock previous = row.locks.put(lock.getAttemptId(), lock);
+    lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
+    return previous;
   }
 
   public void removeLock(LiveRow row, long attemptId) {
@@ -188,13 +195,13 @@ public final class RowStore {
    * @return whether the record was newer
    */
   public boolean installRecord(LiveRow row, Record record) {
-    if (!Records.isNewer(record, row.record)) {
+    if (!Records.isNewer(record, row.getRecord())) {
       return false;
     }
     ByteString key = selectStoredKey(row, record);
-    pinnedRows.handleChange(row.position, replaceKey(row.record, key), row.getLocks(), record);
-    row.record = replaceKey(record, row.key);
+    pinnedRows.handleChange(row.position, replaceKey(row.getRecord(), key), row.getLocks(), record);
     writeRecord(row.storageKey, replaceKey(record, key));
+    largeRecords.setRecord(row, record);
     updateTwin(row);
     countLoadedBytes(record);
     for (Lock lock : new ArrayList<>(row.locks.values())) {
@@ -218,7 +225,7 @@ public final class RowStore {
     if (isNewer && isCached) {
       listener.accept(row);
     } else if (!isNewer && suppliesKeyText(row, record)) {
-      writeRecord(row.storageKey, row.record);
+      writeRecord(row.storageKey, row.getRecord());
     }
     return isNewer;
   }
@@ -255,7 +262,7 @@ public final class RowStore {
     for (Lock lock : source.getLocksList()) {
       mergeLock(row, lock);
     }
-    if (row.record.getVersion() == 0) {
+    if (row.getRecord().getVersion() == 0) {
       for (Register register : source.getRegistersList()) {
         mergeRegister(row, register);
       }
@@ -268,11 +275,11 @@ public final class RowStore {
     LiveRow cached = rowsByKey.get(key);
     LiveRow row = cached == null ? loadRow(key) : cached;
     pinnedRows.handleChange(
-        row.position, replaceKey(row.record, getPreferredKey(row)), row.getLocks(), null);
+        row.position, replaceKey(row.getRecord(), getPreferredKey(row)), row.getLocks(), null);
     new ArrayList<>(row.locks.keySet()).forEach(attemptId -> removeLock(row, attemptId));
     removeRegisters(row);
-    row.record = Record.newBuilder().setKey(key).build();
     table.writeRecord(row.storageKey, null);
+    largeRecords.setRecord(row, Record.getDefaultInstance());
     updateTwin(row);
   }
 
@@ -308,7 +315,7 @@ public final class RowStore {
       // R6: readers have passed this owner's lock, so its grant permits no commit below them.
       merged = merged.toBuilder().clearGrantEpoch().clearGrantTimestamp().build();
     }
-    if (Records.isObsolete(merged, row.record)) {
+    if (Records.isObsolete(merged, row.getRecord())) {
       removeLock(row, merged.getAttemptId());
     } else if (!merged.equals(local)) {
       putLock(row, merged);
@@ -355,7 +362,7 @@ public final class RowStore {
         key,
         Keys.isReceiptKey(key) ? Keys.computePosition(key) : RecordCodec.decodePosition(storageKey),
         storageKey,
-        replaceKey(table.readRecord(storageKey), key),
+        largeRecords,
         twin == null ? new LinkedHashMap<>(2) : twin.locks);
   }
 
@@ -377,7 +384,7 @@ public final class RowStore {
   private void updateTwin(LiveRow row) {
     LiveRow twin = findTwin(row.key, row.storageKey);
     if (twin != null) {
-      twin.record = replaceKey(row.record, twin.key);
+      largeRecords.setRecord(twin, row.getRecord());
       addEvictionCandidate(twin);
       environment.scheduler().schedule(0, () -> listener.accept(getRow(twin.key)));
     }
@@ -397,13 +404,13 @@ public final class RowStore {
 
   /** A value that was first merged under its hashed key gets the text from a later merge. */
   private boolean suppliesKeyText(LiveRow row, Record record) {
-    return record.getVersion() == row.record.getVersion()
+    return record.getVersion() == row.getRecord().getVersion()
         && record.hasValue()
         && !Keys.isHashedKey(row.key)
         && Keys.isHashedKey(table.readRecord(row.storageKey).getKey());
   }
 
-  private static Record replaceKey(Record record, ByteString key) {
+  static Record replaceKey(Record record, ByteString key) {
     return record.getKey().equals(key) ? record : record.toBuilder().setKey(key).build();
   }
 
@@ -455,6 +462,7 @@ public final class RowStore {
             scheduleEviction();
           } else if (!row.isPending() && rowsByKey.remove(row.key, row)) {
             getRowsOfSameForm(row.key).remove(row.storageKey);
+            largeRecords.removeRow(row);
           }
           return !row.isEvictionCandidate;
         });

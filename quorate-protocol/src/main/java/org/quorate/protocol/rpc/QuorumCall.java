@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Message;
@@ -445,6 +447,11 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       request.setSheddingRank(admission.getRank());
       rejections.removeRejection(owner);
     }
-    context.environment().network().send(owner, request.build(), estimateReplyBytes(owned));
+    Message message = request.build();
+    if (message.getSerializedSize() > Network.MAX_PART_BYTES && owned.size() > 1) {
+      Lists.partition(owned, (owned.size() + 1) / 2).forEach(part -> sendToOwner(owner, part));
+    } else {
+      context.environment().network().send(owner, message, estimateReplyBytes(owned));
+    }
   }
 }

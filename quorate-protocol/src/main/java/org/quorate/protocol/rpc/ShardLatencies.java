@@ -2,6 +2,7 @@ package org.quorate.protocol.rpc;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,25 @@ public final class ShardLatencies {
   private final Map<Long, Long> millisByShard = new BoundedMap<>(MAX_SHARD_COUNT);
 
   private final Map<Peer, Long> millisByOwner = new BoundedMap<>(MAX_OWNER_COUNT);
+
+  private final Set<Peer> silentOwners =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_OWNER_COUNT));
+
+  /**
+   * Records whether {@code owner} has left a piece of an upload unanswered since its last reply.
+   */
+  public void setSilent(Peer owner, boolean isSilent) {
+    if (isSilent) {
+      silentOwners.add(owner);
+    } else {
+      silentOwners.remove(owner);
+    }
+  }
+
+  /** See {@link #setSilent}. */
+  public boolean isSilent(Peer owner) {
+    return silentOwners.contains(owner);
+  }
 
   void addOwnerSample(Peer owner, long roundTripMillis) {
     millisByOwner.merge(owner, roundTripMillis, ShardLatencies::mergeSample);

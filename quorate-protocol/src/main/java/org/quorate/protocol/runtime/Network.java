@@ -9,8 +9,11 @@ import org.quorate.protocol.wire.Message;
  * never delivered before the sending call returns. A message to the local peer skips the socket.
  */
 public interface Network {
-  /** The largest encoded message. */
+  /** The largest encoded message. A larger one is a defect of its sender, and is dropped. */
   int MAX_MESSAGE_BYTES = 2 * 1024 * 1024;
+
+  /** A list that needs several messages is divided into parts of about this size. */
+  int MAX_PART_BYTES = MAX_MESSAGE_BYTES / 4;
 
   /** Sends {@code message} to {@code peer}. */
   default void send(Peer peer, Message message) {

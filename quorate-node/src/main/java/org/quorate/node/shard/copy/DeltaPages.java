@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RecordCodec;
@@ -21,6 +22,7 @@ import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 
 /** Divides the rows that changed since a cursor into the pages of a delta. */
@@ -80,6 +82,7 @@ final class DeltaPages {
               ? request.getStartAttemptId()
               : Long.MIN_VALUE;
       Long nextId = findNextPageAttemptId(rowsByKey.values(), firstId);
+      LongPredicate isInPage = id -> id >= firstId && (nextId == null || id < nextId);
       for (Row row : rowsByKey.values()) {
         // Every page repeats the record, so a lock that ends between pages arrives as its result.
         Row part =
@@ -87,10 +90,11 @@ final class DeltaPages {
                 .clearLocks()
                 .addAllLocks(
                     Iterables.filter(
-                        row.getLocksList(),
-                        lock ->
-                            lock.getAttemptId() >= firstId
-                                && (nextId == null || lock.getAttemptId() < nextId)))
+                        row.getLocksList(), lock -> isInPage.test(lock.getAttemptId())))
+                .clearRegisters()
+                .addAllRegisters(
+                    Iterables.filter(
+                        row.getRegistersList(), register -> isInPage.test(register.getAttemptId())))
                 .build();
         reply.addRows(part);
         byteCount += part.getSerializedSize();
@@ -103,14 +107,18 @@ final class DeltaPages {
   }
 
   /**
-   * Returns the attempt ID at which the locks from {@code firstId} on exceed a page, or null. A
-   * merged row holds the locks of several owners, which together can exceed the largest message.
+   * Returns the attempt ID at which the locks and registers from {@code firstId} on exceed a page,
+   * or null. A merged row holds the locks of several owners, which together can exceed the largest
+   * message.
    */
   private static @Nullable Long findNextPageAttemptId(Collection<Row> rows, long firstId) {
     NavigableMap<Long, Integer> bytesByAttemptId = new TreeMap<>();
     for (Row row : rows) {
       for (Lock lock : row.getLocksList()) {
         bytesByAttemptId.merge(lock.getAttemptId(), lock.getSerializedSize(), Integer::sum);
+      }
+      for (Register register : row.getRegistersList()) {
+        bytesByAttemptId.merge(register.getAttemptId(), register.getSerializedSize(), Integer::sum);
       }
     }
     int byteCount = 0;

@@ -1,6 +1,7 @@
 package org.quorate.node.shard.restart;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.NodeStore;
@@ -32,7 +33,8 @@ final class CommitPages {
   /** Returns the page that {@code request} starts at. */
   static CommitListReply readPage(RowStore rows, CommitListRequest request) {
     int period = request.getPeriod();
-    Region region = new Region(period, period + 1, request.getStart(), request.getEnd());
+    long maxEnd = period == Region.RECORD_PERIOD ? findEndOfLocks(rows, request) : request.getEnd();
+    Region region = new Region(period, period + 1, request.getStart(), maxEnd);
     CommitPages page = new CommitPages(request);
     long end = rows.getTable().scanPage(region, page::isFull, page::addRecord);
     if (period == Region.RECORD_PERIOD) {
@@ -47,6 +49,20 @@ final class CommitPages {
         .setCoveredEnd(end)
         .setNextPeriod(later.isEmpty() ? 0 : later.get(0).startPeriod())
         .build();
+  }
+
+  /** Returns the position at which the locks from the start of {@code request} exceed a page. */
+  private static long findEndOfLocks(RowStore rows, CommitListRequest request) {
+    List<LiveRow> pending = rows.getPendingRows(request.getStart(), request.getEnd());
+    pending.sort(Comparator.comparingLong(LiveRow::getPosition));
+    long byteCount = 0;
+    for (LiveRow row : pending) {
+      byteCount += (long) row.getLocks().size() * (row.getKey().size() + Keys.TRANSACTION_ID_BYTES);
+      if (byteCount > PAGE_BYTES) {
+        return row.getPosition() + 1;
+      }
+    }
+    return request.getEnd();
   }
 
   private void addLocks(LiveRow row) {

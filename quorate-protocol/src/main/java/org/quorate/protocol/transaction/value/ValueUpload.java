@@ -26,6 +26,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
+import org.quorate.protocol.rpc.ShardLatencies;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ValueOffer;
@@ -200,6 +201,10 @@ public final class ValueUpload extends QuorumCall<Integer> {
       callback.accept(null);
       return;
     }
+    sentMillisByDelivery.keySet().stream()
+        .filter(delivery -> !delivery.transfer().reportsByOwner.containsKey(delivery.owner()))
+        .forEach(
+            delivery -> context.requester().getShardLatencies().setSilent(delivery.owner(), true));
     // The transport does not retransmit a piece that fits one datagram.
     long cutoffMillis = context.getMonotonicMillis() - 3 * getForwardingMillis();
     sentMillisByDelivery.values().removeIf(sentMillis -> sentMillis < cutoffMillis);
@@ -215,6 +220,7 @@ public final class ValueUpload extends QuorumCall<Integer> {
         Iterables.tryFind(target.getOwners(), peer -> peer.publicKey().equals(sender.publicKey()))
             .or(sender);
     long nowMillis = context.getMonotonicMillis();
+    context.requester().getShardLatencies().setSilent(owner, false);
     transfer.reportsByOwner.put(owner, new Report(pieceMask, nowMillis));
     if (entry.getHasValue() && transfer.reference.getHolder().isEmpty()) {
       transfer.reference.setHolder(owner.encode());
@@ -277,18 +283,20 @@ public final class ValueUpload extends QuorumCall<Integer> {
     return false;
   }
 
-  /** Returns the nearest owner with the fewest unacknowledged pieces, or null without a route. */
+  /**
+   * Returns the nearest owner with the fewest unacknowledged pieces, or null without a route. A
+   * silent owner still gets each offer, and is used again once it has answered one.
+   */
   private @Nullable Peer selectForwarder(Transfer transfer) {
+    ShardLatencies latencies = context.requester().getShardLatencies();
     List<Peer> owners =
-        context
-            .requester()
-            .getShardLatencies()
-            .selectNearestOwners(getTarget(transfer.key).getOwners(), Shards.OWNER_COUNT);
+        latencies.selectNearestOwners(getTarget(transfer.key).getOwners(), Shards.OWNER_COUNT);
     Multiset<Peer> recipients =
         HashMultiset.create(Iterables.transform(sentMillisByDelivery.keySet(), Delivery::owner));
     return owners.isEmpty()
         ? null
-        : Collections.min(owners, Comparator.comparingInt(recipients::count));
+        : Collections.min(
+            owners, Comparator.comparing(latencies::isSilent).thenComparingInt(recipients::count));
   }
 
   private boolean sendMissingPiece() {

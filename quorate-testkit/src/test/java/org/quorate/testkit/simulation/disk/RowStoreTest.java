@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -213,6 +214,32 @@ class RowStoreTest {
                 .flatMap(part -> scanRegion(part).stream())
                 .toList())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void holdsBoundedBytesOfLargeValuesWithinOneTask() {
+    List<Record> records = new ArrayList<>();
+    List<WeakReference<ByteString>> loadedValues = new ArrayList<>();
+    for (int index = 0; index < 128; index++) {
+      records.add(createRecord(copyFromUtf8("photo/" + index), 1, index + ".".repeat(250_000)));
+      rows.mergeRecord(records.get(index));
+    }
+    rows = openRows();
+
+    for (Record record : records) {
+      LiveRow row = rows.getRow(record.getKey());
+      rows.putLock(row, Lock.newBuilder().setAttemptId(1).build());
+      loadedValues.add(new WeakReference<>(row.getRecord().getValue()));
+    }
+
+    int reloadCount = 0;
+    for (int index = records.size() - 1; index >= 0; index--) {
+      Record record = rows.getRow(records.get(index).getKey()).getRecord();
+      assertThat(record.equals(records.get(index))).isTrue();
+      reloadCount += loadedValues.get(index).refersTo(record.getValue()) ? 0 : 1;
+    }
+    assertThat((records.size() - reloadCount) * 250_000).isLessThan(8 << 20);
+    assertThat(openRows().getLockBytes()).isEqualTo(rows.getLockBytes());
   }
 
   private List<StoredRecord> scanRegion(Region region) {

@@ -1,0 +1,18 @@
+# Large writes timed out while one owner was down
+
+Found by an independent, model-run load test.
+
+**Symptom.** With one of three owners stopped, 5 to 9% of writes of 250 kB at 20 a second timed out. In
+the simulator, at 50 a second and with a timeout of 2 s, 80 of 200 did.
+
+**Cause.** Each upload started with no knowledge of the owners, and gave the stopped one some pieces to
+forward. It repaired them only after 2.5 slow round trips. A client runs 2 MiB of uploads at a time, so
+that delay limited its rate, and the rest waited until their timeouts.
+
+**Fix.** The client remembers an owner that has answered nothing of an upload, and gives pieces to the
+others. That owner still gets each offer, and its first answer restores it. In the simulator all 200
+writes then commit.
+
+**Cost.** None was measured. The first uploads after a failure still wait for the repair.
+
+**Test.** `UploadScenarioTest`.

@@ -1,0 +1,41 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionRequest;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.LinkModel;
+
+/** Uploads of large values while an owner is down. */
+@Tag("slow")
+final class UploadScenarioTest extends Scenario {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void commitsSteadyLoadWhileOneOfThreeOwnersIsDown(int ownerIndex) {
+    startCluster(3);
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(1), Duration.ofMillis(2)));
+    SimulatedClient client = addClient();
+    client.setTimeout(Duration.ofSeconds(2));
+    client.readSnapshot(List.of(KEY));
+    cluster.getOwners(KEY).get(ownerIndex).crash();
+    List<Call> calls = new ArrayList<>();
+
+    for (int index = 0; index < 200; index++) {
+      String key = "photo/" + index;
+      calls.add(
+          startCommit(
+              client, TransactionRequest.newBuilder().put(key, key + ".".repeat(250_000)).build()));
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(countCommits(calls)).isEqualTo(calls.size());
+  }
+}
