@@ -54,8 +54,9 @@ is one of more local nodes than cores.
 
 From cbefb98f until 66472da0, a vote left out any update whose grant timestamp was above its own. A new
 epoch raises that timestamp while the old epoch's votes can still commit below it, so an acknowledged
-`add` or `append` was lost in 2 of 50,000 seeds. A few hundred seeds had passed. `Guarded.tla` still has
-the rule with the grant timestamp, and did not show the fault.
+`add` or `append` was lost in 2 of 50,000 seeds. A few hundred seeds had passed. `Guarded.tla` had
+the same rule and did not show the fault, because no configuration combined a handoff with lost votes. The
+weakening `ClaimsByGrantTimestamp` now shows it in `Guarded.lossy-handoff`.
 
 ## Unsolved
 

@@ -10,7 +10,8 @@ CONSTANTS
   MaxSlack,            \* how far other keys may raise t1 above what this record requires
   MaxReads,            \* the number of reads that fold
   DeliversOutcomes,    \* FALSE keeps every lock pending, which permits more attempts
-  LossyNetwork         \* adds lost votes, delayed requests, repeated rounds and recovery at any time
+  LossyNetwork,        \* adds lost votes, delayed requests, repeated rounds and recovery at any time
+  Resumes              \* lets an owner with a provisional lock merge a confirmed one within its epoch
 
 Add(delta, min, max) == [shared |-> TRUE, delta |-> delta, min |-> min, max |-> max]
 Put(expectedVersion, value) == [shared |-> FALSE, expectedVersion |-> expectedVersion, value |-> value]
@@ -103,10 +104,13 @@ GrantLock(row, a, timestamp, isBusy) ==
 
 GetBusyChoices(a) == IF a \in Provisional THEN BOOLEAN ELSE {FALSE}
 
-(* A vote leaves out the updates that it could only commit later. *)
+(* A vote leaves out the updates whose requests rule out an earlier commit. Here an attempt commits *)
+(* only at its latest offer. The grant is no such bound: an earlier epoch's votes may permit less.  *)
+GetLowestTimestamp(lock) == IF Weakening = "ClaimsByGrantTimestamp" THEN lock.grantTimestamp ELSE lock.maxTimestamp
+
 GetClaims(row, a) ==
   {b \in GetHolders(row) \ {a} :
-     (IF row.locks[b].committed THEN attempts[b].timestamp ELSE row.locks[b].grantTimestamp) <= attempts[a].timestamp}
+     (IF row.locks[b].committed THEN attempts[b].timestamp ELSE GetLowestTimestamp(row.locks[b])) <= attempts[a].timestamp}
 
 AddVote(votes, a, r, row) ==
   [voters |-> AddReply(votes.voters, r),
@@ -224,8 +228,21 @@ HandOff ==
   \E result \in GetHandoffResults(rows, serving, MergeRows, EmptyRow) :
     rows' = result.rows /\ serving' = result.serving /\ UNCHANGED <<attempts, reader, records>>
 
+(* The owner keeps its own grants, except on a provisional lock that the merge confirms. *)
+Resume(r, source) ==
+  /\ Resumes /\ source[1] = r[1]
+  /\ \E a \in Attempts : rows[r].locks[a].provisional /\ rows[source].locks[a].maxTimestamp > attempts[a].t0
+  /\ LET merged == MergeRows({rows[r], rows[source]})
+         KeepsGrant(a) == /\ merged.locks[a] # NoLock /\ ~merged.locks[a].committed
+                          /\ \/ merged.locks[a].provisional = rows[r].locks[a].provisional
+                             \/ Weakening = "ResumptionKeepsProvisionalGrant"
+     IN rows' = [rows EXCEPT ![r] = [merged EXCEPT !.locks = [a \in Attempts |->
+          IF KeepsGrant(a) THEN [@[a] EXCEPT !.grantTimestamp = rows[r].locks[a].grantTimestamp] ELSE @[a]]]]
+  /\ UNCHANGED <<serving, attempts, reader, records>>
+
 Next ==
   \/ HandOff
+  \/ \E r, source \in serving : Resume(r, source)
   \/ \E a \in Attempts : Recover(a) \/ \E r \in serving : Vote(a, r) \/ GrantWithoutVote(a, r) \/ LearnOutcome(a, r)
   \/ \E r \in serving : AnswerRead(r) \/ \E record \in records : Install(record, r)
 

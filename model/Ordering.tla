@@ -13,10 +13,10 @@ CONSTANTS
   MaxTimestamp,
   Weakening      \* "None", or the name of the one rule to break
 
-KeysOf == [x |-> {"x"}, y |-> {"y"}, xy |-> {"x", "y"}, yz |-> {"y", "z"}, z |-> {"z"}]
+KeysOf == [x |-> {"x"}, y |-> {"y"}, xy |-> {"x", "y"}, yx |-> {"x", "y"}, yz |-> {"y", "z"}, z |-> {"z"}]
 
 (* Stands for the attempt ID, which orders equal timestamps. *)
-Rank == [z |-> 1, y |-> 1, yz |-> 2, xy |-> 3, x |-> 4]
+Rank == [z |-> 1, y |-> 1, yz |-> 2, yx |-> 2, xy |-> 3, x |-> 4]
 
 VARIABLES
   phase,      \* by attempt: "new", "locking", "confirming" or "committed"
@@ -24,14 +24,17 @@ VARIABLES
   timestamp,  \* by attempt: the timestamp of its last round, or of its commit
   locks,      \* by attempt and key
   ordered,    \* by attempt: the keys that confirmed timestamp with no unready append before it
+  unblocked,  \* by attempt: the keys that confirmed timestamp with no append to wait for
   realTime    \* <<a, b>> if a committed before b started
 
-vars == <<phase, t0, timestamp, locks, ordered, realTime>>
+vars == <<phase, t0, timestamp, locks, ordered, unblocked, realTime>>
 
 Max(numbers) == CHOOSE n \in numbers : \A m \in numbers : n >= m
 
-(* ordered: a vote of the first round has reported no unready append before this one. *)
-NoLock == [minTimestamp |-> 0, maxTimestamp |-> 0, grantTimestamp |-> 0, ordered |-> FALSE, ready |-> FALSE]
+(* ordered and unblocked: what a vote of the first round has reported. *)
+(* unorderedKeys: those that the latest confirmation named. *)
+NoLock == [minTimestamp |-> 0, maxTimestamp |-> 0, grantTimestamp |-> 0, ordered |-> FALSE, unblocked |-> FALSE,
+           ready |-> FALSE, unorderedKeys |-> {}]
 
 Committed == {a \in Attempts : phase[a] = "committed"}
 GetHolders(k) == {a \in Attempts : k \in KeysOf[a] /\ locks[a][k] # NoLock}
@@ -40,12 +43,20 @@ HasAllLocks(a) == phase[a] \in {"locking", "confirming"} /\ \A k \in KeysOf[a] :
 
 Precedes(a, aTimestamp, b, bTimestamp) == aTimestamp < bTimestamp \/ (aTimestamp = bTimestamp /\ Rank[a] < Rank[b])
 
-FollowsUnreadyAppend(a, k, t) ==
-  /\ k \in GetAppendKeys(a) /\ Weakening # "AppendDoesNotWait"
-  /\ \E b \in GetHolders(k) \ (Committed \cup {a}) :
-       LET lowest == IF Weakening = "OrderByHighestOffer" THEN locks[b][k].maxTimestamp
-                     ELSE locks[b][k].minTimestamp
-       IN ~locks[b][k].ready /\ Precedes(b, lowest, a, t)
+GetUnreadyAppends(a, k, t) ==
+  {b \in GetHolders(k) \ (Committed \cup {a}) :
+     LET lowest == IF Weakening = "OrderByHighestOffer" THEN locks[b][k].maxTimestamp
+                   ELSE locks[b][k].minTimestamp
+     IN /\ k \in GetAppendKeys(a) /\ Weakening # "AppendDoesNotWait"
+        /\ ~locks[b][k].ready /\ Precedes(b, lowest, a, t)}
+
+FollowsUnreadyAppend(a, k, t) == GetUnreadyAppends(a, k, t) # {}
+
+(* An attempt passes an unready append if it checks all of that one's unordered keys itself. *)
+IsBlocked(a, k, t) ==
+  \E b \in GetUnreadyAppends(a, k, t) :
+    \/ locks[b][k].unorderedKeys = {}
+    \/ ~(locks[b][k].unorderedKeys \subseteq GetAppendKeys(a)) /\ Weakening # "PassIgnoresOtherKeys"
 
 Init ==
   /\ phase = [a \in Attempts |-> "new"]
@@ -53,6 +64,7 @@ Init ==
   /\ timestamp = t0
   /\ locks = [a \in Attempts |-> [k \in KeysOf[a] |-> NoLock]]
   /\ ordered = [a \in Attempts |-> {}]
+  /\ unblocked = ordered
   /\ realTime = {}
 
 Start(a) ==
@@ -61,7 +73,7 @@ Start(a) ==
   /\ \E t \in IF RisingClocks THEN {Rank[a]} ELSE 1..MaxTimestamp :
        t0' = [t0 EXCEPT ![a] = t] /\ timestamp' = [timestamp EXCEPT ![a] = t]
   /\ realTime' = realTime \cup {<<b, a>> : b \in Committed}
-  /\ UNCHANGED <<locks, ordered>>
+  /\ UNCHANGED <<locks, ordered, unblocked>>
 
 Grant(a, k) ==
   /\ phase[a] = "locking" /\ a \notin GetHolders(k)
@@ -70,8 +82,10 @@ Grant(a, k) ==
          grantTimestamp == Max({t0[a]} \cup {1 + locks[b][k].maxTimestamp : b \in others})
      IN locks' = [locks EXCEPT ![a][k] =
           [minTimestamp |-> t0[a], maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
-           ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]), ready |-> FALSE]]
-  /\ UNCHANGED <<phase, t0, timestamp, ordered, realTime>>
+           ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]),
+           unblocked |-> grantTimestamp = t0[a] /\ ~IsBlocked(a, k, t0[a]),
+           ready |-> FALSE, unorderedKeys |-> {}]]
+  /\ UNCHANGED <<phase, t0, timestamp, ordered, unblocked, realTime>>
 
 (* Starts a confirmation round, or repeats it with a higher timestamp. *)
 Confirm(a, t) ==
@@ -84,13 +98,14 @@ Confirm(a, t) ==
   /\ phase' = [phase EXCEPT ![a] = "confirming"]
   /\ timestamp' = [timestamp EXCEPT ![a] = t]
   /\ ordered' = [ordered EXCEPT ![a] = {k \in KeysOf[a] : t = t0[a] /\ locks[a][k].ordered}]
+  /\ unblocked' = [unblocked EXCEPT ![a] = {k \in KeysOf[a] : t = t0[a] /\ locks[a][k].unblocked}]
   /\ UNCHANGED <<t0, locks, realTime>>
 
 (* The coordinator has not proposed t0, and never will. *)
 RuleOutFirstRound(a) ==
   /\ phase[a] = "confirming" /\ 0 < t0[a] /\ t0[a] < timestamp[a]
   /\ t0' = [t0 EXCEPT ![a] = 0]
-  /\ UNCHANGED <<phase, timestamp, locks, ordered, realTime>>
+  /\ UNCHANGED <<phase, timestamp, locks, ordered, unblocked, realTime>>
 
 IsReady(a, k) ==
   /\ k \in GetAppendKeys(a)
@@ -100,10 +115,12 @@ IsReady(a, k) ==
 Vote(a, k) ==
   /\ phase[a] = "confirming"
   /\ locks' = [locks EXCEPT ![a][k].maxTimestamp = timestamp[a], ![a][k].ready = @ \/ IsReady(a, k),
-                            ![a][k].minTimestamp = IF t0[a] = 0 THEN timestamp[a] ELSE @]
-  /\ \/ (Cardinality(GetAppendKeys(a)) > 1 \/ FollowsUnreadyAppend(a, k, timestamp[a])) /\ UNCHANGED ordered
-     \/ /\ ~FollowsUnreadyAppend(a, k, timestamp[a])
-        /\ ordered' = [ordered EXCEPT ![a] = @ \cup {k}]
+                            ![a][k].minTimestamp = IF t0[a] = 0 THEN timestamp[a] ELSE @,
+                            ![a][k].unorderedKeys = IF IsReady(a, k) THEN {} ELSE GetAppendKeys(a) \ ordered[a]]
+  /\ \/ (Cardinality(GetAppendKeys(a)) > 1 \/ IsBlocked(a, k, timestamp[a])) /\ UNCHANGED <<ordered, unblocked>>
+     \/ /\ ~IsBlocked(a, k, timestamp[a])
+        /\ unblocked' = [unblocked EXCEPT ![a] = @ \cup {k}]
+        /\ ordered' = [ordered EXCEPT ![a] = IF FollowsUnreadyAppend(a, k, timestamp[a]) THEN @ ELSE @ \cup {k}]
   /\ UNCHANGED <<phase, t0, timestamp, realTime>>
 
 (* Of a committed attempt only the commit timestamp matters, which merges equivalent states. *)
@@ -113,16 +130,17 @@ CommitAt(a, t) ==
   /\ timestamp' = [timestamp EXCEPT ![a] = t]
   /\ locks' = [locks EXCEPT ![a] = [k \in KeysOf[a] |-> [NoLock EXCEPT !.maxTimestamp = t]]]
   /\ ordered' = [ordered EXCEPT ![a] = {}]
+  /\ unblocked' = [unblocked EXCEPT ![a] = {}]
   /\ UNCHANGED realTime
 
-CommitConfirmed(a) == phase[a] = "confirming" /\ ordered[a] = KeysOf[a] /\ CommitAt(a, timestamp[a])
+CommitConfirmed(a) == phase[a] = "confirming" /\ unblocked[a] = KeysOf[a] /\ CommitAt(a, timestamp[a])
 
 (* Backups commit at t0, even during a confirmation. Owners vote again when an append's wait ends. *)
 CommitFirstRound(a) ==
   /\ HasAllLocks(a)
   /\ \A k \in KeysOf[a] :
        /\ locks[a][k].grantTimestamp = t0[a]
-       /\ locks[a][k].ordered \/ ~FollowsUnreadyAppend(a, k, t0[a])
+       /\ locks[a][k].unblocked \/ ~IsBlocked(a, k, t0[a])
   /\ CommitAt(a, t0[a])
 
 Next ==

@@ -1,0 +1,77 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.RECOVERY;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.paxos.OutcomeProof;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+
+/** A resumption can copy an accept that its source has not synced, and then loses. */
+class UnsyncedAcceptScenarioTest extends Scenario {
+  private SimulatedClient client;
+  private TransactionId id;
+
+  /** All three owners promise with nothing accepted, yet a recovery can adopt COMMIT from nodeA. */
+  @Test
+  void emptyPromisesAroundResumptionsDoNotProveAbandon() {
+    startCluster(3);
+    dropMessages(ELECTION.or(RECOVERY));
+    long epoch = getRoute().getEpoch();
+    client = addClient();
+    id = client.createTransactionId();
+    ByteString transactionId = ByteString.copyFrom(id.toByteArray());
+    OutcomeProof proof = new OutcomeProof(transactionId, (position, voter) -> true);
+    proof.addRegisterReply(requestEmptyPromise(nodeA));
+    proof.addRegisterReply(requestEmptyPromise(nodeC));
+    nodeB.setDiskFull(true);
+    Message.Builder accept =
+        Message.newBuilder()
+            .setRegisterRequest(
+                RegisterRequest.newBuilder()
+                    .setTransactionId(transactionId)
+                    .setAttemptId(1)
+                    .setEpoch(epoch)
+                    .setProposal(Proposal.newBuilder().setDecision(Records.createCommit(1))));
+    client.execute(() -> client.getSession().getContext().send(nodeB.getHost().getPeer(), accept));
+    runSeconds(1);
+    nodeC.crash();
+    nodeA.restart();
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA);
+    assertThat(requestPromise(nodeA).getRegister().hasAccepted()).isTrue();
+
+    nodeB.crash();
+    nodeB.setDiskFull(false);
+    cluster.isolatePeers(List.of(nodeA));
+    nodeB.start();
+    nodeC.start();
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeB, nodeC);
+    proof.addRegisterReply(requestEmptyPromise(nodeB));
+
+    assertThat(proof.findDecision()).isNull();
+  }
+
+  private RegisterReply requestEmptyPromise(SimulatedNode owner) {
+    RegisterReply reply = requestPromise(owner);
+    assertThat(reply.getKind()).isEqualTo(RegisterReply.Kind.PROMISED);
+    assertThat(reply.getRegister().hasAccepted()).isFalse();
+    return reply;
+  }
+
+  private RegisterReply requestPromise(SimulatedNode owner) {
+    return callRegister(
+        client, owner, id, RegisterRequest.newBuilder().setBallot(Ballots.FIRST_RECOVERY));
+  }
+}
