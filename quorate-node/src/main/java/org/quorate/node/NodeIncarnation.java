@@ -49,6 +49,7 @@ final class NodeIncarnation {
   private final Consumer<StatusReply.Builder> statusExtension;
   private final Predicate<String> leaveHandler;
   private final NodeStateMachine stateMachine;
+  private final CloneGuard cloneGuard;
   private volatile Peer peer;
   private boolean isStopped;
   private int recentMessageCount;
@@ -91,6 +92,9 @@ final class NodeIncarnation {
     Environment environment =
         new Environment(runtime.getLoop(), endpoint, new SecureRandom(), runtime.getCounters());
     long location = StoreLocation.computeHash(config.dataDirectory);
+    cloneGuard =
+        runtime.callOnLoop(
+            () -> new CloneGuard(runtime.getLoop(), store.getStorage(), store.isAuthentic()));
     stateMachine =
         runtime.callOnLoop(
             () -> {
@@ -98,7 +102,8 @@ final class NodeIncarnation {
               NodeStateMachine machine =
                   new NodeStateMachine(environment, store.getStorage(), settings);
               // One task, so the store becomes authentic in the batch that distrusts its roles.
-              machine.start();
+              cloneGuard.startUnlessCloned(
+                  machine, () -> runtime.openClientEndpoint(config, invite));
               store.recordIdentity();
               return machine;
             });
@@ -212,6 +217,7 @@ final class NodeIncarnation {
     List<InetAddress> localAddresses = hostAddresses.listLocalAddresses();
     stateMachine.setAddressPolicy(hostAddresses.createPolicy(localAddresses));
     peer = stateMachine.getSelf();
+    cloneGuard.recordAddress(peer);
     endpoint.setLocalAddresses(localAddresses, peer.address().getAddress());
     runtime.getLoop().schedule(ADDRESS_POLL_MILLIS, this::pollAddresses);
   }
@@ -220,6 +226,7 @@ final class NodeIncarnation {
     StatusReply.Builder status =
         stateMachine.getStatus().toBuilder().addAllWarnings(store.getStorage().getWarnings());
     status.addAllWarnings(rejections.getWarnings()).addAllWarnings(archive.getWarnings());
+    status.addAllWarnings(cloneGuard.getWarnings());
     Optional.ofNullable(endpoint.findVersionMismatch()).ifPresent(status::addWarnings);
     statusExtension.accept(status.addAllWarnings(hostAddresses.getWarnings()));
     return status.build();

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -51,7 +52,7 @@ final class NodeRuntime implements Closeable {
   private final Counters counters = new Counters();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
-  /** Filled before the first task, and closed on the loop. */
+  /** Filled while the node starts, and closed on the loop. */
   private final Closer resources = Closer.create();
 
   private @Nullable Identity identity;
@@ -127,6 +128,15 @@ final class NodeRuntime implements Closeable {
     directory.writeText(
         TextFile.PORT, Integer.toString(endpoint.getLocalPeer().address().getPort()));
     return endpoint;
+  }
+
+  /** Binds a free port of the listen address, with a new identity that is no node's. */
+  UdpEndpoint openClientEndpoint(NodeConfig config, Invite invite) {
+    try {
+      return bindPort(config, 0, Membership.createClient(invite));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception.getMessage(), exception);
+    }
   }
 
   /**

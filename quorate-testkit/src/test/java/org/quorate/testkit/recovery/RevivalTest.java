@@ -195,6 +195,8 @@ class RevivalTest {
     for (int index = 0; index < 5; index++) {
       cluster.writeRecords(Map.of(KEY, "lost " + index));
     }
+    // A decision shard that keeps its quorum would deliver an unapplied write to the survivors.
+    cluster.waitUntil(() -> cluster.countLocks() == 0, DETECTION_TIME);
     lost.forEach(absence == Absence.CRASH ? SimulatedNode::crash : SimulatedNode::pause);
     partition.heal();
     cluster.runFor(DETECTION_TIME);

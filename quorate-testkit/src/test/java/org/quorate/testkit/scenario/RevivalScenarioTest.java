@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -22,6 +24,7 @@ import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.Partition;
 
 /** The safety rules of a revival. The package {@code recovery} tests its steps. */
 class RevivalScenarioTest extends ShardedScenario {
@@ -96,6 +99,40 @@ class RevivalScenarioTest extends ShardedScenario {
     assertRefused(
         startCommit(TransactionRequest.newBuilder().expect(KEY, 0).put(KEY, "bob").build()),
         RefusalReason.UNAVAILABLE);
+  }
+
+  /** No survivor has the write, and a receipt has neither keys nor values. */
+  @Test
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
+  void revivalKeepsTransferWhole() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    startTransfer(addClient()).result().awaitResult();
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+
+    reviveShards();
+
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isIn(Map.of(KEY, "10", otherKey, "10"), Map.of(KEY, "7", otherKey, "13"));
+  }
+
+  /** To the survivors and the operator, these owners look like dead ones. */
+  @Test
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
+  void majorityThatIsCutOffDoesNotCommitBesideRevivedShard() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, client));
+    runSeconds(15);
+    reviveShards();
+
+    List<Call> rivals =
+        List.of(startCommit(client, createCheckedPut("ada")), startCommit(createCheckedPut("bob")));
+
+    assertThat(countCommits(rivals)).isOne();
   }
 
   private void reviveShards() {

@@ -56,6 +56,28 @@ class RowDeletionScenarioTest extends Scenario {
   }
 
   @Test
+  void forwardingPointerIsNoProofForRecordsOfLaterDamagedRole() {
+    startCluster(3);
+    nodeA.drain(/* leaving= */ false);
+    SimulatedNode substitute = cluster.addNode();
+    waitUntil(() -> !nodeA.isRunning());
+    nodeA.start();
+    substitute.crash();
+    runSeconds(30);
+    cluster.waitUntilSettled();
+    writeRecords(Map.of(KEY, "9"));
+    List<ByteString> roleKeys = listRoleKeys(nodeA);
+    assertThat(roleKeys).hasSize(2);
+    cluster.getRunningNodes().forEach(SimulatedNode::crash);
+    nodeA.loseStoredKey(roleKeys.get(1));
+
+    nodeA.start();
+    runSeconds(180);
+
+    assertThat(listArchivedValues(nodeA)).containsExactly("9");
+  }
+
+  @Test
   void leavingNodeArchivesRecordsWhoseRoleIsDamaged() {
     startCluster(3);
     damageRoles(nodeA);
@@ -174,10 +196,13 @@ class RowDeletionScenarioTest extends Scenario {
   }
 
   private static void damageRoles(SimulatedNode node) {
-    node.getStorage().getVisibleEntries().keySet().stream()
+    listRoleKeys(node).forEach(node::loseStoredKey);
+  }
+
+  private static List<ByteString> listRoleKeys(SimulatedNode node) {
+    return node.getStorage().getVisibleEntries().keySet().stream()
         .filter(NodeStore.Table.ROLES::containsKey)
-        .toList()
-        .forEach(node::loseStoredKey);
+        .toList();
   }
 
   private static List<String> listArchivedValues(SimulatedNode node) {

@@ -64,6 +64,9 @@ public final class RowCollector {
   /** The shards that the current pass keeps, because no other owner of their rows is known. */
   private List<Long> keptShards = ImmutableList.of();
 
+  /** The orphaned shards whose unneeded rows the current pass archives. */
+  private List<Long> collectedShards = ImmutableList.of();
+
   /** The size of the rows that the current page has read. */
   private long pageBytes;
 
@@ -165,6 +168,13 @@ public final class RowCollector {
       retainedShards.clear();
     }
     keptShards = unverifiedRows.listKeptShards();
+    unverifiedRows.clearReleasedShards();
+    collectedShards = new ArrayList<>(unverifiedRows.listOrphanedShards());
+    collectedShards.removeIf(
+        shard ->
+            Iterables.any(
+                Iterables.concat(keptShards, retainedShards),
+                skipped -> Shards.overlaps(skipped, shard)));
     List<LiveRow> garbage = context.rows().getPendingRows(0, Shards.POSITION_LIMIT);
     garbage.removeIf(row -> !isGarbage(row.getKey(), row.getPosition()));
     hasArchiveFailed = !archivePendingRows(garbage);
@@ -230,9 +240,6 @@ public final class RowCollector {
       return;
     }
     if (start == Shards.POSITION_LIMIT) {
-      List<Long> collectedShards = new ArrayList<>(unverifiedRows.listOrphanedShards());
-      collectedShards.removeIf(
-          shard -> Iterables.any(keptShards, kept -> Shards.overlaps(kept, shard)));
       unverifiedRows.unmarkShards(collectedShards);
       finishPass();
       return;

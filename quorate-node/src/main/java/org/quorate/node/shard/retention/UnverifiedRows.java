@@ -34,7 +34,7 @@ final class UnverifiedRows {
   /** The prefixes with rows whose role damage to the store may have removed. Durable. */
   private final Set<Long> orphanedShards;
 
-  /** Those of them that have to be empty before a copy starts. */
+  /** The shards that have to be empty before a copy starts. */
   private final Set<Long> releasedShards = new TreeSet<>();
 
   UnverifiedRows(ShardContext context) {
@@ -57,15 +57,17 @@ final class UnverifiedRows {
     return ImmutableList.copyOf(orphanedShards);
   }
 
-  /** Lets the orphaned rows of {@code shard} be archived, whatever their route. */
+  /** Lets the next collection archive the rows of {@code shard}, whatever their route. */
   void releaseShard(long shard) {
-    Iterables.addAll(
-        releasedShards, Iterables.filter(orphanedShards, other -> Shards.overlaps(other, shard)));
+    releasedShards.add(shard);
+  }
+
+  void clearReleasedShards() {
+    releasedShards.clear();
   }
 
   /** Unmarks {@code shards}, after a collection that has archived their unneeded rows. */
   void unmarkShards(List<Long> shards) {
-    releasedShards.removeAll(shards);
     if (orphanedShards.removeAll(shards)) {
       writeShards();
     }
@@ -78,7 +80,7 @@ final class UnverifiedRows {
       return shards;
     }
     for (long shard : orphanedShards) {
-      if (!releasedShards.contains(shard) && matchesEitherEnd(shard, this::lacksOtherOwners)) {
+      if (matchesEitherEnd(shard, this::lacksOtherOwners)) {
         shards.add(shard);
       }
     }
@@ -90,6 +92,8 @@ final class UnverifiedRows {
         shards.add(shard);
       }
     }
+    shards.removeIf(
+        shard -> Iterables.any(releasedShards, released -> Shards.overlaps(released, shard)));
     return shards;
   }
 

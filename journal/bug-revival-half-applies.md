@@ -1,0 +1,24 @@
+# A revival can leave a transaction half applied
+
+Known from the design of the revival, and reproduced in the simulator. **Open; both cases are impossible
+to fix.**
+
+**A write that only the lost owners had.** A transfer commits with four of the seven owners of one key,
+and with the owners of the other. Those four are lost for good. After the revival one balance has moved
+and the other has not. Consider a second run in which the transfer writes another value to the first key,
+or does not touch it. Once the commit is applied, the survivors hold the same bytes in both runs, apart
+from a hash of the request, so no procedure restores the right value in both. Nor can the other write be
+undone: its earlier value is erased, and later commits have read it. Keeping every transaction's writes in
+its receipt would only move the case to the loss of that shard, and would keep deleted values for a week.
+
+**A majority that is only cut off.** Two of three owners and a client are cut off, and the third is
+revived. Both sides commit a write that expects one version. The survivor and the operator see the same as
+if the two had died, and must revive then. The two see the same as if the third had died, and must serve
+then. Only a lease from outside the shard could stop them, and that would make a minority's failure an outage.
+
+**What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The plan
+lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
+writes of both cases can be read and imported.
+
+**Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
+`majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.

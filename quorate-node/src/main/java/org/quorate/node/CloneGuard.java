@@ -1,0 +1,118 @@
+package org.quorate.node;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.Requester;
+import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.runtime.Storage;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.StatusRequest;
+import org.quorate.transport.UdpEndpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copied store out of the network while the node that it was copied from is running. The
+ * two have one identity and one secret, so the copy's clients would be routed to the original.
+ * Every method runs on the event loop.
+ */
+final class CloneGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CloneGuard.class);
+  private static final long TIMEOUT_MILLIS = 2_000;
+
+  /** The address at which this store last took part in the network. */
+  private static final ByteString ADDRESS_KEY = NodeStore.createMetadataKey("address");
+
+  /** Nonzero from the first start of a copy until the copy has joined the network. */
+  private static final ByteString COPY_KEY = NodeStore.createMetadataKey("unchecked-copy");
+
+  private final Scheduler scheduler;
+  private final NodeStore store;
+  private @Nullable String warning;
+  private ByteString recordedAddress;
+  private boolean hasJoined;
+
+  /** Marks the store as a copy unless {@code isAuthentic}, which holds only at its first start. */
+  CloneGuard(Scheduler scheduler, Storage storage, boolean isAuthentic) {
+    this.scheduler = scheduler;
+    store = new NodeStore(storage, () -> 0);
+    recordedAddress = store.getMessage(ADDRESS_KEY, PeerInfo.parser()).getPeer();
+    if (!isAuthentic) {
+      store.putNumber(COPY_KEY, 1);
+    }
+  }
+
+  /**
+   * Starts {@code machine}, possibly at once, unless the original of a copied store answers.
+   *
+   * @param endpoints opens an endpoint with another key, since a message to one's own stays local
+   */
+  void startUnlessCloned(NodeStateMachine machine, Supplier<UdpEndpoint> endpoints) {
+    Peer self = machine.getSelf();
+    Peer original = recordedAddress.isEmpty() ? self : Peer.decode(recordedAddress);
+    if (store.getNumber(COPY_KEY) == 0
+        || original.isIdenticalTo(self)
+        || !original.publicKey().equals(self.publicKey())) {
+      startMachine(machine);
+      return;
+    }
+    UdpEndpoint endpoint = endpoints.get();
+    Requester requester =
+        new Requester(new Environment(scheduler, endpoint, new SecureRandom(), new Counters()));
+    endpoint.start(requester::dispatchReply);
+    requester.call(
+        original,
+        Message.newBuilder().setStatusRequest(StatusRequest.getDefaultInstance()),
+        TIMEOUT_MILLIS,
+        reply -> {
+          scheduler.schedule(0, endpoint::close);
+          // The earlier address may be another address of this process.
+          if (reply == null
+              || !reply.hasStatusReply()
+              || reply.getStatusReply().getNode().getIncarnation()
+                  == machine.getStatus().getNode().getIncarnation()) {
+            startMachine(machine);
+          } else {
+            reportOriginal(original);
+          }
+        });
+  }
+
+  /** Stores the address of a node that takes part in the network, for later copies. */
+  void recordAddress(Peer self) {
+    if (hasJoined && !self.encode().equals(recordedAddress)) {
+      recordedAddress = self.encode();
+      store.putMessage(ADDRESS_KEY, PeerInfo.newBuilder().setPeer(recordedAddress).build());
+    }
+  }
+
+  List<String> getWarnings() {
+    return warning == null ? ImmutableList.of() : ImmutableList.of(warning);
+  }
+
+  private void startMachine(NodeStateMachine machine) {
+    hasJoined = true;
+    store.delete(COPY_KEY);
+    recordAddress(machine.getSelf());
+    machine.start();
+  }
+
+  private void reportOriginal(Peer original) {
+    warning =
+        "This store is a copy of the running node "
+            + original
+            + ", so this node stays out of the network. For a separate network, stop every copy and"
+            + " run \"quorate recover --data-directory DIR --bootstrap HOST:PORT\" on each. To replace"
+            + " that node, stop it and restart this one.";
+    LOGGER.error(warning);
+  }
+}
