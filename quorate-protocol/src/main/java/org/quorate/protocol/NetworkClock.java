@@ -45,6 +45,14 @@ public final class NetworkClock {
     horizonOffsetMillis = -scheduler.getMonotonicMillis();
   }
 
+  /**
+   * Returns whether a reply dates its sender's clock well enough for a sample. The error is up to
+   * half of {@code roundTripMillis}, which includes any time for which this process was frozen.
+   */
+  public static boolean isPrecise(long roundTripMillis) {
+    return roundTripMillis <= MAX_DIVERGENCE_MILLIS;
+  }
+
   /** Records that {@code peer}'s clock read {@code peerMillis} about half a round trip ago. */
   public void addSample(Peer peer, long peerMillis, long roundTripMillis) {
     if (!isSynchronized()) {
@@ -87,6 +95,21 @@ public final class NetworkClock {
   public boolean isSynchronized() {
     return !samplesByKey.isEmpty()
         && Math.abs(computeWallOffsetMillis() - wallOffsetMillis) < MAX_DIVERGENCE_MILLIS;
+  }
+
+  /**
+   * Returns whether no minority of {@code nodeCount} nodes can have set this clock: it has as many
+   * samples as there are nodes, or a majority of that number agrees with the median.
+   */
+  public boolean hasAgreement(int nodeCount) {
+    int agreeingCount =
+        Collections2.filter(
+                samplesByKey.values(),
+                sample ->
+                    Math.abs(sample.offsetMillis() - medianOffsetMillis) <= MAX_DIVERGENCE_MILLIS)
+            .size();
+    return isSynchronized()
+        && (samplesByKey.size() >= nodeCount || agreeingCount >= Shards.getQuorumSize(nodeCount));
   }
 
   /** Returns the network time in milliseconds since 1970. */

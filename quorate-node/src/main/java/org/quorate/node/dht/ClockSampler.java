@@ -1,12 +1,15 @@
 package org.quorate.node.dht;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 
@@ -25,6 +28,7 @@ final class ClockSampler {
   private final Scheduler scheduler;
   private final Peer self;
   private final NetworkClock clock;
+  private final RouteCache routes;
 
   /** The offset of each of the first peers' clocks from the monotonic clock. */
   private final Map<Peer, Long> firstOffsetsByPeer = new LinkedHashMap<>();
@@ -33,10 +37,20 @@ final class ClockSampler {
   private long resampledMillis = Long.MIN_VALUE / 2;
   private Timer holdTimer = Timer.NONE;
 
-  ClockSampler(Scheduler scheduler, Peer self, NetworkClock clock) {
+  ClockSampler(Scheduler scheduler, Peer self, NetworkClock clock, RouteCache routes) {
     this.scheduler = scheduler;
     this.self = self;
     this.clock = clock;
+    this.routes = routes;
+  }
+
+  /**
+   * Returns whether this node may tell clients the network time. The smallest known configuration
+   * says how many nodes there are, so a node that is cut off from them has no agreement.
+   */
+  boolean hasAgreement() {
+    return clock.hasAgreement(Shards.OWNER_COUNT)
+        || Iterables.any(routes.getRoutes(), route -> clock.hasAgreement(route.owners().size()));
   }
 
   /**
@@ -59,6 +73,9 @@ final class ClockSampler {
 
   /** Records a peer's clock. If unsynchronized, call {@link #sampleOwnClock} first. */
   void addSample(Peer peer, long peerMillis, long roundTripMillis) {
+    if (!NetworkClock.isPrecise(roundTripMillis)) {
+      return;
+    }
     if (firstOffsetsByPeer.size() >= MIN_PEER_COUNT) {
       clock.addSample(peer, peerMillis, roundTripMillis);
       return;

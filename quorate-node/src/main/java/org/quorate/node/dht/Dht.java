@@ -103,7 +103,7 @@ public final class Dht implements PeerDirectory {
     reachability =
         new Reachability(environment, self, table, probes, queries, this::handleReachabilityChange);
     eligibility = new Eligibility(reachability, incarnation, this::announceState);
-    clockSampler = new ClockSampler(environment.scheduler(), self, clock);
+    clockSampler = new ClockSampler(environment.scheduler(), self, clock, routeCache);
     rememberedPeers = new RememberedPeers(storage, environment.random());
     maintenance =
         new TableMaintenance(environment, table, queries, this::createLookup, this::runChecks);
@@ -125,7 +125,7 @@ public final class Dht implements PeerDirectory {
             this::markAlone);
     routes = new RouteMap(environment, routeCache, ownsPosition);
     routeLookups = new SharedRouteLookups(environment, table, queries, this::createLookup, routes);
-    routeService = new RouteService(environment, clock, table, routes, routeLookups, census);
+    routeService = new RouteService(environment, clock, clockSampler::hasAgreement, table, routes, routeLookups, census);
   }
 
   /** Joins the network and starts the periodic upkeep. Call it once. */
@@ -169,6 +169,8 @@ public final class Dht implements PeerDirectory {
               // Each reply carries the network time. The client retransmits until this node has
               // one.
               if (clock.isSynchronized()) {
+                // The neighbors' replies carry their clocks too.
+                horizonRefresh.scheduleIf(!clockSampler.hasAgreement());
                 routeService.handleRequest(
                     sender, message.getRequestId(), message.getRouteRequest());
               } else {

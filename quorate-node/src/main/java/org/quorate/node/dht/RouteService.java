@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -30,6 +31,7 @@ final class RouteService {
   private final Environment environment;
   private final RoutingTable table;
   private final NetworkClock clock;
+  private final BooleanSupplier hasTimeAgreement;
   private final RouteMap routes;
   private final SharedRouteLookups routeLookups;
   private final RouteWarmer warmer;
@@ -37,12 +39,14 @@ final class RouteService {
   RouteService(
       Environment environment,
       NetworkClock clock,
+      BooleanSupplier hasTimeAgreement,
       RoutingTable table,
       RouteMap routes,
       SharedRouteLookups routeLookups,
       NetworkCensus census) {
     this.environment = environment;
     this.clock = clock;
+    this.hasTimeAgreement = hasTimeAgreement;
     this.table = table;
     this.routes = routes;
     this.routeLookups = routeLookups;
@@ -186,7 +190,7 @@ final class RouteService {
           RouteUpdate.newBuilder()
               .addAllRoutes(replyRoutes)
               .setElapsedMillis((int) (environment.getMonotonicMillis() - startMillis))
-              .setNetworkTimeMillis(clock.getMillis())
+              .setNetworkTimeMillis(hasTimeAgreement.getAsBoolean() ? clock.getMillis() : 0)
               .setIdFloorMillis(clock.getIdFloorMillis());
       environment
           .network()

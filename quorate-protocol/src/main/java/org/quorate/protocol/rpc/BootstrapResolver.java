@@ -80,8 +80,12 @@ public final class BootstrapResolver implements RouteResolver {
   @Override
   public void observeNetworkTime(Peer peer, long networkMillis, long roundTripMillis) {
     prefetchSmallMap(peer);
-    verifyClock(networkMillis, roundTripMillis);
-    clock.addSample(peer, networkMillis, roundTripMillis);
+    // An owner's time may lack agreement, so it only refines that of a route reply.
+    if (clock.isContradicted(networkMillis, roundTripMillis)) {
+      verifyClock();
+    } else if (clock.isSynchronized() && NetworkClock.isPrecise(roundTripMillis)) {
+      clock.addSample(peer, networkMillis, roundTripMillis);
+    }
   }
 
   /** Learns the network time and a small shard map in the background. A failure is ignored. */
@@ -109,14 +113,13 @@ public final class BootstrapResolver implements RouteResolver {
     }
   }
 
-  /** Asks for the network time anew if {@code networkMillis}, from an owner, contradicts it. */
-  private void verifyClock(long networkMillis, long roundTripMillis) {
-    if (!isVerifyingClock && clock.isContradicted(networkMillis, roundTripMillis)) {
+  /** Asks for the network time anew, because an owner has contradicted it. */
+  private void verifyClock() {
+    if (!isVerifyingClock) {
       isVerifyingClock = true;
-      requester.sendRequest(
+      requester.requestTime(
           RouteRequest.newBuilder(),
           REQUEST_TIMEOUT_MILLIS,
-          update -> true,
           answered -> isVerifyingClock = false);
     }
   }
@@ -145,10 +148,9 @@ public final class BootstrapResolver implements RouteResolver {
         request.addTargets(createTarget(position, 0));
       }
     }
-    requester.sendRequest(
+    requester.requestTime(
         request,
         timeoutMillis,
-        update -> true,
         answered -> {
           isClockInvalid &= !answered;
           callback.accept(answered);

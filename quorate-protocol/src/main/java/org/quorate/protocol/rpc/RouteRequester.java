@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,12 @@ public final class RouteRequester {
       long timeoutMillis,
       Predicate<RouteUpdate> isAnswered,
       Consumer<Boolean> callback) {
-    new Request(request, timeoutMillis, isAnswered, callback).start();
+    new Request(request, timeoutMillis, (update, hasTime) -> isAnswered.test(update), callback).start();
+  }
+
+  /** Like {@link #sendRequest}, for the first reply that tells the network time. */
+  void requestTime(RouteRequest.Builder request, long timeoutMillis, Consumer<Boolean> callback) {
+    new Request(request, timeoutMillis, (update, hasTime) -> hasTime, callback).start();
   }
 
   /** Records that {@code peer} has just answered. */
@@ -110,13 +116,16 @@ public final class RouteRequester {
   private final class Request extends RetransmittedCall {
     private final Message message;
     private final long timeoutMillis;
-    private final Predicate<RouteUpdate> isAnswered;
+
+    /** Gets each reply, and whether it told the network time. */
+    private final BiPredicate<RouteUpdate, Boolean> isAnswered;
+
     private final Consumer<Boolean> callback;
 
     Request(
         RouteRequest.Builder request,
         long timeoutMillis,
-        Predicate<RouteUpdate> isAnswered,
+        BiPredicate<RouteUpdate, Boolean> isAnswered,
         Consumer<Boolean> callback) {
       super(environment.scheduler(), requester.getPolicy()::computeDelayMillis);
       this.timeoutMillis = timeoutMillis;
@@ -197,10 +206,8 @@ public final class RouteRequester {
       rememberPeer(sender);
       clock.raiseIdFloor(update.getIdFloorMillis());
       // A listing spends several round trips in transfer after the node has read its clock.
-      if (!message.getRouteRequest().hasListFrom()) {
-        sampleClock(sender, update);
-      }
-      if (isAnswered.test(update)) {
+      boolean hasTime = !message.getRouteRequest().hasListFrom() && sampleClock(sender, update);
+      if (isAnswered.test(update, hasTime)) {
         if (!message.getRouteRequest().hasListFrom()) {
           fastestPeer = sender;
         }
@@ -209,13 +216,18 @@ public final class RouteRequester {
       }
     }
 
-    private void sampleClock(Peer sender, RouteUpdate update) {
+    /** Returns false if {@code update} has no time, or has arrived too late to tell it. */
+    private boolean sampleClock(Peer sender, RouteUpdate update) {
       long networkMillis = update.getNetworkTimeMillis();
       long roundTripMillis = Math.max(getElapsedMillis() - update.getElapsedMillis(), 0);
+      if (networkMillis == 0 || !NetworkClock.isPrecise(roundTripMillis)) {
+        return false;
+      }
       if (!clock.isSynchronized() || clock.isContradicted(networkMillis, roundTripMillis)) {
         clock.replaceSamples(sender, networkMillis, roundTripMillis);
         requester.getRoundTrip().addSample(roundTripMillis);
       }
+      return true;
     }
   }
 }

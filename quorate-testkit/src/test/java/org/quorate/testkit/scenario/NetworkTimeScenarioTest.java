@@ -1,0 +1,80 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.READ_REPLY;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** A client's network time is one that a majority of nodes supports, or it is unknown. */
+class NetworkTimeScenarioTest extends Scenario {
+  private static final long MAX_ERROR_MILLIS = 1_000;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, -720", "2, 24", "2, -720"})
+  void ignoresMinorityThatRestartsCutOffWithWrongClock(int cutOffCount, int offsetHours) {
+    startCluster(5);
+    List<SimulatedNode> minority = cluster.getNodes().subList(0, cutOffCount);
+    List<SimulatedNode> majority = cluster.getNodes().subList(cutOffCount, 5);
+    dropMessages(Messages.FROM_NODE.and(Messages.TO_NODE).and(
+        envelope -> Messages.containsHost(minority, envelope.sender()) != Messages.containsHost(minority, envelope.recipient())));
+    for (SimulatedNode node : minority) {
+      node.setClockOffset(Duration.ofHours(offsetHours));
+      node.restart();
+    }
+    runSeconds(20);
+    cluster.setBootstrapNodes(List.of(minority.get(0), majority.get(0)));
+    SimulatedClient client = cluster.addClient();
+
+    MessageRule cut = dropMessages(matchSenders(client).and(matchRecipients(majority)));
+    assertThat(readTimeError(client)).isEmpty();
+    cut.remove();
+
+    assertThat(readTimeError(client).orElseThrow()).isLessThan(MAX_ERROR_MILLIS);
+    assertCommitted(startCommit(client, createBlindPut("9")));
+    assertThat(readTimeError(client).orElseThrow()).isLessThan(MAX_ERROR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresReplyThatArrivesDuringFreeze(boolean knowsTime) {
+    startCluster(3);
+    SimulatedClient client = knowsTime ? addClient() : cluster.addClient();
+    List<Boolean> results = new ArrayList<>();
+    if (knowsTime) {
+      var unused = client.startSnapshot(List.of(KEY));
+      awaitMessage(READ_REPLY.and(matchRecipients(client)));
+    } else {
+      client.execute(() -> client.getSession().synchronizeClock(60_000, results::add));
+      awaitMessage(matchRecipients(client));
+    }
+
+    client.pause();
+    runSeconds(18);
+    client.resume();
+    runSeconds(3);
+
+    assertThat(readTimeError(client).orElseThrow()).isLessThan(MAX_ERROR_MILLIS);
+  }
+
+  /** Returns the distance of the client's network time from the true time, if it has one. */
+  private Optional<Long> readTimeError(SimulatedClient client) {
+    List<Boolean> results = new ArrayList<>();
+    client.execute(() -> client.getSession().synchronizeClock(8_000, results::add));
+    waitUntil(() -> !results.isEmpty());
+    long networkMillis = client.getSession().getContext().clock().getMillis();
+    return results.get(0)
+        ? Optional.of(Math.abs(networkMillis - client.getHost().getWallClockMillis()))
+        : Optional.empty();
+  }
+}
