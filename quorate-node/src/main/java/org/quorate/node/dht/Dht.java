@@ -125,7 +125,9 @@ public final class Dht implements PeerDirectory {
             this::markAlone);
     routes = new RouteMap(environment, routeCache, ownsPosition);
     routeLookups = new SharedRouteLookups(environment, table, queries, this::createLookup, routes);
-    routeService = new RouteService(environment, clock, clockSampler::hasAgreement, table, routes, routeLookups, census);
+    routeService =
+        new RouteService(
+            environment, clock, clockSampler::hasAgreement, table, routes, routeLookups, census);
   }
 
   /** Joins the network and starts the periodic upkeep. Call it once. */

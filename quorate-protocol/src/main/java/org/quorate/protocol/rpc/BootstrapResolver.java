@@ -118,9 +118,7 @@ public final class BootstrapResolver implements RouteResolver {
     if (!isVerifyingClock) {
       isVerifyingClock = true;
       requester.requestTime(
-          RouteRequest.newBuilder(),
-          REQUEST_TIMEOUT_MILLIS,
-          answered -> isVerifyingClock = false);
+          RouteRequest.newBuilder(), REQUEST_TIMEOUT_MILLIS, answered -> isVerifyingClock = false);
     }
   }
 

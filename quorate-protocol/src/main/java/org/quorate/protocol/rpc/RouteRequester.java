@@ -73,7 +73,8 @@ public final class RouteRequester {
       long timeoutMillis,
       Predicate<RouteUpdate> isAnswered,
       Consumer<Boolean> callback) {
-    new Request(request, timeoutMillis, (update, hasTime) -> isAnswered.test(update), callback).start();
+    new Request(request, timeoutMillis, (update, hasTime) -> isAnswered.test(update), callback)
+        .start();
   }
 
   /** Like {@link #sendRequest}, for the first reply that tells the network time. */

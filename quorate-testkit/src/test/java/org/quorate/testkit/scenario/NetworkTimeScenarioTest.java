@@ -26,8 +26,13 @@ class NetworkTimeScenarioTest extends Scenario {
     startCluster(5);
     List<SimulatedNode> minority = cluster.getNodes().subList(0, cutOffCount);
     List<SimulatedNode> majority = cluster.getNodes().subList(cutOffCount, 5);
-    dropMessages(Messages.FROM_NODE.and(Messages.TO_NODE).and(
-        envelope -> Messages.containsHost(minority, envelope.sender()) != Messages.containsHost(minority, envelope.recipient())));
+    dropMessages(
+        Messages.FROM_NODE
+            .and(Messages.TO_NODE)
+            .and(
+                envelope ->
+                    Messages.containsHost(minority, envelope.sender())
+                        != Messages.containsHost(minority, envelope.recipient())));
     for (SimulatedNode node : minority) {
       node.setClockOffset(Duration.ofHours(offsetHours));
       node.restart();
