@@ -1,6 +1,6 @@
-# wire-version-not-raised
+# upgrade-wire-version-unchanged
 
-**Found by** reading the difference to da1d1ec, before any release had it.
+**Found by** an independent, model-run test of upgrades, and by reading the difference to da1d1ec. No release had it.
 
 **How it showed.** Credentials added an instance ID to the long header, in front of the membership tag,
 and changed the key derivation, but the wire version stayed 2. A peer of da1d1ec and a current one took
