@@ -27,10 +27,13 @@ import org.quorate.gateway.json.RecordLineReader;
 
 /** A checked input of {@code import}, of which one line for each key applies. */
 final class ImportFile {
-  private record Line(long number, long version) {
-    /** The later line wins, unless both have versions and its version is the lower one. */
+  /** {@code maxVersion} is the highest version of this line and the earlier ones of its key. */
+  private record Line(long number, long maxVersion) {
+    /** The later line wins, unless it has a version and an earlier line has a higher one. */
     Line selectLine(Line later) {
-      return later.version != 0 && later.version < version ? this : later;
+      return later.maxVersion != 0 && later.maxVersion < maxVersion
+          ? this
+          : new Line(later.number, Math.max(maxVersion, later.maxVersion));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.api.Limits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -244,6 +245,40 @@ class ImportExportTest {
     assertThat(result.output()).contains("\"repeated_count\":2", "\"repeated_keys\":[\"a\",\"b\"]");
     assertThat(runCommand("get", invite, "a", "b").output())
         .isEqualTo("a\t1\tsecond\nb\t2\tfirst\n");
+  }
+
+  @Test
+  void ignoresLineBelowAnyEarlierVersionOfItsKey() throws IOException {
+    String invite = startNetwork();
+
+    importLines(
+        invite,
+        List.of(
+            "{\"key\":\"a\",\"version\":5,\"value\":\"first\"}",
+            "{\"key\":\"a\",\"value\":\"second\"}",
+            "{\"key\":\"a\",\"version\":3,\"value\":\"third\"}"));
+
+    assertThat(runCommand("get", invite, "a").output()).contains("second");
+  }
+
+  @Test
+  void importsExportOfRecordThatCommitsHaveRaisedAboveItsImportedVersion() throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String backup = directory.resolve("backup.jsonl").toString();
+    importLines(
+        source,
+        List.of(
+            "{\"key\":\"a\",\"version\":%s,\"value\":\"1\"}".formatted(1L << 62),
+            "{\"key\":\"b\",\"version\":%s,\"value\":\"1\"}"
+                .formatted(Limits.MAX_IMPORTED_VERSION)));
+    runCommand("put", source, "a", "2");
+    runCommand("put", source, "b", "2");
+    runCommand("export", source, backup);
+
+    assertThat(runCommand("import", target, backup).output()).contains("2 written");
+
+    assertThat(runCommand("get", target, "a", "b")).isEqualTo(runCommand("get", source, "a", "b"));
   }
 
   @Test

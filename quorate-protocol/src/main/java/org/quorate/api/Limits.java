@@ -21,8 +21,11 @@ public final class Limits {
   /** The largest sum of the keys and values that one transaction writes. */
   public static final int MAX_TRANSACTION_BYTES = 1024 * 1024;
 
-  /** The highest version that an import or a write may ask for; 2^61 further commits fit. */
-  public static final long MAX_IMPORTED_VERSION = 1L << 62;
+  /**
+   * The highest version that an import or a write may ask for. It is also the highest that commits
+   * reach, so every export can be imported. No commit follows it.
+   */
+  public static final long MAX_IMPORTED_VERSION = (1L << 62) + (1L << 61) + 1;
 
   private Limits() {}
 

@@ -31,8 +31,8 @@ public final class Records {
   /** Timestamps from peers are below this, so that sums of them cannot overflow. */
   public static final long TIMESTAMP_LIMIT = 1L << 62;
 
-  /** No commit follows a version above this. Only a store of release 0.1.0 can hold one. */
-  private static final long MAX_WRITABLE_VERSION = Limits.MAX_IMPORTED_VERSION + (1L << 61);
+  /** No commit follows a version above this. */
+  private static final long MAX_WRITABLE_VERSION = Limits.MAX_IMPORTED_VERSION - 1;
 
   /** The most keys of an attempt: its records, its receipt and, for a delegate, the member's. */
   public static final int MAX_KEY_COUNT = Limits.MAX_RECORD_COUNT + 2;

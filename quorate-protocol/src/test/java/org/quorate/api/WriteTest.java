@@ -11,7 +11,7 @@ class WriteTest {
   @ParameterizedTest
   @ValueSource(longs = {-1, Limits.MAX_IMPORTED_VERSION + 1, Long.MAX_VALUE})
   void rejectsMinVersionOutsideLimit(long minVersion) {
-    String message = "minVersion " + minVersion + " is outside [0, 4611686018427387904]";
+    String message = "minVersion " + minVersion + " is outside [0, 6917529027641081857]";
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Write.Delete(minVersion))
         .withMessage(message);

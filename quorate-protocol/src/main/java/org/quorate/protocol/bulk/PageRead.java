@@ -51,6 +51,9 @@ final class PageRead {
     /** Lists {@code key} as possibly outdated, and returns false if the export must be complete. */
     boolean tryMarkUnsettled(ByteString key);
 
+    /** Reports that too few owners still have the pin, although a majority may be running. */
+    void handleSnapshotLoss(String problem);
+
     void handleFailure(String problem);
   }
 
@@ -170,10 +173,13 @@ final class PageRead {
 
   private void replaceOwner(String problem) {
     if (Sets.difference(new HashSet<>(pin.getOwners()), silentOwners).size()
-        < pin.getQuorumSize()) {
+        >= pin.getQuorumSize()) {
+      askNextOwner();
+    } else if (silentOwners.size() >= pin.getQuorumSize()) {
       fail(problem);
     } else {
-      askNextOwner();
+      cancel();
+      listener.handleSnapshotLoss(problem);
     }
   }
 

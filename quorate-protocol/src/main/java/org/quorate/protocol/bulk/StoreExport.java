@@ -271,6 +271,11 @@ public final class StoreExport {
     }
 
     @Override
+    public void handleSnapshotLoss(String problem) {
+      fail(problem);
+    }
+
+    @Override
     public void handleFailure(String problem) {
       reads.remove(read);
       if (options.allowsPartial()) {

@@ -129,6 +129,19 @@ class ExportOptionsTest {
   }
 
   @Test
+  void omitsNoShardWhoseOwnersHaveRestartedInTheSameEpoch() {
+    cluster.writeRecords(Maps.toMap(KEYS, key -> "0"));
+    PendingResult<ExportResult> export = startExport(PARTIAL, 10_000);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.dropMessages(Messages.ELECTION);
+
+    cluster.getOwners(Iterables.getLast(KEYS)).forEach(SimulatedNode::restart);
+
+    assertThat(export.awaitResult().problem()).contains("has restarted or dropped the snapshot");
+    assertThat(exportRecords(PARTIAL)).containsOnlyKeys(KEYS);
+  }
+
+  @Test
   void missesNoCommitBetweenIncrements() {
     SimulatedClient writer = cluster.addClient();
     for (int index = 0; index < KEYS.size(); index++) {

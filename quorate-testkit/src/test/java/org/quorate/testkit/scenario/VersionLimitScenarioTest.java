@@ -22,17 +22,18 @@ class VersionLimitScenarioTest extends Scenario {
   private static final String OTHER_KEY = "stock/saw";
 
   @Test
-  void commitsFollowHighestRequestedVersion() {
+  void commitsReachHighestImportedVersion() {
     startCluster(3);
-    Write delete = new Write.Delete(Limits.MAX_IMPORTED_VERSION);
+    Write delete = new Write.Delete(Limits.MAX_IMPORTED_VERSION - 1);
     assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, delete).build()));
 
     assertCommitted(startCommit(createBuilder().put(KEY, "9").build()));
+    assertRefused(startCommit(createBuilder().put(KEY, "8").build()), RefusalReason.GUARD);
 
     verifyRecords(
         Map.of(
             KEY,
-            createValue(Limits.MAX_IMPORTED_VERSION + 1, "9"),
+            createValue(Limits.MAX_IMPORTED_VERSION, "9"),
             OTHER_KEY,
             createValue(1, "1")));
   }
