@@ -83,6 +83,10 @@ class ClientEndToEndTest {
             () -> client.runTransaction(lateId, transaction -> transaction.put("dated", "1")))
         .isInstanceOf(IllegalArgumentException.class);
 
+    assertThatThrownBy(() -> client.resolveOutcome(lateId))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("ahead of network time");
+
     assertThat(client.peekOutcome(lateId)).isEqualTo(Outcome.UNKNOWN);
     assertThat(client.commit(permittedId, request)).isInstanceOf(TransactionResult.Committed.class);
     assertThat(client.getRecord("dated").getVersion()).isOne();

@@ -286,7 +286,8 @@ public final class QuorateClient implements AutoCloseable {
       }
       isAvailable = false;
       for (var entry :
-          Maps.toMap(batch, transaction -> calls.startResolution(transaction.id())).entrySet()) {
+          Maps.toMap(batch, transaction -> calls.startStoredResolution(transaction.id()))
+              .entrySet()) {
         Outcome outcome = ClientConnection.waitForResult(entry.getValue());
         isAvailable |= outcome != Outcome.UNKNOWN;
         resolved.add(
@@ -526,6 +527,9 @@ public final class QuorateClient implements AutoCloseable {
   /**
    * Returns the final outcome of {@code id}. An ID that has not committed is <em>aborted</em> by
    * this call, so that it never can. Ask again after {@link Outcome#UNKNOWN}.
+   *
+   * @throws IllegalArgumentException if {@code id} has no outcome, and is dated more than the
+   *     retention period ahead
    */
   public Outcome resolveOutcome(TransactionId id) {
     connection.checkCallable();

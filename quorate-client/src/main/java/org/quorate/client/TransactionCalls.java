@@ -135,8 +135,8 @@ final class TransactionCalls {
     RequestBody body = new RequestBody(request);
     WaitingFunctions functions = connection.getWaitingFunctions();
     long startSequence = functions.drawSequence();
-    return new TransactionStarter(connection, id, remainingMillis, body)
-        .startCall()
+    return new TransactionStarter(connection, id, remainingMillis)
+        .startCall(body)
         .thenApply(
             result -> {
               functions.recordResult(startSequence, listKeys(request), result);
@@ -145,6 +145,11 @@ final class TransactionCalls {
   }
 
   CompletableFuture<Outcome> startResolution(TransactionId id) {
+    return new TransactionStarter(connection, id, timeoutMillis).startResolution();
+  }
+
+  /** Resolves an ID of the outbox, which a clock that has since been corrected may have dated. */
+  CompletableFuture<Outcome> startStoredResolution(TransactionId id) {
     return connection.startOperation(
         Outcome.UNKNOWN,
         timeoutMillis,

@@ -91,7 +91,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
       TransactionId id = idSource.apply(keys, this::getRemainingMillis);
       TransactionBody body = started -> contexts.add(Optional.of(started));
       CompletableFuture<TransactionResult> result =
-          new TransactionStarter(connection, id, getRemainingMillis(), body).startCall();
+          new TransactionStarter(connection, id, getRemainingMillis()).startCall(body);
       var unused = result.whenComplete((value, error) -> contexts.add(Optional.empty()));
       call = new Call(id, result);
       takeContext();

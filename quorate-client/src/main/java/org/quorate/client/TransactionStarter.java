@@ -4,18 +4,21 @@ import com.google.protobuf.ByteString;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.quorate.api.CredentialException;
+import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.TransactionBody;
 
 /**
- * Starts one call of a transaction, unless its ID is dated more than the retention period ahead.
- * The receipt of such an ID could stay for centuries.
+ * Starts one call or resolution of a transaction, unless its ID is dated more than the retention
+ * period ahead. The receipt of such an ID could stay for centuries.
  *
  * <p>Such an ID is an error and not {@code Refused}, because a clock cannot prove that no other
  * call has committed it (R1, R9). An ID that matches the local clock passes, so a client with a
@@ -25,23 +28,30 @@ final class TransactionStarter {
   private final ClientConnection connection;
   private final TransactionId id;
   private final long timeoutMillis;
-  private final TransactionBody body;
 
-  TransactionStarter(
-      ClientConnection connection, TransactionId id, long timeoutMillis, TransactionBody body) {
+  TransactionStarter(ClientConnection connection, TransactionId id, long timeoutMillis) {
     this.connection = connection;
     this.id = id;
     this.timeoutMillis = timeoutMillis;
-    this.body = body;
   }
 
   /** Returns the result, or a future that fails with {@link IllegalArgumentException}. */
-  CompletableFuture<TransactionResult> startCall() {
+  CompletableFuture<TransactionResult> startCall(TransactionBody body) {
     return connection
         .<Supplier<TransactionResult>>startOperation(
-            () -> new TransactionResult.Unknown(id), timeoutMillis, this::checkIdAndRun)
+            () -> new TransactionResult.Unknown(id),
+            timeoutMillis,
+            (session, callback) -> checkIdAndRun(session, body, callback))
         .exceptionally(this::rethrowFailure)
         .thenApply(result -> explainResult(result.get()));
+  }
+
+  /** Like {@link #startCall}, for a resolution. A recorded outcome is returned for any date. */
+  CompletableFuture<Outcome> startResolution() {
+    return connection
+        .<Supplier<Outcome>>startOperation(
+            () -> Outcome.UNKNOWN, timeoutMillis, this::checkIdAndResolve)
+        .thenApply(Supplier::get);
   }
 
   private Supplier<TransactionResult> rethrowFailure(Throwable failure) {
@@ -58,10 +68,17 @@ final class TransactionStarter {
         : result;
   }
 
-  private void checkIdAndRun(
-      ClientSession session, Consumer<Supplier<TransactionResult>> callback) {
+  /**
+   * Passes the remaining timeout to {@code onAccepted} or {@code onRejected}, or runs {@code
+   * onUnavailable} if no node tells the time.
+   */
+  private void checkId(
+      ClientSession session,
+      LongConsumer onAccepted,
+      LongConsumer onRejected,
+      Runnable onUnavailable) {
     if (computeLeadMillis(session) <= connection.getRetentionMillis()) {
-      runTransaction(session, timeoutMillis, callback);
+      onAccepted.accept(timeoutMillis);
       return;
     }
     // The local clock may be behind, so only network time can reject the ID.
@@ -69,26 +86,54 @@ final class TransactionStarter {
     session.synchronizeClock(
         timeoutMillis,
         isSynchronized -> {
-          long leadMillis = computeLeadMillis(session);
+          long remainingMillis =
+              Math.max(deadlineMillis - connection.getScheduler().getMonotonicMillis(), 0);
           if (!isSynchronized) {
-            callback.accept(() -> new TransactionResult.Unknown(id));
-          } else if (leadMillis > connection.getRetentionMillis()) {
-            callback.accept(
-                () -> {
-                  throw createFutureIdError(leadMillis);
-                });
+            onUnavailable.run();
+          } else if (computeLeadMillis(session) > connection.getRetentionMillis()) {
+            onRejected.accept(remainingMillis);
           } else {
-            long nowMillis = connection.getScheduler().getMonotonicMillis();
-            runTransaction(session, Math.max(deadlineMillis - nowMillis, 0), callback);
+            onAccepted.accept(remainingMillis);
           }
         });
   }
 
-  private void runTransaction(
-      ClientSession session, long remainingMillis, Consumer<Supplier<TransactionResult>> callback) {
-    session
-        .getCoordinator()
-        .runTransaction(id, remainingMillis, body, result -> callback.accept(() -> result));
+  private void checkIdAndRun(
+      ClientSession session, TransactionBody body, Consumer<Supplier<TransactionResult>> callback) {
+    checkId(
+        session,
+        remainingMillis ->
+            session
+                .getCoordinator()
+                .runTransaction(id, remainingMillis, body, result -> callback.accept(() -> result)),
+        remainingMillis -> callback.accept(createRejection(session)),
+        () -> callback.accept(() -> new TransactionResult.Unknown(id)));
+  }
+
+  private void checkIdAndResolve(ClientSession session, Consumer<Supplier<Outcome>> callback) {
+    Coordinator coordinator = session.getCoordinator();
+    Runnable onUnavailable = () -> callback.accept(() -> Outcome.UNKNOWN);
+    checkId(
+        session,
+        remainingMillis ->
+            coordinator.resolveOutcome(
+                id, remainingMillis, outcome -> callback.accept(() -> outcome)),
+        remainingMillis ->
+            coordinator.peekOutcome(
+                id,
+                remainingMillis,
+                outcome ->
+                    callback.accept(
+                        outcome == Outcome.UNKNOWN ? createRejection(session) : () -> outcome),
+                onUnavailable),
+        onUnavailable);
+  }
+
+  private <T> Supplier<T> createRejection(ClientSession session) {
+    long leadMillis = computeLeadMillis(session);
+    return () -> {
+      throw createFutureIdError(leadMillis);
+    };
   }
 
   /** Returns how far the ID is ahead of the later of network time and the local clock. */
@@ -108,6 +153,6 @@ final class TransactionStarter {
             + leadMillis / 1_000
             + " s ahead of network time, more than the retention period of "
             + connection.getRetentionMillis() / 1_000
-            + " s; this call sent nothing");
+            + " s; this call changed nothing");
   }
 }

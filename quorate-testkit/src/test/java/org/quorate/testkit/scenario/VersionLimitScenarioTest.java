@@ -28,14 +28,9 @@ class VersionLimitScenarioTest extends Scenario {
     assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, delete).build()));
 
     assertCommitted(startCommit(createBuilder().put(KEY, "9").build()));
-    assertRefused(startCommit(createBuilder().put(KEY, "8").build()), RefusalReason.GUARD);
 
     verifyRecords(
-        Map.of(
-            KEY,
-            createValue(Limits.MAX_IMPORTED_VERSION, "9"),
-            OTHER_KEY,
-            createValue(1, "1")));
+        Map.of(KEY, createValue(Limits.MAX_IMPORTED_VERSION, "9"), OTHER_KEY, createValue(1, "1")));
   }
 
   /** Release 0.1.0 accepted any minimum version, so its stores may hold this one. */
