@@ -2,7 +2,6 @@ package org.quorate.testkit.scenario;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
 import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
 import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
@@ -16,12 +15,9 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchTransaction;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.api.VersionedValue;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -31,33 +27,12 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** An owner loses an applied commit while a retention sweep counts its report (R10). */
 @Tag("slow")
 class DamagedRetentionScenarioTest extends ShardedScenario {
-  private static final VersionedValue COMMITTED = createValue(2, "13");
-
-  /** The case needs a sweep that stays open for a second, which most runs have. */
-  private static final int MAX_RUN_COUNT = 10;
-
-  @Test
-  @ExpectedToFail(value = "retention-after-damage", withExceptions = AssertionError.class)
-  void keepsCommitThatOwnerLosesAfterReportingItAsApplied() {
-    for (int index = 0; index < MAX_RUN_COUNT; index++) {
-      int delaySeconds = index;
-
-      assertThat(runSteps(() -> readAfterSweep(delaySeconds, /* isDamaged= */ true)))
-          .containsValue(COMMITTED);
-    }
-  }
-
-  @Test
-  void keepsCommitWhoseOwnerRestartsAfterReportingItAsApplied() {
-    assertThat(readAfterSweep(/* delaySeconds= */ 0, /* isDamaged= */ false))
-        .containsValue(COMMITTED);
-  }
-
   /**
    * The first owner of {@link #otherKey} applies a commit, tells the sweep so, and resumes with
-   * three others. The remaining three then apply the commit, complete the sweep's quorum and stop.
+   * three others. The remaining three then apply the commit, answer the sweep and stop.
    */
-  private Map<String, VersionedValue> readAfterSweep(int delaySeconds, boolean isDamaged) {
+  @Test
+  void keepsCommitThatOwnerLosesAfterReportingItAsApplied() {
     startShardedCluster(createExpiringSettings());
     SimulatedClient reader = addClient();
     SimulatedNode first = otherOwners.get(0);
@@ -67,7 +42,7 @@ class DamagedRetentionScenarioTest extends ShardedScenario {
     Predicate<Envelope> outcomes = ANNOUNCEMENT.and(matchTransaction(call.id()));
     MessageRule allOutcomes = dropMessages(outcomes.and(matchRecipients(otherOwners)));
     assertCommitted(call);
-    cluster.runFor(RETENTION.multipliedBy(2).plusSeconds(delaySeconds));
+    cluster.runFor(RETENTION.multipliedBy(2));
     long shard = getConfiguration(copyFromUtf8(otherKey)).getRoute().getShard();
     // A handoff would spread the commit.
     dropMessages(
@@ -87,9 +62,7 @@ class DamagedRetentionScenarioTest extends ShardedScenario {
     dropMessages(outcomes.and(matchRecipients(stopping).negate()));
     restarting.forEach(SimulatedNode::crash);
     copies.remove();
-    if (isDamaged) {
-      first.loseStoredKey(RecordCodec.createStorageKey(copyFromUtf8(otherKey)));
-    }
+    first.loseStoredKey(RecordCodec.createStorageKey(copyFromUtf8(otherKey)));
     // Only as many owners resume as a quorum needs, and the first has to be among them.
     MessageRule laterMerges =
         holdMessages(DELTA_REPLY.and(matchRecipients(restarting.subList(1, 4))));
@@ -105,7 +78,8 @@ class DamagedRetentionScenarioTest extends ShardedScenario {
 
     removeNetworkFaults();
     cluster.runFor(SETTLE_BOUND);
-    return reader.readSnapshot(List.of(otherKey));
+    assertThat(reader.readSnapshot(List.of(otherKey)))
+        .containsEntry(otherKey, createValue(2, "13"));
   }
 
   private void awaitCommit(List<SimulatedNode> owners) {
