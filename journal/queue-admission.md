@@ -13,6 +13,8 @@ reported to a reader. The vote is a first vote, with the current timestamp floor
 
 The queue therefore only withholds grants, and `Guarded.tla` already lets an owner withhold any grant.
 
+A node drops the reservations in a store of an earlier release when it starts.
+
 | Rejected | Why |
 |---|---|
 | Keep reservations, and model them | Every merge, read and late message would still need a case for them. |

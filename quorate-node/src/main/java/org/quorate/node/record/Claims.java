@@ -2,10 +2,12 @@ package org.quorate.node.record;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Escrow;
@@ -138,6 +140,20 @@ final class Claims {
                     && (lock.getTimestamp() != timestamp
                         ? lock.getTimestamp() < timestamp
                         : lock.getAttemptId() < request.getAttemptId()));
+  }
+
+  /**
+   * Returns a view of the unready appends that {@code request} has to wait for. It passes one that
+   * has all its locks and is unordered only on keys to which {@code request} appends too, because
+   * its own votes on those keys cover every earlier append.
+   */
+  static FluentIterable<Lock> getBlockingAppends(LiveRow row, LockRequest request) {
+    Set<Long> positions = ImmutableSet.copyOf(request.getAppendPositionsList());
+    return getUnreadyAppends(row, request)
+        .filter(
+            lock ->
+                lock.getUnorderedPositionsCount() == 0
+                    || !positions.containsAll(lock.getUnorderedPositionsList()));
   }
 
   /**

@@ -83,6 +83,8 @@ final class LockService {
             && request.getEntriesCount() <= Records.MAX_KEY_COUNT
             && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getUpdatePositionsCount() <= Limits.MAX_RECORD_COUNT
+            && request.getAppendPositionsCount() <= Limits.MAX_RECORD_COUNT
+            && request.getUnorderedPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getBackupsCount() <= Shards.OWNER_COUNT,
         "malformed lock request");
     request.getBackupsList().forEach(Peer::checkEncoding);
@@ -287,7 +289,7 @@ final class LockService {
       if (answerIfDecided(role, row)) {
         return true;
       }
-      if (vote.getFollowsUnreadyAppend() && !Claims.getUnreadyAppends(row, request).isEmpty()) {
+      if (vote.getFollowsUnreadyAppend() && !Claims.getBlockingAppends(row, request).isEmpty()) {
         return false;
       }
       Vote previous = vote;
@@ -338,7 +340,7 @@ final class LockService {
       boolean needsOutcomes = vote.getKind() == Vote.Kind.WAITING;
       boolean isOverdue = entry.getOverdue();
       if (vote.getFollowsUnreadyAppend()) {
-        blockers = Claims.getUnreadyAppends(row, request).toList();
+        blockers = Claims.getBlockingAppends(row, request).toList();
         needsOutcomes = row.getLocks().size() <= Records.MAX_PREDECESSOR_COUNT + 1;
         isOverdue =
             holders.getHeldMillis(request.getAttemptId()) > 2L * request.getRecoveryDelayMillis();
@@ -360,7 +362,7 @@ final class LockService {
       }
 
       for (Lock lock : blockers) {
-        notice.setYounger(!LockVoter.isOlder(request, lock));
+        notice.setYounger(!hasPriorityOver(lock));
         if ((!notice.getYounger() && !lock.getUnconditional())
             || (needsLockCheck && !lock.hasChange())) {
           holders.notifyCoordinator(lock.getAttemptId(), notice.build());
@@ -369,6 +371,16 @@ final class LockService {
           holders.requestOutcome(lock.getAttemptId());
         }
       }
+    }
+
+    /**
+     * Returns whether the attempt of {@code lock} should give way in a cycle of waits. Appends that
+     * have all their locks wait in timestamp order, so only a raised timestamp closes their cycles.
+     */
+    private boolean hasPriorityOver(Lock lock) {
+      return vote.getFollowsUnreadyAppend() && lock.getUnorderedPositionsCount() > 0
+          ? lock.getMaxTimestamp() >= Records.getOfferedTimestamp(request)
+          : LockVoter.isOlder(request, lock);
     }
 
     private boolean isFinal() {

@@ -339,6 +339,10 @@ final class LockVoter {
           .clearUpdatePositions()
           .addAllUpdatePositions(request.getUpdatePositionsList())
           .setReady(lock.getReady() || entry.getReady());
+      if (entry.getChange().hasAppend() && request.getUnorderedPositionsCount() > 0) {
+        lock.clearUnorderedPositions()
+            .addAllUnorderedPositions(request.getUnorderedPositionsList());
+      }
     }
     return lock;
   }
@@ -395,8 +399,9 @@ final class LockVoter {
             request.getExactClaims()
                 ? claims
                 : Claims.compactClaims(base, Escrow.createClaim(change).build(), claims))
+        .setUnordered(change.hasAppend() && !Claims.getUnreadyAppends(row, request).isEmpty())
         .setFollowsUnreadyAppend(
-            change.hasAppend() && !Claims.getUnreadyAppends(row, request).isEmpty());
+            change.hasAppend() && !Claims.getBlockingAppends(row, request).isEmpty());
   }
 
   /**

@@ -83,7 +83,19 @@ public final class RecordOwner {
   public void start() {
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
       decisions.getAcceptor().migrateRegisters(row);
+      dropReservations(row);
       watchUndecidedLocks(row);
+    }
+  }
+
+  /** An earlier release stored a queued update as a shared lock with no offer, which is no vote. */
+  private void dropReservations(LiveRow row) {
+    for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
+      if (Records.isShared(lock.getChange())
+          && lock.getMaxTimestamp() == 0
+          && lock.getCommitTimestamp() == 0) {
+        context.rows().removeLock(row, lock.getAttemptId());
+      }
     }
   }
 

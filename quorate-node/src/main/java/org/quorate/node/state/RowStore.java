@@ -420,7 +420,10 @@ public final class RowStore {
 
   private static int getLockBytes(Lock lock) {
     Change change = lock.getChange();
-    return ROW_OVERHEAD_BYTES + change.getReplace().getValue().size() + change.getAppend().size();
+    return ROW_OVERHEAD_BYTES
+        + change.getReplace().getValue().size()
+        + change.getAppend().size()
+        + Long.BYTES * lock.getUnorderedPositionsCount();
   }
 
   private void countLoadedBytes(Record record) {

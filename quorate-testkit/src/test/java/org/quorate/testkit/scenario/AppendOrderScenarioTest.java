@@ -5,6 +5,8 @@ import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
@@ -38,6 +40,37 @@ class AppendOrderScenarioTest extends ShardedScenario {
 
     assertCommitted(callA);
     verifyRecords(Map.of(KEY, createValue(3, "10ab"), otherKey, createValue(3, "10ac")));
+  }
+
+  /** As above, but c follows a only through b, which has all its locks. */
+  @Test
+  void appendWaitsForChainThroughRecordThatItDoesNotTouch() {
+    startShardedCluster(createSettings());
+    List<SimulatedClient> clients = addClients(4);
+    TransactionId idA = createRemoteId(clients.get(0));
+    advanceNetworkTime(clients.get(0), 10_000);
+    MessageRule otherLocks =
+        holdMessages(
+            LOCK_REQUEST.and(matchSenders(clients.get(0))).and(matchRecipients(otherOwners)));
+    Call callA = startCommit(clients.get(0), idA, createAppend("a", KEY, otherKey));
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    cluster.getQueue().scheduleMillis(2_000, otherLocks::release);
+    Call callB = startCommit(clients.get(1), createAppend("b", KEY, "first"));
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertCommitted(startCommit(clients.get(2), createAppend("c", "first", "second")));
+    assertCommitted(startCommit(clients.get(3), createAppend("d", otherKey)));
+
+    assertCommitted(callA);
+    assertCommitted(callB);
+    verifyRecords(
+        Map.of(
+            KEY,
+            createValue(3, "10ab"),
+            "first",
+            createValue(2, "bc"),
+            otherKey,
+            createValue(3, "10ad")));
   }
 
   private static TransactionRequest createAppend(String suffix, String... keys) {

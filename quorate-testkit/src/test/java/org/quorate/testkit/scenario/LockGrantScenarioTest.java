@@ -19,12 +19,17 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionRequest;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Row;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -146,6 +151,36 @@ class LockGrantScenarioTest extends Scenario {
 
     assertCommitted(call);
     verifyRecord(3, "14");
+  }
+
+  /** Its change need not be the one that the attempt has voted on. */
+  @Test
+  void dropsReservationOfEarlierRelease() {
+    startCluster(3);
+    dropMessages(RECOVERY);
+    LockRequest attempt = createAttempt(1);
+    ByteString key = Keys.encodeKey(KEY);
+    Lock reservation =
+        Lock.newBuilder()
+            .setTransactionId(attempt.getTransactionId())
+            .setAttemptId(1)
+            .setChange(ADD)
+            .build();
+    nodeA
+        .getStorage()
+        .installEntry(
+            NodeStore.Table.LOCKS.createKey(1, RecordCodec.createStorageKey(key)),
+            Row.newBuilder()
+                .setRecord(Record.newBuilder().setKey(key))
+                .addLocks(reservation)
+                .build()
+                .toByteString());
+    assertThat(countStoredLocks(nodeA, KEY)).isOne();
+
+    nodeA.restart();
+
+    awaitLocks(KEY, 0, nodeA);
+    verifyRecord(1, "10");
   }
 
   /** Restarts two owners, which resume their epoch after a merge from {@link #nodeC}. */

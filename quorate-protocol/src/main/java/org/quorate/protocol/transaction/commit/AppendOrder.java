@@ -1,12 +1,18 @@
 package org.quorate.protocol.transaction.commit;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Vote;
 
 /** Tracks which appends of one attempt may still have to wait for an earlier append. */
 final class AppendOrder {
@@ -15,19 +21,48 @@ final class AppendOrder {
   /** All appended keys, until a round's votes show otherwise. */
   private final Set<ByteString> unorderedKeys;
 
+  /** The unordered keys on which this attempt has an earlier append to wait for. */
+  private final Set<ByteString> blockedKeys;
+
   AppendOrder(Map<ByteString, Change> changes) {
     appendedKeys = ImmutableSet.copyOf(Maps.filterValues(changes, Change::hasAppend).keySet());
     unorderedKeys = new HashSet<>(appendedKeys);
+    blockedKeys = new HashSet<>(appendedKeys);
   }
 
-  /** Notes that a quorum has reported no unready append before this attempt's on {@code key}. */
-  void markOrdered(ByteString key) {
-    unorderedKeys.remove(key);
+  /** Notes what a quorum of {@code grants} reports of the earlier appends on {@code key}. */
+  void addGrants(ByteString key, List<Vote> grants) {
+    if (!Iterables.any(grants, Vote::getUnordered)) {
+      unorderedKeys.remove(key);
+    }
+    if (!Iterables.any(grants, Vote::getFollowsUnreadyAppend)) {
+      blockedKeys.remove(key);
+    }
+  }
+
+  /** See {@code LockRequest.append_positions}. */
+  List<Long> listAppendPositions() {
+    return listPositions(appendedKeys);
+  }
+
+  /** See {@code LockRequest.unordered_positions}. */
+  List<Long> listUnorderedPositions() {
+    return listPositions(unorderedKeys);
+  }
+
+  /** A sole append is ready in its first confirmation, and needs no positions. */
+  private List<Long> listPositions(Set<ByteString> keys) {
+    return appendedKeys.size() <= 1
+        ? ImmutableList.of()
+        : FluentIterable.from(appendedKeys)
+            .filter(keys::contains)
+            .transform(Keys::computePosition)
+            .toList();
   }
 
   /** Returns whether no append has an earlier one to wait for. */
   boolean isComplete() {
-    return unorderedKeys.isEmpty();
+    return blockedKeys.isEmpty();
   }
 
   /** Returns whether no record other than {@code key} has an earlier append to wait for. */
@@ -44,5 +79,6 @@ final class AppendOrder {
   /** Forgets what the confirmation rounds at a lower timestamp have shown. */
   void resetOrder() {
     unorderedKeys.addAll(appendedKeys);
+    blockedKeys.addAll(appendedKeys);
   }
 }

@@ -57,7 +57,8 @@ final class WritePhase {
     this.keys = keys;
 
     this.appends = new AppendOrder(writeSet.getChanges());
-    LockRequest.Builder header = request.toBuilder();
+    LockRequest.Builder header =
+        request.toBuilder().addAllAppendPositions(appends.listAppendPositions());
     if (writeSet.getChanges().size() > 1) {
       Iterables.limit(getUpdatedKeys(), MAX_UPDATE_POSITION_COUNT)
           .forEach(key -> header.addUpdatePositions(Keys.computePosition(key)));
@@ -104,7 +105,11 @@ final class WritePhase {
     baseVersions.clear();
     hasRepeatedRound = commitTimestamp == round.timestamp;
     LockRequest.Builder header =
-        round.header.toBuilder().setCommitTimestamp(commitTimestamp).setExactClaims(exactClaims);
+        round.header.toBuilder()
+            .setCommitTimestamp(commitTimestamp)
+            .setExactClaims(exactClaims)
+            .clearUnorderedPositions()
+            .addAllUnorderedPositions(appends.listUnorderedPositions());
     // Recovery may adopt a minority's accept of the first proposal, even after empty promises.
     if (!attempt.hasProposed()) {
       header.setTimestamp(commitTimestamp);
@@ -234,9 +239,7 @@ final class WritePhase {
       boolean waitsForYounger = false;
       for (ByteString key : getUpdatedKeys()) {
         List<Vote> grants = getTarget(key).getTally().getReplies(this::isUsable);
-        if (!Iterables.any(grants, Vote::getFollowsUnreadyAppend)) {
-          appends.markOrdered(key);
-        }
+        appends.addGrants(key, grants);
         Claim own = Escrow.createClaim(requireNonNull(writeSet.getChanges().get(key))).build();
         if (Escrow.permitsGrants(grants, own, claim -> true)) {
           Long baseVersion = Escrow.findBaseVersion(grants);
@@ -260,10 +263,13 @@ final class WritePhase {
       WritePhase.this.close();
       waitsForSharedLock = waitsForYounger || !appends.isComplete();
       if (waitsForSharedLock) {
-        // The first confirmation tells later appends that this one is ready.
+        // A confirmation tells later appends how far this one is ordered, so news does not wait.
+        boolean isRepetition =
+            isConfirmation()
+                && appends.listUnorderedPositions().equals(header.getUnorderedPositionsList());
         roundTimer =
             context.schedule(
-                isConfirmation() ? context.getSlowRoundTripMillis() / 4 : 0,
+                isRepetition ? context.getSlowRoundTripMillis() / 4 : 0,
                 () -> startConfirmation(timestamp, header.getExactClaims()));
       } else {
         attempt.proposeAfterVotes(timestamp, hasRepeatedRound);
