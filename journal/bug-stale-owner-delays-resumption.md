@@ -11,9 +11,13 @@ versions too.
 **Fix.** The probes of such a merge list the requester's versions, and the source omits lower ones. A record of the maximum size is now
 listed too. The wait itself is unchanged, because it protects against a rollback.
 
-**Result.** The same run commits after 23 s (one run, on 4 shared cores). Both sides still read the rows that differ, so the time
-grows with their size.
+That was enough under the bandwidth limit, but with delays of 50 to 300 ms and 2% loss the outage still took 157 s. The closing
+delta had every row that the stale owner had merged meanwhile, so the current owners downloaded their own values. A merge now
+fetches the locks and registers first and the records afterwards, which needs no delta. While its pages come back empty, it keeps 16 in flight
+instead of 4.
 
-**Cost.** About 13 bytes for each listed record in the probes of a resumption or a revival.
+**Result.** RESULT Both sides still read the rows that differ, so the time grows with their size.
 
-**Test.** `ResumptionScenarioTest.currentOwnersDownloadNoObsoleteValue`.
+**Cost.** Two round trips instead of one beside the pages, and about 13 bytes for each listed record in the probes.
+
+**Tests.** `ResumptionScenarioTest`: `currentOwnersDownloadNoObsoleteValue` and `staleOwnerDoesNotSendBackValuesThatItMerges`.

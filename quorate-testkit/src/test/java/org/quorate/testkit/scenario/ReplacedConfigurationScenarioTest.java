@@ -158,6 +158,7 @@ class ReplacedConfigurationScenarioTest extends Scenario {
   void resumesToChooseKnownSuccessorAgainAndServesNothingMeanwhile() {
     startCluster(3);
     long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
     dropMessages(matchKind(Message.BodyCase.HANDOFF).or(Messages.FINAL_MERGE));
     nodeC.restart();
     waitUntil(
@@ -174,7 +175,7 @@ class ReplacedConfigurationScenarioTest extends Scenario {
     awaitPhase(epoch, RolePhase.ROLE_ACTIVE, acceptor, nodeC);
     List<Envelope> replies = watchMessages(READ_REPLY);
 
-    assertUnreadable(cluster.addClient());
+    assertUnreadable(client);
 
     assertThat(replies).isEmpty();
     removeNetworkFaults();

@@ -90,6 +90,32 @@ class ResumptionScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
+  /** C is slow to answer, and merges the current values while A and B merge from it. */
+  @Test
+  void staleOwnerDoesNotSendBackValuesThatItMerges() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(ELECTION);
+    nodeC.crash();
+    writeRecords(Map.of("photo", "b".repeat(8_000)));
+    MessageRule delay =
+        holdMessages(
+            RANGE_REPLY
+                .and(matchSenders(nodeC))
+                .and(Messages.matchMessage(message -> message.getRangeReply().hasCursor())));
+    List<Envelope> deltas = watchMessages(Messages.DELTA_REPLY.and(matchSenders(nodeC)));
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    waitUntil(() -> NodeState.getStoredRecord(nodeC, "photo").getVersion() == 1);
+    delay.release();
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+
+    assertThat(deltas)
+        .isNotEmpty()
+        .allMatch(delta -> delta.message().getDeltaReply().getRowsCount() == 0);
+    verifyRecord(1, "10");
+  }
+
   /** A and C see what they would if B had failed before the commit, and no disk were restored. */
   @Test
   @ExpectedToFail(value = "unwitnessed-rollback", withExceptions = AssertionError.class)

@@ -117,9 +117,7 @@ public final class CopyServer {
     Role role =
         context.roles().getFences().findSourceRole(request.getRole(), request.getIsRecovery());
 
-    if (role == null
-        || !context.rows().getChangeLog().covers(request.getCursor())
-        || !request.getCursor().getMissing().equals(renewCursor(role).getMissing())) {
+    if (role == null || !isCursorValid(request, role)) {
       sendReply(
           sender,
           message,
@@ -153,6 +151,18 @@ public final class CopyServer {
     } else {
       send.run();
     }
+  }
+
+  private boolean isCursorValid(DeltaRequest request, Role role) {
+    if (request.getIsRecovery() && !request.hasCursor()) {
+      return true;
+    }
+    ChangeCursor cursor = request.getCursor();
+    ChangeCursor current = renewCursor(role);
+    return cursor.getMissing().equals(current.getMissing())
+        && (request.getIsRecovery()
+            ? cursor.getLogId() == current.getLogId()
+            : context.rows().getChangeLog().covers(cursor));
   }
 
   private ChangeCursor renewCursor(Role role) {

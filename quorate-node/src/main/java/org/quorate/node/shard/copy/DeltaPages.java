@@ -40,17 +40,19 @@ final class DeltaPages {
   static void addChangedRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
     long end = Shards.getEnd(request.getShard());
     NavigableMap<Long, Changes> changesByPosition = new TreeMap<>();
-    store
-        .getChangeLog()
-        .visitChanges(
-            request.getCursor(),
-            request.getStart(),
-            end,
-            changed ->
-                changesByPosition
-                    .computeIfAbsent(changed.start(), unused -> new Changes())
-                    .committed()
-                    .add(changed));
+    if (!request.getIsRecovery()) {
+      store
+          .getChangeLog()
+          .visitChanges(
+              request.getCursor(),
+              request.getStart(),
+              end,
+              changed ->
+                  changesByPosition
+                      .computeIfAbsent(changed.start(), unused -> new Changes())
+                      .committed()
+                      .add(changed));
+    }
     if (request.hasHandoff() || request.getIsRecovery()) {
 
       for (LiveRow row : store.getPendingRows(request.getStart(), end)) {

@@ -38,7 +38,7 @@ import org.quorate.protocol.wire.Record;
 final class RangePull {
 
   private static final int INITIAL_WINDOW_PAGE_COUNT = 4;
-  private static final int MAX_WINDOW_PAGE_COUNT = 16;
+  static final int MAX_WINDOW_PAGE_COUNT = 16;
 
   /** A page that is merged later than this halves the window, which keeps the queues short. */
   private static final long SLOW_PAGE_MILLIS = 5_000;
@@ -261,6 +261,12 @@ final class RangePull {
             ? Math.max(1, windowPageCount / 2)
             : Math.min(MAX_WINDOW_PAGE_COUNT, windowPageCount + 2);
 
+    boolean hasRows = reply.getRecordsCount() + reply.getOutcomeBlocksCount() > 0;
+    if (hasRows && template.getIsRecovery()) {
+      // Recoveries share no permits, so only those whose pages are empty get a large window.
+      windowPageCount = Math.min(windowPageCount, INITIAL_WINDOW_PAGE_COUNT);
+    }
+
     List<Range> differing = new ArrayList<>();
     for (RangeReply.Part part : reply.getPartsList()) {
       Region region = Region.decode(part.getRegion());
@@ -276,7 +282,7 @@ final class RangePull {
       }
     }
     Runnable finish = () -> runUnlessClosed(() -> finishPage(page, differing));
-    if (reply.getRecordsCount() + reply.getOutcomeBlocksCount() == 0) {
+    if (!hasRows) {
       finish.run();
     } else {
       // Waiting for the disk bounds the unsynced data of a large copy.

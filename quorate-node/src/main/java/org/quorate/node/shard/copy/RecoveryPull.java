@@ -10,6 +10,7 @@ import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.ChangeCursor;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.RangeRequest;
@@ -17,10 +18,15 @@ import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.RowRegion;
 
-/** Merges the records, locks and registers that one peer holds, for a resumption or a revival. */
+/**
+ * Merges the records, locks and registers that one peer holds, for a resumption or a revival.
+ *
+ * <p>The locks and registers come first, so one that ends meanwhile arrives as its record. No delta
+ * is needed, which would repeat all that a stale source is merging itself.
+ */
 public final class RecoveryPull {
   /** A shard waits for these pulls, and their time is that of their round trips. */
-  private static final int EXTRA_PAGE_COUNT = 3;
+  private static final int EXTRA_PAGE_COUNT = RangePull.MAX_WINDOW_PAGE_COUNT - 1;
 
   private final ShardContext context;
   private final Peer source;
@@ -42,7 +48,15 @@ public final class RecoveryPull {
   }
 
   public void start() {
-    long start = Shards.getStart(role.getShard());
+    requestPendingRows(
+        DeltaRequest.newBuilder().setStart(Shards.getStart(role.getShard())), this::pullRecords);
+  }
+
+  public void close() {
+    timer.cancel();
+  }
+
+  private void pullRecords(ChangeCursor cursor) {
     // An owner does not vote on the outcomes that it has deferred, so it resumes without them.
     Role own = context.roles().findRole(role);
     PendingRanges ranges =
@@ -56,35 +70,37 @@ public final class RecoveryPull {
             RangeRequest.newBuilder().setRole(role).setTrackChanges(true).setIsRecovery(true),
             ranges,
             new Semaphore(EXTRA_PAGE_COUNT));
+    pull.setCursor(cursor);
     timer = pull::close;
     pull.start(
         isFinished -> {
           if (isFinished) {
+            // The last position suffices to show that one process, in one state, served every page.
             requestPendingRows(
                 DeltaRequest.newBuilder()
-                    .setRole(role)
-                    .setShard(role.getShard())
-                    .setCursor(pull.getCursor())
-                    .setStart(start)
-                    .setIsRecovery(true));
+                    .setCursor(cursor)
+                    .setStart(Shards.getEnd(role.getShard()) - 1),
+                unused -> onEnd.accept(sourceState));
           } else {
             onEnd.accept(null);
           }
         });
   }
 
-  public void close() {
-    timer.cancel();
-  }
-
-  private void requestPendingRows(DeltaRequest.Builder request) {
+  private void requestPendingRows(DeltaRequest.Builder request, Consumer<ChangeCursor> onSuccess) {
     timer =
         new DeltaPull(
                 context,
                 source,
                 this::mergePage,
-                cursor -> onEnd.accept(cursor == null ? null : sourceState))
-            .start(request);
+                cursor -> {
+                  if (cursor == null) {
+                    onEnd.accept(null);
+                  } else {
+                    onSuccess.accept(cursor);
+                  }
+                })
+            .start(request.setRole(role).setShard(role.getShard()).setIsRecovery(true));
   }
 
   private void mergePage(DeltaReply reply) {
