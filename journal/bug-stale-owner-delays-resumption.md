@@ -16,7 +16,8 @@ delta had every row that the stale owner had merged meanwhile, so the current ow
 fetches the locks and registers first and the records afterwards, which needs no delta. While its pages come back empty, it keeps 16 in flight
 instead of 4.
 
-**Result.** RESULT Both sides still read the rows that differ, so the time grows with their size.
+**Result.** The shard commits 9 s after the restart with the bandwidth limit, and 13 s with the delays (one run each).
+Both sides still read the rows that differ, so the time grows with their size.
 
 **Cost.** Two round trips instead of one beside the pages, and about 13 bytes for each listed record in the probes.
 

@@ -17,7 +17,7 @@ quorum of votes, or of promises or accepts of successors, must have one term. Te
 
 **Rejected.** Letting a resumed role only choose its successor. B would keep voting in the old epoch until it was sealed.
 
-**Test.** `ResumptionScenarioTest.voteFromBeforeRollbackFormsNoQuorumWithLaterOne`.
+**Test.** `ResumptionScenarioTest.voteFromBeforeRollbackFormsNoQuorumWithLaterOne`, and the model Term.
 
 ## Every other voter is silent
 
