@@ -281,9 +281,13 @@ final class FaultInjector {
             1);
     stopAndRestartNodes(
         List.of(index), unused -> disks.copyNode(index, spare.getNodeDirectory(0)), () -> {});
+    // A copy joins the network only if its original does not answer it at its start.
+    cluster.pauseNode(index);
     try (LocalCluster duplicate =
         LocalCluster.start(spare, FaultTest.LAUNCHER, cluster.getInvite())) {
-      // Both copies are eligible after the first wait.
+      RunLog.sleepMillis(3_000);
+      cluster.resumeNode(index);
+      // Both copies are eligible after this wait.
       RunLog.sleepMillis(3_000);
       holdFault();
       duplicate.describeExitedNodes().forEach(log::addViolation);
