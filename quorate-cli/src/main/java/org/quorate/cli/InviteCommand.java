@@ -1,8 +1,12 @@
 package org.quorate.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -11,7 +15,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "invite",
-    description = "Print an invite to the same network with other bootstrap addresses.",
+    description =
+        "Print an invite to the same network with other bootstrap addresses or generation.",
     footer = {
       "%nA new client or node needs one running node among these addresses.",
       "%nExample:",
@@ -22,19 +27,33 @@ final class InviteCommand implements Callable<Integer> {
 
   @Option(
       names = "--bootstrap",
-      required = true,
       split = ",",
       paramLabel = "HOST:PORT",
       description = "The addresses of up to 64 nodes.")
-  private List<String> bootstrapAddresses;
+  private List<String> bootstrapAddresses = List.of();
+
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description = "The generation that recover printed when it adopted the network.")
+  private @Nullable Long generation;
 
   @Spec private CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    spec.commandLine()
-        .getOut()
-        .println(inviteOption.getInvite().withBootstrapAddresses(bootstrapAddresses).encode());
+    checkArgument(
+        !bootstrapAddresses.isEmpty() || generation != null,
+        "pass --bootstrap, --generation or both");
+    Invite invite = inviteOption.getInvite();
+    if (!bootstrapAddresses.isEmpty()) {
+      invite = invite.withBootstrapAddresses(bootstrapAddresses);
+    }
+    if (generation != null) {
+      checkArgument(generation >= 0, "--generation must not be negative, got %s", generation);
+      invite = invite.withGeneration(generation);
+    }
+    spec.commandLine().getOut().println(invite.encode());
     return ExitCodes.SUCCESS;
   }
 }

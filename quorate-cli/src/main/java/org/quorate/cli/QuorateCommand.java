@@ -163,7 +163,7 @@ public final class QuorateCommand {
   private static int reportUsageError(ParameterException exception) {
     CommandLine command = exception.getCommandLine();
     PrintWriter errors = command.getErr();
-    errors.println("quorate: " + exception.getMessage());
+    errors.println(formatError(exception));
     UnmatchedArgumentException.printSuggestions(exception, errors);
     if (!command.getCommandSpec().positionalParameters().isEmpty()) {
       command.getUnmatchedArguments().stream()
@@ -197,8 +197,15 @@ public final class QuorateCommand {
         && !(exception instanceof UncheckedIOException)) {
       throw exception;
     }
-    command.getErr().println("quorate: " + exception.getMessage());
+    command.getErr().println(formatError(exception));
     return badInput ? ExitCodes.USAGE : ExitCodes.ERROR;
+  }
+
+  /** A message may quote an argument, which may be a misplaced invite. */
+  private static String formatError(Exception exception) {
+    return "quorate: "
+        + String.valueOf(exception.getMessage())
+            .replaceAll("quorate:[\\w-]+", "quorate:(redacted)");
   }
 
   private static PrintWriter createWriter(FileDescriptor descriptor) {

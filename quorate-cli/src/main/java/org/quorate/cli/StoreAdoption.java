@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.api.Principal;
 import org.quorate.node.Adoption;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
@@ -79,9 +80,8 @@ record StoreAdoption(
         adoptedGeneration,
         adoptedGeneration == invite.getGeneration()
             ? "This command did not change it."
-            : "Nodes that are not adopted cannot reach this one. Give clients and new nodes the invite in "
-                + inviteDirectory.resolve("invite")
-                + ".");
+            : "Nodes that are not adopted cannot reach this one. "
+                + describeInvite(inviteDirectory.resolve("invite"), invite, adoptedGeneration));
     if (bootstrapAddresses.isEmpty()) {
       output.println(
           "If the nodes' addresses change, the invite needs the new ones: run this again with"
@@ -97,6 +97,16 @@ record StoreAdoption(
           "damaged stores were not adopted; their nodes start empty and copy from the others: "
               + String.join(", ", failures));
     }
+  }
+
+  private static String describeInvite(Path file, Invite invite, long generation) {
+    return invite.getPrincipal().kind() == Principal.Kind.ADMINISTRATOR
+        ? "Give clients and new nodes the invite in " + file + "."
+        : file
+            + " is a node's private credential. To issue invites for clients and new nodes, convert"
+            + " the full invite: quorate invite --invite FULL_INVITE --generation "
+            + generation
+            + " [--bootstrap HOST:PORT,...]";
   }
 
   /** A cluster is adopted by one command, so it can take a generation that no other copy has. */

@@ -25,6 +25,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
 import org.quorate.api.TransactionId;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.CallerClients;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
@@ -213,7 +214,8 @@ class CredentialEndToEndTest {
         QuorateClient thief = QuorateClient.connect(fullInvite)) {
       phone.runTransaction(
           phone.createTransactionId("drill"), transaction -> transaction.put(KEY, "ada"));
-      issuer.revokeCredentials(thief, "laptop-1");
+      assertThatThrownBy(() -> issuer.revokeCredentials(thief, "laptop-1"))
+          .hasMessageContaining("newer full invite");
     }
 
     Invite finalInvite = Invite.parse(runCommand(finish).output());
@@ -245,7 +247,114 @@ class CredentialEndToEndTest {
     }
     restartNode(0, finalInvite);
     try (QuorateClient client = QuorateClient.connect(oldMember)) {
-      assertRejected(() -> client.getRecord(KEY), Reason.UNKNOWN_ISSUER);
+      assertRejected(() -> client.getRecord(KEY), Reason.REPLACED);
+    }
+  }
+
+  @Test
+  void revocationWithOldInviteFailsOnceOneNodeHasNewSecret() throws Exception {
+    Invite replacement = issuer.createReplacementInvite();
+    restartNode(2, replacement);
+    waitUntilReady(fullInvite);
+    nodes.remove(2).close();
+
+    CommandResult result =
+        runCommand("credential", "revoke", writeInvite(fullInvite), "--subject=ada");
+
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(result.errors()).contains("newer full invite");
+  }
+
+  @Test
+  void oldMemberIsCallerOfNewMemberUntilReplacementEnds() throws Exception {
+    Invite oldMember = issuer.createMemberInvite("ada", CALENDARS, null);
+    Invite replacement = issuer.createReplacementInvite();
+    CredentialIssuer newIssuer = new CredentialIssuer(replacement);
+    restartAllNodes(replacement);
+
+    try (QuorateClient gateway =
+            QuorateClient.connect(newIssuer.createMemberInvite("gateway", List.of(), null));
+        QuorateClient caller = CallerClients.connectCaller(gateway, oldMember)) {
+      assertThat(caller.getRecord(KEY).getVersion()).isZero();
+    }
+  }
+
+  @Test
+  void servedMemberLearnsOfReplacementFromNodesWithFinalInvite() throws Exception {
+    Invite replacement = issuer.createReplacementInvite();
+    restartAllNodes(replacement);
+    try (QuorateClient member =
+            QuorateClient.connect(issuer.createMemberInvite("ada", CALENDARS, null));
+        QuorateClient operator = QuorateClient.connect(replacement)) {
+      member.getRecord(KEY);
+
+      restartAllNodes(new CredentialIssuer(replacement).finishReplacement(operator));
+
+      assertRejected(() -> member.getRecord(KEY), Reason.REPLACED);
+    }
+  }
+
+  @Test
+  void callerNeedsNoBootstrapNodeOfGateway() throws Exception {
+    try (QuorateClient gateway = QuorateClient.connect(fullInvite)) {
+      gateway.getRecord(KEY);
+      nodes.remove(0).close();
+
+      try (QuorateClient caller =
+          CallerClients.connectCaller(gateway, issuer.createMemberInvite("ada", CALENDARS, null))) {
+        assertThat(caller.getRecord(KEY).getVersion()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void fullInviteFollowsAdoptionOfNodesWithNodeInvites() throws Exception {
+    restartNode(0, issuer.createNodeInvite("laptop-0", null));
+    waitUntilReady(fullInvite);
+    runCommand("put", writeInvite(fullInvite), KEY, "ada");
+    closeNodes();
+
+    CommandResult adoption =
+        runCommand("recover", "--data-directory=" + directory, "--generation=7", "--yes");
+    assertThat(adoption.output())
+        .contains("quorate invite --invite FULL_INVITE --generation 7")
+        .doesNotContain("Give clients");
+    Invite moved =
+        Invite.parse(runCommand("invite", writeInvite(fullInvite), "--generation=7").output());
+    for (int index = 0; index < 3; index++) {
+      nodes.put(index, QuorateNode.start(createConfig(index).build()));
+    }
+
+    try (QuorateClient member =
+        QuorateClient.connect(
+            new CredentialIssuer(moved).createMemberInvite("ada", CALENDARS, null))) {
+      assertThat(member.getRecord(KEY).getString()).isEqualTo("ada");
+    }
+  }
+
+  @Test
+  void misplacedInviteIsNotEchoed() throws IOException {
+    String text = fullInvite.encode();
+    String option = writeInvite(fullInvite);
+
+    assertThat(
+            List.of(
+                runCommand("status", text),
+                runCommand(text),
+                runCommand("status", "--timeout", text),
+                runCommand("txn", option, text),
+                runCommand("recover", "--data-directory", text)))
+        .allSatisfy(
+            result -> {
+              assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+              assertThat(result.errors()).doesNotContain(text.substring(10, 40));
+            });
+  }
+
+  private void restartAllNodes(Invite invite) throws Exception {
+    for (int index = 0; index < 3; index++) {
+      restartNode(index, invite);
+      waitUntilReady(invite);
     }
   }
 

@@ -21,7 +21,7 @@ public final class CallerClients {
 
   /**
    * Connects with {@code callerInvite}, which need not be trusted. The result has the timeout and
-   * the bootstrap addresses of {@code serverClient}, whatever that invite names.
+   * the bootstrap addresses and some routes of {@code serverClient}, whatever that invite names.
    *
    * @throws CredentialException if the network's full invite has not signed {@code callerInvite}
    */
@@ -29,13 +29,16 @@ public final class CallerClients {
       throws IOException {
     Invite own = serverClient.getConnection().getInvite();
     if (!MessageDigest.isEqual(callerInvite.getSecret(), own.getSecret())
-        || !new Authority(own).isAuthentic(Membership.createClient(callerInvite))) {
+        || !Authority.createForCallers(own).isAuthentic(Membership.createClient(callerInvite))) {
       throw new CredentialException(
           callerInvite.getPrincipal(), CredentialException.Reason.UNKNOWN_ISSUER);
     }
-    return QuorateClient.connect(
-        callerInvite.withBootstrapAddresses(own.getBootstrapAddresses()),
-        ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout()));
+    QuorateClient caller =
+        QuorateClient.connect(
+            callerInvite.withBootstrapAddresses(own.getBootstrapAddresses()),
+            ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout()));
+    serverClient.getConnection().copyRoutesTo(caller.getConnection());
+    return caller;
   }
 
   /**

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -47,6 +48,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long ROUTE_SAVE_INTERVAL_MILLIS = 60_000;
+  private static final int MAX_COPIED_ROUTE_COUNT = 16;
 
   /** Lets an operation's own timers, which give a more precise result, fire first. */
   private static final long DEADLINE_SLACK_MILLIS = 500;
@@ -225,6 +227,18 @@ final class ClientConnection {
   /** Runs {@code task} on the loop, unless the connection is closed first. */
   void executeTask(Runnable task) {
     submitTask(task, () -> {});
+  }
+
+  /** Gives {@code target} some cached routes, whose owners may have outlived the invite's nodes. */
+  void copyRoutesTo(ClientConnection target) {
+    executeTask(
+        () -> {
+          List<ShardRoute> routes =
+              ImmutableList.copyOf(
+                  Iterables.limit(session.getRouteCache().getRoutes(), MAX_COPIED_ROUTE_COUNT));
+          target.executeTask(
+              () -> routes.forEach(route -> target.session.getRouteCache().addRoute(route.wire())));
+        });
   }
 
   /** Moves to a new socket, and tells the owners of watched keys. Called on the loop. */

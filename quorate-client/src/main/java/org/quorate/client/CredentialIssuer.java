@@ -74,10 +74,15 @@ public final class CredentialIssuer {
    *
    * @param client a client of this issuer's invite
    * @throws UnavailableException if too few nodes have confirmed it; it may still take effect
+   * @throws IllegalArgumentException if nodes run with a newer full invite, whose credentials this
+   *     issuer cannot end
    */
   public void revokeCredentials(QuorateClient client, String subject) {
     Credentials.checkSubject(subject);
-    publishRevocation(client, subject);
+    checkArgument(
+        publishRevocation(client, subject) <= secretNumber,
+        "nodes run with a newer full invite, and the credentials that it has issued to \"%s\" are still valid; repeat the revocation with that invite",
+        subject);
   }
 
   /**
@@ -101,11 +106,14 @@ public final class CredentialIssuer {
     return Invite.fromData(fullInvite.getData().toBuilder().clearPreviousAuthorityKey().build());
   }
 
-  private void publishRevocation(QuorateClient client, String subject) {
+  /** Returns the newest secret number that the nodes know. */
+  private int publishRevocation(QuorateClient client, String subject) {
     ClientConnection connection = client.getConnection();
     connection.checkUnrestricted("a revocation");
-    new RevocationCall(connection, issuer, subject, client.getTimeout().toMillis())
-        .publishRevocation();
+    RevocationCall call =
+        new RevocationCall(connection, issuer, subject, client.getTimeout().toMillis());
+    call.publishRevocation();
+    return call.getNewestSecretNumber();
   }
 
   private Invite issueInvite(

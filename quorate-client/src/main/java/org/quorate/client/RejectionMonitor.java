@@ -40,6 +40,8 @@ final class RejectionMonitor {
     Cause cause = message.getCredentialRejection().getCause();
     if (!message.hasCredentialRejection()) {
       servedCount++;
+    } else if (holder.secretNumber() < message.getCredentialRejection().getMinSecretNumber()) {
+      onEnded.accept(Cause.REPLACED);
     } else if (cause == Cause.REVOKED
         || cause == Cause.REPLACED
         || (cause == Cause.EXPIRED && clock.getMillis() >= holder.expiryMillis())) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -43,6 +44,7 @@ final class RevocationCall {
   private final Set<ByteString> storingKeys = ConcurrentHashMap.newKeySet();
   private volatile long cutoffMillis;
   private volatile String problem = "";
+  private final AtomicInteger newestSecretNumber = new AtomicInteger();
   private int pendingCount;
 
   RevocationCall(ClientConnection connection, Issuer issuer, String subject, long timeoutMillis) {
@@ -73,6 +75,11 @@ final class RevocationCall {
     } else {
       Uninterruptibles.sleepUninterruptibly(lagMillis + 1, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** Returns the highest secret number that an answering node has reported. */
+  int getNewestSecretNumber() {
+    return newestSecretNumber.get();
   }
 
   private void findOwners(ClientSession session, Consumer<Boolean> callback) {
@@ -123,6 +130,7 @@ final class RevocationCall {
   }
 
   private void recordReply(RevocationReply reply) {
+    newestSecretNumber.accumulateAndGet(reply.getNewestSecretNumber(), Math::max);
     if (reply.getProblem().isEmpty()) {
       storingKeys.add(reply.getNodeKey());
     } else {

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.gateway.http.ConcurrencyLimit;
@@ -164,8 +165,15 @@ public final class Gateway implements AutoCloseable {
       router.handleRequest(exchange);
     } catch (ForbiddenException exception) {
       throw new HttpError(Code.FORBIDDEN, String.valueOf(exception.getMessage()));
-    } catch (UnavailableException | CredentialException exception) {
+    } catch (UnavailableException exception) {
       throw new HttpError(Code.UNAVAILABLE, String.valueOf(exception.getMessage()));
+    } catch (CredentialException exception) {
+      TransactionId id = exception.getTransactionId();
+      if (id == null) {
+        throw new HttpError(Code.UNAVAILABLE, String.valueOf(exception.getMessage()));
+      }
+      // The gateway's own credential has ended, so the caller repeats the ID at another gateway.
+      exchange.sendJson(504, JsonForms.formatResult(new TransactionResult.Unknown(id)));
     }
   }
 

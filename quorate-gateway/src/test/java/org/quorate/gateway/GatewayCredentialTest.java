@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
 import org.quorate.gateway.TestGateway.Reply;
 import org.quorate.node.QuorateNode;
 
@@ -55,6 +56,26 @@ class GatewayCredentialTest {
     assertThat(inFlight.getField("/outcome")).isEqualTo("unknown");
     assertThat(List.of(inFlight, sendGet(ada, SNAPSHOT)))
         .allMatch(reply -> reply.status() == 401 && reply.body().contains("is revoked"));
+  }
+
+  @Test
+  void startedTransactionIsUnknownIfGatewaysOwnCredentialEnds() throws Exception {
+    gateway.close();
+    gateway = new TestGateway(createMember("gateway"));
+    String id = gateway.client.createPortableTransactionId().toString();
+    assertThat(gateway.sendGet(SNAPSHOT).status()).isEqualTo(200);
+    try (QuorateClient operator = QuorateClient.connect(node.getInvite())) {
+      issuer.revokeCredentials(operator, "gateway");
+    }
+
+    Reply reply =
+        gateway.sendTransaction(
+            "PUT", "/v1/transactions/" + id, "{'put': {'calendar/drill': 'x'}}");
+
+    assertThat(reply.status()).isEqualTo(504);
+    assertThat(reply.getField("/outcome")).isEqualTo("unknown");
+    assertThat(reply.getField("/id")).isEqualTo(id);
+    assertThat(gateway.sendGet(SNAPSHOT).body()).contains("is revoked");
   }
 
   @Test

@@ -155,7 +155,11 @@ public final class NodeStateMachine implements MessageHandler {
     dispatcher.addHandlers(dht.getHandlers());
     revocationGossip =
         new RevocationGossip(
-            peer, settings.self().publicKey(), revocations, dht::listPeersByDistance);
+            peer,
+            settings.self().publicKey(),
+            revocations,
+            credentialGate::getNewestSecretNumber,
+            dht::listPeersByDistance);
     dispatcher.addHandlers(revocationGossip.getHandlers());
   }
 

@@ -25,13 +25,25 @@ public final class Authority {
   /** Null unless the local invite is a full one. */
   private final @Nullable SigningKey ownKey;
 
-  /** Creates the authority that {@code invite}, of any kind, trusts. */
+  /**
+   * Creates the authority that {@code invite}, of any kind, trusts. A member never learns that a
+   * replacement is finished, so it trusts no node of the previous secret.
+   */
   public Authority(Invite invite) {
+    this(invite, /* trustsPreviousSecret= */ !invite.getPrincipal().isMember());
+  }
+
+  private Authority(Invite invite, boolean trustsPreviousSecret) {
     InviteData data = invite.getData();
     secretNumber = invite.getPrincipal().secretNumber();
     ownKey = data.getSecret().isEmpty() ? null : SigningKey.deriveAuthorityKey(data.getSecret());
     currentKey = new Verifier(ownKey == null ? data.getAuthorityKey() : ownKey.getPublicKey());
-    previousKey = new Verifier(data.getPreviousAuthorityKey());
+    previousKey = trustsPreviousSecret ? new Verifier(data.getPreviousAuthorityKey()) : NO_KEY;
+  }
+
+  /** Creates the authority for the callers of a server, whose credentials nodes check again. */
+  public static Authority createForCallers(Invite serverInvite) {
+    return new Authority(serverInvite, /* trustsPreviousSecret= */ true);
   }
 
   /** Returns whether {@code revocation} has the signature of the secret that it names. */

@@ -64,7 +64,7 @@ public final class Issuer {
           .clearEndorsement()
           .setSignature(key.signContent(Context.IDENTITY, content))
           .setMac(key.computeMac(content));
-      issued.setAnyNodeKey(anyNodePublicKey).clearPreviousAuthorityKey();
+      issued.setAnyNodeKey(anyNodePublicKey);
     } else {
       ByteString signingKey = new SigningKey(issued.getPrivateKey()).getPublicKey();
       credential

@@ -231,6 +231,17 @@ class CredentialExchangeTest {
         .isFalse();
   }
 
+  @Test
+  void memberOfNewSecretTrustsNoNodeOfReplacedSecret() {
+    Invite replacement = new Issuer(INVITE).replaceSecret(createKey());
+    Principal holder =
+        new Principal(Principal.Kind.MEMBER, "bo", List.of(), 0, Principal.NO_EXPIRY, 1);
+    Membership oldHolder = Membership.createClient(nodeInvite);
+
+    assertThat(new Authority(issueInvite(replacement, holder)).isAuthentic(oldHolder)).isFalse();
+    assertThat(new Authority(replacement).isAuthentic(oldHolder)).isTrue();
+  }
+
   /** Sends {@code message} as {@code victim}, using only what the victim presents to any node. */
   private void forgeAnyNodeDatagram(Membership victim, Message message) {
     KeyRing forgerKeys = new KeyRing(Membership.createClient(nodeInvite), 1, new Counters());

@@ -24,6 +24,7 @@ public final class CredentialGate extends ForwardingNetwork {
   private final NetworkClock clock;
   private final RevocationTable revocations;
   private @Nullable Cause ownRejection;
+  private int coOwnerSecretNumber;
 
   /** Creates a gate in front of the network of {@code environment}. */
   public CredentialGate(Environment environment, NetworkClock clock, RevocationTable revocations) {
@@ -48,6 +49,8 @@ public final class CredentialGate extends ForwardingNetwork {
     }
     if (cause != null) {
       sendRejection(sender, cause);
+    } else if (message.hasHeartbeat() && !sender.principal().isMember()) {
+      coOwnerSecretNumber = Math.max(coOwnerSecretNumber, sender.principal().secretNumber());
     }
     return cause == null;
   }
@@ -60,6 +63,11 @@ public final class CredentialGate extends ForwardingNetwork {
     } else {
       sendRejection(peer, cause);
     }
+  }
+
+  /** Returns the highest secret number of this node and of its co-owners since its start. */
+  public int getNewestSecretNumber() {
+    return Math.max(coOwnerSecretNumber, getLocalPrincipal().secretNumber());
   }
 
   /** Returns why other nodes have rightly rejected this node's own credential, or null. */
@@ -104,7 +112,10 @@ public final class CredentialGate extends ForwardingNetwork {
 
   private void sendRejection(Peer peer, Cause cause) {
     counters.increment("credential_rejections");
-    CredentialRejection.Builder rejection = CredentialRejection.newBuilder().setCause(cause);
+    CredentialRejection.Builder rejection =
+        CredentialRejection.newBuilder()
+            .setCause(cause)
+            .setMinSecretNumber(revocations.getMinSecretNumber());
     if (cause == Cause.REVOKED && !peer.principal().isMember()) {
       rejection.setRevocation(requireNonNull(revocations.findRevocation(peer.principal())));
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.PeerContext;
@@ -51,6 +52,7 @@ public final class RevocationGossip {
   private final PeerContext context;
   private final ByteString ownKey;
   private final RevocationTable table;
+  private final IntSupplier newestSecretNumber;
   private final Supplier<List<Peer>> peersByDistance;
   private final List<Revocation> unforwarded = new ArrayList<>();
   private final CoalescedTask forwarding;
@@ -61,10 +63,12 @@ public final class RevocationGossip {
       PeerContext context,
       ByteString ownKey,
       RevocationTable table,
+      IntSupplier newestSecretNumber,
       Supplier<List<Peer>> peersByDistance) {
     this.context = context;
     this.ownKey = ownKey;
     this.table = table;
+    this.newestSecretNumber = newestSecretNumber;
     this.peersByDistance = peersByDistance;
     forwarding =
         new CoalescedTask(
@@ -124,7 +128,10 @@ public final class RevocationGossip {
                   message,
                   Message.newBuilder()
                       .setRevocationReply(
-                          RevocationReply.newBuilder().setNodeKey(ownKey).setProblem(problem))));
+                          RevocationReply.newBuilder()
+                              .setNodeKey(ownKey)
+                              .setNewestSecretNumber(newestSecretNumber.getAsInt())
+                              .setProblem(problem))));
     }
     if (notice.hasDigest() && notice.getDigest() != table.getDigest()) {
       if (notice.getIsProbe()) {
