@@ -3,6 +3,9 @@ package org.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quorate.cli.CommandResult.runCommand;
 
 import java.io.IOException;
@@ -20,24 +23,30 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.UnfinishedTransaction;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /**
- * Adopts the data directory that release 0.1.0 wrote. Every later release has to pass with these
- * files unchanged; see docs/storage.md.
+ * Adopts the data directory that a release wrote. Every later release has to pass with these files
+ * unchanged; see docs/storage.md.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "da1d1ec"})
 class StoreFixtureTest {
-  private static final Path FIXTURE = Path.of("src/test/fixtures/0.1.0");
   private static final String LARGE_VALUE =
       IntStream.rangeClosed(1, 15_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
   private static final Map<String, VersionedValue> EXPECTED_RECORDS =
@@ -55,18 +64,17 @@ class StoreFixtureTest {
           entry("ledger", createRecord(3, "+50\n-20\n-5\n")));
 
   @TempDir private Path directory;
+  private final Path fixture;
   private QuorateNode node;
   private QuorateClient client;
 
+  StoreFixtureTest(String release) {
+    fixture = Path.of("src/test/fixtures", release);
+  }
+
   @BeforeEach
   void adoptCopyAtNewAddress() throws IOException {
-    Path source = FIXTURE.resolve("node");
-    Path copy = directory.resolve("node");
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(source.relativize(path)));
-      }
-    }
+    Path copy = copyFixture("node");
     String address =
         "127.0.0.1:"
             + ClusterLayout.createOnFreePorts(directory, InetAddress.getLoopbackAddress(), 1)
@@ -111,7 +119,14 @@ class StoreFixtureTest {
     TransactionRequest request = TransactionRequest.newBuilder().add("balance", 1, 0, 100).build();
 
     for (String name : List.of("checkpointed", "logged", "unapplied")) {
-      assertThat(client.commit(readId(name), request).isCommitted()).as(name).isTrue();
+      TransactionId id = readId(name);
+      if (fixture.endsWith("0.1.0")) {
+        assertThat(client.commit(id, request).isCommitted()).as(name).isTrue();
+      } else {
+        assertThatThrownBy(() -> client.commit(id, request))
+            .as(name)
+            .isInstanceOf(TransactionIdReusedException.class);
+      }
     }
     assertThat(client.commit(readId("aborted"), request))
         .isInstanceOf(TransactionResult.Refused.class);
@@ -126,15 +141,38 @@ class StoreFixtureTest {
         runCommand(
             "import",
             "--invite=" + directory.resolve("node/invite"),
-            FIXTURE.resolve("export.jsonl").toString());
+            fixture.resolve("export.jsonl").toString());
 
     assertThat(result.output())
         .as("%s", result)
         .startsWith("10 records: 0 written, 8 unchanged, 2 skipped");
   }
 
-  private static TransactionId readId(String name) throws IOException {
-    return TransactionId.parse(Files.readString(FIXTURE.resolve(name + ".id")).strip());
+  @Test
+  void resolvesOutbox() throws IOException {
+    assumeTrue(Files.exists(fixture.resolve("state")), "the fixture has an outbox");
+    try (QuorateClient phone =
+        QuorateClient.connect(
+            InviteOption.readInvite(directory.resolve("node/invite")),
+            ClientOptions.DEFAULT.withStateDirectory(copyFixture("state")))) {
+      assertThat(phone.resolveUnfinishedTransactions())
+          .extracting(UnfinishedTransaction::label, UnfinishedTransaction::outcome)
+          .containsExactly(
+              tuple("book the drill", Outcome.COMMITTED), tuple("book the saw", Outcome.ABORTED));
+    }
+  }
+
+  private Path copyFixture(String name) throws IOException {
+    try (Stream<Path> paths = Files.walk(fixture.resolve(name))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve(fixture.relativize(path)));
+      }
+    }
+    return directory.resolve(name);
+  }
+
+  private TransactionId readId(String name) throws IOException {
+    return TransactionId.parse(Files.readString(fixture.resolve(name + ".id")).strip());
   }
 
   private static VersionedValue createRecord(long version, String value) {

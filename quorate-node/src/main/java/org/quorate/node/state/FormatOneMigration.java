@@ -6,7 +6,6 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
-import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 
 /** Translates the entries of a store of format 1, which named rows by the text of their keys. */
@@ -47,20 +46,7 @@ public final class FormatOneMigration {
           .build()
           .toByteString();
     }
-    return NodeStore.Table.REGISTERS.containsKey(oldKey) ? migrateRegister(oldValue) : oldValue;
-  }
-
-  /** Format 1 stored ABANDON as an empty decision. */
-  private static ByteString migrateRegister(ByteString oldValue) {
-    Row row = NodeStore.parseValue(Row.parser(), oldValue);
-    Register.Builder register = row.getRegisters(0).toBuilder();
-    if (register.hasAccepted() && !Records.isCommit(register.getAccepted())) {
-      register.setAccepted(Records.ABANDON);
-    }
-    if (register.hasChosen() && !Records.isCommit(register.getChosen())) {
-      register.setChosen(Records.ABANDON);
-    }
-    return row.toBuilder().setRegisters(0, register).build().toByteString();
+    return oldValue;
   }
 
   private static ByteString removeKeyList(ByteString receipt) {

@@ -75,7 +75,7 @@ public final class RowStore {
       addLock(getRow(stored.getRecord().getKey()), lock);
     }
     for (Row stored : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
-      Register register = stored.getRegisters(0);
+      Register register = StoredRegisters.migrateRegister(stored.getRegisters(0));
       getRow(stored.getRecord().getKey()).registers.put(register.getAttemptId(), register);
     }
   }

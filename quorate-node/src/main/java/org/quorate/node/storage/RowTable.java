@@ -20,7 +20,10 @@ import org.quorate.node.storage.SqliteEngine.Connection;
 final class RowTable implements Closeable {
 
   /** Covers the row table, the redo log and their values. */
-  static final long FORMAT_VERSION = 2;
+  static final long FORMAT_VERSION = 3;
+
+  /** A store of this version is also one of the current version, which only adds kinds of entry. */
+  static final long COMPATIBLE_FORMAT_VERSION = 2;
 
   private final Connection connection;
   private final Path file;
@@ -97,6 +100,11 @@ final class RowTable implements Closeable {
           writeCheckpoint(sequence, latestIndex);
         });
     index = latestIndex;
+  }
+
+  /** Makes earlier releases refuse the store, before it gets entries that they would misread. */
+  void raiseFormatVersion(long sequence) throws IOException {
+    connection.runTransaction(() -> writeCheckpoint(sequence, index));
   }
 
   /** Moves SQLite's WAL into the file and truncates it, so that neither holds a replaced page. */

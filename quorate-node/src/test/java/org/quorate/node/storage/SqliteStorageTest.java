@@ -4,6 +4,7 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -139,15 +140,31 @@ class SqliteStorageTest extends SqliteStorageContract {
   @Test
   void refusesNewerFormatVersionWithoutCallingItCorrupt() throws IOException {
     closeStorage();
-    long checksum = Database.computeChecksum(3, Longs.toByteArray(0), Longs.toByteArray(0));
+    long checksum = Database.computeChecksum(4, Longs.toByteArray(0), Longs.toByteArray(0));
     try (Connection connection = engine.openDatabase(directory.resolve("rows.db"))) {
       connection.execute(
-          "UPDATE checkpoint SET format_version = 3, digest = 0, checksum = ?", checksum);
+          "UPDATE checkpoint SET format_version = 4, digest = 0, checksum = ?", checksum);
     }
 
     assertThatThrownBy(this::crashAndReopen)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("has format version 3, but this release reads only versions up to 2");
+        .hasMessageContaining("has format version 4, but this release reads only versions up to 3");
+  }
+
+  @Test
+  void raisesFormatVersionTwoWhenItOpens() throws IOException {
+    closeStorage();
+    Path file = directory.resolve("rows.db");
+    try (Connection connection = engine.openDatabase(file)) {
+      Checkpoint current = Checkpoint.readRow(connection, file);
+      new Checkpoint(2, current.sequence(), current.digest()).writeRow(connection);
+    }
+
+    try (Closer resources = Closer.create()) {
+      RowTable table = new RowTableOpener(engine, directory).openTable(resources);
+
+      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(3);
+    }
   }
 
   @Test

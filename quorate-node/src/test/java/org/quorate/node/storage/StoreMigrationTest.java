@@ -21,7 +21,6 @@ import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
@@ -62,12 +61,7 @@ class StoreMigrationTest {
             .addRegisters(register.setAccepted(Decision.getDefaultInstance()))
             .build()
             .toByteString());
-    expected.put(
-        registerKey,
-        Row.newBuilder()
-            .addRegisters(register.setAccepted(Records.ABANDON))
-            .build()
-            .toByteString());
+    expected.put(registerKey, oldRows.get(registerKey));
     for (int index = 0; index < 300; index++) {
       Record record =
           Record.newBuilder()
