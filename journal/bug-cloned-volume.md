@@ -12,6 +12,9 @@ whose address and hash both differ from those of its named incarnation may be a 
 owners, with the originals of the moved ones, are no majority (`RoleResumer.mayHaveRivalQuorum`). It also waits 3.5 s longer, so
 an original that is reachable goes first. `status` names the command that overrides this.
 
+That still let two clones resume if their original was gone and all owners answered. Co-owners now report incarnations that
+alternate (`DuplicateDetector`), and neither clone resumes until one is stopped.
+
 **Cost.** A node that restarts with a new address and new hardware addresses, as a recreated container may, resumes 3.5 s later.
 If it is needed while too many owners are away (1 of 3, or 3 of 7; fewer if others have moved too), the shard
 waits for them or for an operator.
@@ -28,8 +31,5 @@ In run 2 only a minority has failed, so B and C must commit. B' and C have the s
 messages in run 1, so they commit there too. A and B must commit in the mirror image of run 2, and therefore
 in run 1. One duplicated node is enough, because two majorities of three share one node. Only evidence from outside the disk
 separates the runs, and the fix uses what there is.
-
-**Also open.** If two relocated clones start together without their original, and all owners answer, both resume. The
-witnessed marks then stop one of them. This was found by reading the code, and not reproduced.
 
 **Tests.** `ClonedNodeScenarioTest`. `cloneWithIdenticalHardwareInPartitionDoesNotResume` is run 1, and is expected to fail.

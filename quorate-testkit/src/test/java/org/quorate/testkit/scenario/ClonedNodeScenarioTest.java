@@ -44,6 +44,25 @@ class ClonedNodeScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
+  /** C has lost its trust, so A needs one of the clones for a majority. */
+  @Test
+  void twoClonesWithoutOriginalDoNotBothResume() {
+    SimulatedNode clone = stopClusterAndCloneNodeB();
+    clone.changeLocation();
+    nodeB.changeLocation();
+    nodeB.changeAddress();
+    nodeC.restoreFiles(nodeC.captureDisk());
+    cluster.setBootstrapNodes(cluster.getNodes());
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(40);
+
+    assertThat(getCount(clone, "roles_resumed") + getCount(nodeB, "roles_resumed")).isLessThan(2);
+    clone.crash();
+    cluster.waitUntilSettled();
+    verifyRecord(1, "10");
+  }
+
   @Test
   void relocatedNodesResumeOnceAllOwnersAnswer() {
     startCluster(3);

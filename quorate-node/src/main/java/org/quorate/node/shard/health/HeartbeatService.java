@@ -56,6 +56,7 @@ public final class HeartbeatService {
   private final FailureDetector detector;
   private final Capacity capacity;
   private final CoalescedTask announcement;
+  private final DuplicateDetector duplicates = new DuplicateDetector();
 
   /** For each successor of a sealed role, the indexes of the owners known to be active. */
   private final Map<RoleId, BitSet> activeSuccessorOwners = new HashMap<>();
@@ -108,6 +109,14 @@ public final class HeartbeatService {
   public void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Heartbeat.Builder reply =
         Heartbeat.newBuilder().setIsReply(true).setProbeTick(heartbeat.getProbeTick());
+    reply.setRecipientIsDuplicated(
+        duplicates.addHeartbeat(
+            sender.publicKey(),
+            heartbeat.getMark().getIncarnation(),
+            context.getMonotonicMillis()));
+    if (heartbeat.getRecipientIsDuplicated()) {
+      resumer.recordDuplicate();
+    }
     Set<PeerHealth> heard = new LinkedHashSet<>();
     for (Heartbeat.Entry entry : heartbeat.getEntriesList()) {
       Role role = roles.findRole(entry.getRole());

@@ -38,6 +38,9 @@ public final class RoleResumer {
   private final ShardContext context;
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
+  /** When a co-owner last reported a second process with this identity. */
+  private long duplicateMillis = Long.MIN_VALUE / 2;
+
   public RoleResumer(ShardContext context) {
     this.context = context;
     context
@@ -101,13 +104,22 @@ public final class RoleResumer {
         && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
   }
 
+  /** Notes that a co-owner hears a second process with this identity. */
+  public void recordDuplicate() {
+    duplicateMillis = context.getMonotonicMillis();
+  }
+
   /**
-   * Returns whether this node may be a clone, and the originals of the owners that have moved could
-   * form a second majority with the owners that do not answer. At most a minority counts as cloned.
+   * Returns whether this node may be a clone, and another copy of it is running, or the originals
+   * of the owners that have moved could form a second majority with the owners that do not answer.
+   * At most a minority counts as cloned.
    */
   public boolean mayHaveRivalQuorum(Role role) {
     if (!mayBeClone(role)) {
       return false;
+    }
+    if (context.getMonotonicMillis() - duplicateMillis <= REPLY_VALIDITY_MILLIS) {
+      return true;
     }
     int silentCount = 0;
     int movedCount = 0;
