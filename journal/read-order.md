@@ -1,5 +1,8 @@
 # Reads in real-time order
 
+Later fixes removed the [ages of versions](bug-snapshot-clock-rate.md) and the
+[exemption of a key from its own validation](bug-snapshot-real-time-cycle.md).
+
 ## Problem
 
 A client committed a debit and then a credit, and a snapshot, a watch and an export each showed only

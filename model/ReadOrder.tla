@@ -8,7 +8,6 @@ EXTENDS Integers, FiniteSets, TLC
 CONSTANTS
   Attempts,      \* a subset of DOMAIN KeysOf
   ReadKeys,
-  IsBusy,        \* whether an owner reports "b" as busy
   MaxTimestamp,
   Weakening      \* "None", or the name of the one rule to break
 
@@ -23,8 +22,9 @@ VARIABLES
 
 vars == <<timestamp, granted, committed, realTime, reader>>
 
-(* old: the attempts that ages or an earlier round show to precede the read. *)
-IdleReader == [timestamp |-> 0, old |-> {}, marked |-> {}, validated |-> {}]
+(* old: the attempts that an earlier round has seen committed.              *)
+(* latest: the keys whose answer needed no outcome from elsewhere.          *)
+IdleReader == [timestamp |-> 0, old |-> {}, marked |-> {}, latest |-> {}, validated |-> {}]
 
 Init ==
   /\ timestamp = [a \in Attempts |-> 0]
@@ -74,7 +74,8 @@ StartRead ==
 (* The freshness check and the read mark. *)
 Mark(k) ==
   /\ reader # IdleReader /\ \A a \in GetWriters(k) : ~IsAboveRead(a)
-  /\ reader' = [reader EXCEPT !.marked = @ \cup {k}]
+  /\ reader' = [reader EXCEPT !.marked = @ \cup {k},
+                              !.latest = IF GetWriters(k) \subseteq committed THEN @ \cup {k} ELSE @]
   /\ UNCHANGED <<timestamp, granted, committed, realTime>>
 
 Included == {a \in Attempts : granted[a] \cap ReadKeys # {} /\ ~IsAboveRead(a)}
@@ -83,16 +84,15 @@ RecentKeys == {k \in ReadKeys : (GetWriters(k) \cap Included) \ reader.old # {}}
 
 ValidatedKeys ==
   IF RecentKeys = {} \/ Weakening = "SkipValidation" THEN {}
-  ELSE IF IsBusy THEN ReadKeys \ {"b"}
-  ELSE IF Cardinality(RecentKeys) = 1 \/ Weakening = "SkipAllRecentKeys" THEN ReadKeys \ RecentKeys
+  ELSE IF Weakening = "SkipAllRecentKeys" THEN ReadKeys \ RecentKeys
+  ELSE IF /\ Cardinality(RecentKeys) = 1
+          /\ RecentKeys # {"b"} \/ "b" \in reader.latest \/ Weakening = "SkipSoleUpdatedKey"
+       THEN ReadKeys \ RecentKeys
   ELSE ReadKeys
 
 Validate(k) ==
   /\ HasResult \/ (reader.marked = ReadKeys /\ Weakening = "ValidateBeforeOutcomes")
-  /\ \A a \in GetWriters(k) :
-       \/ IsBusy /\ "b" \in KeysOf[a]
-       \/ /\ ~IsAboveRead(a)
-          /\ ~IsBusy \/ a \in reader.old \/ Weakening = "BusyKeyPermitsRecentCommit"
+  /\ \A a \in GetWriters(k) : ~IsAboveRead(a)
   /\ reader' = [reader EXCEPT !.validated = @ \cup {k}]
   /\ UNCHANGED <<timestamp, granted, committed, realTime>>
 
@@ -104,9 +104,11 @@ Next ==
 IsReturned == HasResult /\ ValidatedKeys \subseteq reader.validated
 Missed == {a \in committed : KeysOf[a] \cap ReadKeys # {}} \ Included
 
+(* Additions commute, so only the read orders those on "b". *)
 CommitOrder ==
   realTime \cup {pair \in committed \X committed :
-                   KeysOf[pair[1]] \cap KeysOf[pair[2]] # {} /\ timestamp[pair[1]] < timestamp[pair[2]]}
+                   /\ (KeysOf[pair[1]] \cap KeysOf[pair[2]]) \ {"b"} # {}
+                   /\ timestamp[pair[1]] < timestamp[pair[2]]}
 
 IsAcyclic(nodes, edges) ==
   \A subset \in SUBSET nodes \ {{}} : \E a \in subset : \A b \in subset : <<b, a>> \notin edges
@@ -114,7 +116,7 @@ IsAcyclic(nodes, edges) ==
 (* With a commit, the result has every one that ended before it began. *)
 FollowsRealTime == IsReturned => (Missed \X Included) \cap realTime = {}
 
-(* Additions alone can form a cycle (Ordering.tla). The read closes no other. *)
+(* Ordering.tla covers the cycles of commits alone. *)
 ReadAddsNoCycle ==
   IsReturned /\ IsAcyclic(committed, CommitOrder) =>
     IsAcyclic(committed \cup {"read"}, CommitOrder \cup (Included \X {"read"}) \cup ({"read"} \X Missed))

@@ -95,6 +95,7 @@ public record OwnerContext(
     return outcome
         .setDecision(Records.getDecision(receipt, attemptId))
         .setReceiptAborted(content.getAborted())
+        .setReceiptTimestamp(receipt.getTimestamp())
         .setReceiptFingerprint(content.getRequestFingerprint())
         .build();
   }

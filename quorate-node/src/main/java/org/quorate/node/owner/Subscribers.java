@@ -83,6 +83,7 @@ public final class Subscribers {
                       ? outcome
                       : outcome.toBuilder()
                           .clearReceiptAborted()
+                          .clearReceiptTimestamp()
                           .clearReceiptFingerprint()
                           .build()));
     }

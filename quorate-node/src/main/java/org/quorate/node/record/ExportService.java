@@ -153,8 +153,7 @@ final class ExportService {
       }
       case DEFER -> {
         if (!validatedTimestamps.containsKey(barrierId)) {
-          barriers.putBarrier(
-              barrierId, ImmutableSet.of(), timestamp, /* busyPosition= */ null, leaseMillis);
+          barriers.putBarrier(barrierId, ImmutableSet.of(), timestamp, leaseMillis);
         }
       }
       case MARK -> {

@@ -5,13 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
-import org.quorate.node.state.RecordAges;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
@@ -88,9 +86,7 @@ final class ReadService {
     ReadRequest request = message.getReadRequest();
     long timestamp = request.getTimestamp();
     if (request.getLatestTimestampsOnly()) {
-      return request.hasBusyPosition()
-          ? describeUnrelatedCommits(role, row, request.getBusyPosition())
-          : createIncompleteAnswer(role, row, findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+      return createIncompleteAnswer(role, row, findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
     }
     if (timestamp == 0) {
       Record record =
@@ -176,20 +172,6 @@ final class ReadService {
         .build();
   }
 
-  /** Reports the latest version or lock whose attempt may not update {@code busyPosition}. */
-  private ReadReply.Entry describeUnrelatedCommits(Role role, LiveRow row, long busyPosition) {
-    RecordAges.Version version =
-        context.rows().getPinnedRows().getRecordAges().findVersionBeforeUpdates(row, busyPosition);
-    long latest =
-        findLatestTimestamp(
-            version.timestamp(),
-            row,
-            lock -> !lock.getUpdatePositionsList().contains(busyPosition));
-    return createIncompleteAnswer(role, row, latest).toBuilder()
-        .setAgeMillis(latest == version.timestamp() ? version.ageMillis() : 0)
-        .build();
-  }
-
   private static List<Lock> listHoldingLocks(LiveRow row, long timestamp) {
     List<Lock> locks = new ArrayList<>(row.getLocks());
     locks.removeIf(lock -> !holdsRead(row, lock, timestamp));
@@ -205,15 +187,9 @@ final class ReadService {
 
   /** Returns the highest timestamp at which a commit in {@code row} may have been acknowledged. */
   static long findLatestTimestamp(LiveRow row, long ignoredAttemptId) {
-    return findLatestTimestamp(
-        row.getRecord().getTimestamp(), row, lock -> lock.getAttemptId() != ignoredAttemptId);
-  }
-
-  private static long findLatestTimestamp(
-      long minTimestamp, LiveRow row, Predicate<Lock> isIncluded) {
-    long latest = minTimestamp;
+    long latest = row.getRecord().getTimestamp();
     for (Lock lock : row.getLocks()) {
-      if (isIncluded.test(lock)) {
+      if (lock.getAttemptId() != ignoredAttemptId) {
         latest = Math.max(latest, Math.max(lock.getMaxTimestamp(), lock.getCommitTimestamp()));
       }
     }
@@ -230,9 +206,9 @@ final class ReadService {
             .setVoter(role.getVoter())
             .setRecord(row.getRecord())
             .setBusy(Claims.isBusy(row));
-    if (row.getRecord().getVersion() > 0) {
-      answer.setAgeMillis(
-          context.rows().getPinnedRows().getRecordAges().getAgeMillis(row.getPosition()));
+    long latest = findLatestTimestamp(row, /* ignoredAttemptId= */ 0);
+    if (latest > timestamp) {
+      answer.setLatestTimestamp(latest);
     }
     int valueBytes = row.getRecord().getValue().size();
     if (valueBytes > LargeValues.MAX_INLINE_BYTES && !inlinesValue) {
@@ -271,13 +247,6 @@ final class ReadService {
     }
     if (byteCount > MAX_TIMED_REPLY_BYTES) {
       reply.clearHeldMillis();
-      for (int index = 0; index < reply.getEntriesCount(); index++) {
-        int ageMillis = reply.getEntries(index).getAgeMillis();
-        reply.setEntries(
-            index,
-            reply.getEntries(index).toBuilder()
-                .setAgeMillis(Integer.highestOneBit(ageMillis / 1_000) * 1_000));
-      }
     } else {
       reply.setNetworkTimeMillis(context.peer().clock().getMillis());
     }

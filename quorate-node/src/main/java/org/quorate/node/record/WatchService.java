@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
@@ -76,7 +79,10 @@ final class WatchService {
   }
 
   private final OwnerContext context;
-  private final Map<ByteString, Watchers> watchersByKey = new LinkedHashMap<>();
+
+  /** A record has one position, whether its key is given as text or as a hash. */
+  private final ListMultimap<Long, Watchers> watchersByPosition =
+      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
 
   /** The keys that may have outdated subscriptions, the next one to get a notice first. */
   private final Set<Watchers> noticeQueue = new LinkedHashSet<>();
@@ -133,11 +139,19 @@ final class WatchService {
 
   /** Queues a notice for each watcher that lacks a commit in {@code row}. */
   void notifyWatchers(LiveRow row) {
-    Watchers watchers = watchersByKey.get(row.getKey());
-    if (watchers != null && findCommitTimestamp(row) > watchers.commitTimestamp) {
-      watchers.commitTimestamp = findCommitTimestamp(row);
-      queueNotices(watchers);
+    for (Watchers watchers : watchersByPosition.get(row.getPosition())) {
+      if (findCommitTimestamp(row) > watchers.commitTimestamp) {
+        watchers.commitTimestamp = findCommitTimestamp(row);
+        queueNotices(watchers);
+      }
     }
+  }
+
+  private @Nullable Watchers findWatchers(ByteString key) {
+    return Iterables.tryFind(
+            watchersByPosition.get(context.rows().getPosition(key)),
+            watchers -> watchers.key.equals(key))
+        .orNull();
   }
 
   private WatchReply.Entry addSubscription(
@@ -145,7 +159,7 @@ final class WatchService {
     long timestamp = findCommitTimestamp(row);
     WatchReply.Entry.Builder reply =
         WatchReply.Entry.newBuilder().setKey(row.getKey()).setVoter(voter).setTimestamp(timestamp);
-    Watchers watchers = watchersByKey.get(row.getKey());
+    Watchers watchers = findWatchers(row.getKey());
     if (watchers == null) {
       watchers = new Watchers(row, voter);
     }
@@ -159,7 +173,9 @@ final class WatchService {
       subscriptionCount++;
     }
     watchers.subscriptionsByWatchId.put(watchId, subscription);
-    watchersByKey.put(row.getKey(), watchers);
+    if (!watchersByPosition.containsEntry(row.getPosition(), watchers)) {
+      watchersByPosition.put(row.getPosition(), watchers);
+    }
     scheduleExpiry();
     notifyWatchers(row);
     // The reply may arrive after a quorum of older ones has ended the watcher's call.
@@ -171,7 +187,7 @@ final class WatchService {
   }
 
   private boolean isSubscribed(WatchedKey watched) {
-    Watchers watchers = watchersByKey.get(watched.key());
+    Watchers watchers = findWatchers(watched.key());
     return watchers != null && watchers.subscriptionsByWatchId.containsKey(watched.watchId());
   }
 
@@ -224,7 +240,8 @@ final class WatchService {
 
   /** Makes the watchers of a shard that has left its epoch subscribe at the new owners. */
   private void endMovedSubscriptions() {
-    for (Iterator<Watchers> iterator = watchersByKey.values().iterator(); iterator.hasNext(); ) {
+    for (Iterator<Watchers> iterator = watchersByPosition.values().iterator();
+        iterator.hasNext(); ) {
       Watchers watchers = iterator.next();
       Role role = context.roles().findActiveRole(watchers.position);
       if (role == null || role.getId().getEpoch() != watchers.voter.getEpoch()) {
@@ -249,17 +266,17 @@ final class WatchService {
   }
 
   private void scheduleExpiry() {
-    expiry.scheduleIf(!watchersByKey.isEmpty());
+    expiry.scheduleIf(!watchersByPosition.isEmpty());
   }
 
   private void expireSubscriptions() {
     long nowMillis = context.peer().getMonotonicMillis();
     subscriptionCount = 0;
-    for (Watchers watchers : watchersByKey.values()) {
+    for (Watchers watchers : watchersByPosition.values()) {
       watchers.subscriptionsByWatchId.values().removeIf(entry -> entry.expiryMillis() < nowMillis);
       subscriptionCount += watchers.subscriptionsByWatchId.size();
     }
-    watchersByKey.values().removeIf(watchers -> watchers.subscriptionsByWatchId.isEmpty());
+    watchersByPosition.values().removeIf(watchers -> watchers.subscriptionsByWatchId.isEmpty());
     scheduleExpiry();
   }
 

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -41,8 +40,7 @@ final class WriteBarriers {
   private static final int DEFERRED_OVERHEAD_BYTES = 300;
 
   /** An export's barrier has no {@code keys}, and covers all. */
-  private record Barrier(
-      Set<ByteString> keys, long timestamp, @Nullable Long busyPosition, Timer expiry) {}
+  private record Barrier(Set<ByteString> keys, long timestamp, Timer expiry) {}
 
   private record DeferredRequest(
       Set<Long> barrierIds, int byteCount, Runnable task, Timer timeout) {}
@@ -67,7 +65,6 @@ final class WriteBarriers {
         request.getBarrierId(),
         ImmutableSet.copyOf(request.getKeysList()),
         request.getTimestamp(),
-        request.hasBusyPosition() ? request.getBusyPosition() : null,
         memberBarriers.limitLease(
             sender.principal(),
             request.getBarrierId(),
@@ -77,19 +74,13 @@ final class WriteBarriers {
   }
 
   /** Adds or renews a barrier on {@code keys}, or on all keys if there are none. */
-  void putBarrier(
-      long barrierId,
-      Set<ByteString> keys,
-      long timestamp,
-      @Nullable Long busyPosition,
-      long leaseMillis) {
+  void putBarrier(long barrierId, Set<ByteString> keys, long timestamp, long leaseMillis) {
     if (leaseMillis <= 0) {
       removeBarrier(barrierId);
     } else if (barriersById.size() < MAX_BARRIER_COUNT || barriersById.containsKey(barrierId)) {
       Timer expiry =
           context.schedule(Math.min(leaseMillis, MAX_LEASE_MILLIS), () -> removeBarrier(barrierId));
-      Barrier previous =
-          barriersById.put(barrierId, new Barrier(keys, timestamp, busyPosition, expiry));
+      Barrier previous = barriersById.put(barrierId, new Barrier(keys, timestamp, expiry));
       if (previous != null) {
         previous.expiry().cancel();
       }
@@ -133,8 +124,7 @@ final class WriteBarriers {
           if (barrier.keys().isEmpty()
               ? Math.max(startTimestamp, commitTimestamp) > barrier.timestamp()
               : startTimestamp > barrier.timestamp()
-                  && Iterables.any(keys, barrier.keys()::contains)
-                  && !updatesBusyKey(message, barrier)) {
+                  && Iterables.any(keys, barrier.keys()::contains)) {
             barrierIds.add(barrierId);
           }
         });
@@ -153,11 +143,6 @@ final class WriteBarriers {
     int byteCount = DEFERRED_OVERHEAD_BYTES + message.getSerializedSize();
     deferredBytes += byteCount;
     requests.add(new DeferredRequest(barrierIds, byteCount, task, timeout));
-  }
-
-  private static boolean updatesBusyKey(Message message, Barrier barrier) {
-    return barrier.busyPosition() != null
-        && message.getLockRequest().getUpdatePositionsList().contains(barrier.busyPosition());
   }
 
   private void resumeRequests() {

@@ -237,6 +237,7 @@ final class Delegation {
         return new TransactionResult.Refused(
             id, RefusalReason.ABORTED, "the transaction ID was resolved as aborted");
       }
+      body.observeCommitTimestamp(record.getTimestamp());
       boolean byEarlierCall = !hasSubmitted(receipt.getRequestFingerprint());
       if (byEarlierCall) {
         body.observeEarlierCommit(receipt.getRequestFingerprint());

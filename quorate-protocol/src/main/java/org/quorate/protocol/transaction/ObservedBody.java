@@ -19,6 +19,9 @@ final class ObservedBody implements TransactionBody {
   /** The keys of every execution that has submitted a request. */
   private final Set<String> submittedKeys = new HashSet<>();
 
+  /** While it is not known, only a read that begins later is known to have the commit. */
+  private long commitTimestamp = Long.MAX_VALUE;
+
   ObservedBody(TransactionBody body, WatchRegistry watches) {
     this.body = body;
     this.watches = watches;
@@ -27,7 +30,7 @@ final class ObservedBody implements TransactionBody {
   /** Notes that the call is about to return {@code result}. */
   void observeResult(TransactionResult result) {
     if (result instanceof TransactionResult.Committed) {
-      watches.observeCommit(submittedKeys);
+      watches.observeCommit(submittedKeys, commitTimestamp);
     }
   }
 
@@ -52,6 +55,11 @@ final class ObservedBody implements TransactionBody {
   public void observeEarlierCommit(long fingerprint) {
     submittedKeys.clear();
     body.observeEarlierCommit(fingerprint);
+  }
+
+  @Override
+  public void observeCommitTimestamp(long timestamp) {
+    commitTimestamp = timestamp;
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface TransactionBody {
    */
   default void observeEarlierCommit(long fingerprint) {}
 
+  /** Reports, before the result, the timestamp at which the ID has committed, if it is known. */
+  default void observeCommitTimestamp(long timestamp) {}
+
   /** Returns, for a delegate, the member's receipt, which it commits like a record. */
   default Map<ByteString, Change> getMemberReceipt() {
     return ImmutableMap.of();

@@ -576,8 +576,10 @@ final class TransactionCall implements Attempt.Listener {
     abandonedAttemptNonce = requireNonNull(attempt).getNonce();
     attempt = null;
     if (Records.isCommit(outcome.getDecision())) {
+      body.observeCommitTimestamp(outcome.getDecision().getCommitTimestamp());
       finish(refusal != null ? refusal : new TransactionResult.Committed(id));
     } else if (outcome.hasReceiptAborted()) {
+      body.observeCommitTimestamp(outcome.getReceiptTimestamp());
       finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
     } else if (outcome.getExpired() || failure.kind() == Kind.EXPIRED) {
       // The ID may be new, and dated by a network time that the nodes have since corrected.

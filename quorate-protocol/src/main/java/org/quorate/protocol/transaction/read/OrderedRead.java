@@ -1,26 +1,23 @@
 package org.quorate.protocol.transaction.read;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
@@ -37,25 +34,24 @@ import org.quorate.protocol.wire.Record;
  *
  * <p>A {@link SnapshotRead} follows commit timestamps, and those of unrelated commits need not
  * follow real time. Every commit that it misses got its last vote after the read began, so it can
- * only be out of order if it includes a <em>recent</em> version: one that may have committed since
- * then. In that case a validation round confirms that no other key has a later commit, and the read
- * repeats if one has. Commits that also update a busy key of the read need no validation, because
- * that key orders them. See journal/read-order.md.
+ * only be out of order if it includes a <em>recent</em> version: one that the reader had not seen
+ * committed by then. In that case a validation round confirms that no key has a later commit, and
+ * the read repeats if one has. No step depends on a clock. See journal/read-order.md.
  */
 public final class OrderedRead {
-  /** A restart at the first reply with a recent version ends sooner than a validation would. */
-  private static final int MAX_RESTART_COUNT = 2;
-
   /** An attempt starts up to 2 round trips ahead, and the barrier takes half of one to arrive. */
   private static final double BARRIER_LEAD_ROUND_TRIP_COUNT = 2.5;
 
   private static final int MAX_RETRIES_WITHOUT_BARRIER = 3;
 
-  /** Such a read takes longer, so it fails more often and its barrier delays writers for longer. */
-  private static final int MAX_BUSY_RETRIES_WITHOUT_BARRIER = 6;
-
+  private static final int MAX_LATE_ROUNDS_WITHOUT_BARRIER = 3;
   private static final int BUSY_KEY_COMMIT_COUNT = 8;
   private static final int BARRIER_LEASE_ROUND_TRIP_COUNT = 6;
+
+  private static final int BARRIER_PERIOD_ROUND_TRIP_COUNT = 16;
+
+  /** Twice the time for which owners defer a request. */
+  private static final long MAX_BARRIER_PERIOD_MILLIS = 8_192;
 
   private final PeerContext context;
   private final Set<ByteString> keys;
@@ -64,6 +60,9 @@ public final class OrderedRead {
 
   /** The versions that this client has learned since the current read began. */
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
+
+  /** The highest timestamp of the commits that this client has reported since then. */
+  private long requiredTimestamp;
 
   private Map<ByteString, Record> previousRecords = ImmutableMap.of();
 
@@ -77,6 +76,7 @@ public final class OrderedRead {
 
   private BarrierRequest barrier = BarrierRequest.getDefaultInstance();
   private long barrierExpiryMillis = Long.MIN_VALUE;
+  private long barrierPeriodMillis;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
   public OrderedRead(
@@ -87,11 +87,19 @@ public final class OrderedRead {
     this.keys = keys;
     this.callback = callback;
     this.read = new SnapshotRead(context, keys, this::handleRecords);
+    read.setLateRoundListener(
+        count -> {
+          if (count > MAX_LATE_ROUNDS_WITHOUT_BARRIER) {
+            requestBarrier();
+          }
+        });
   }
 
   /** Starts the read. If overloaded owners reject it, it waits for {@code admission}. */
   public void start(Admission admission) {
     read.setAdmission(admission);
+    read.resetLateRoundCount();
+    barrierPeriodMillis = 0;
     read.forgetBusyKey();
     retryCount = 0;
     baseRecords = previousRecords;
@@ -108,6 +116,16 @@ public final class OrderedRead {
     requiredVersions.merge(key, version, Math::max);
   }
 
+  /** Repeats the read in progress unless it has the commits up to {@code timestamp}. */
+  public void requireTimestamp(long timestamp) {
+    requiredTimestamp = Math.max(requiredTimestamp, timestamp);
+  }
+
+  /** Returns the timestamp up to which the latest result has every commit. */
+  public long getTimestamp() {
+    return read.getTimestamp();
+  }
+
   /** Returns how often concurrent commits have made the read repeat since {@link #start}. */
   public int getRetryCount() {
     return retryCount;
@@ -122,14 +140,15 @@ public final class OrderedRead {
     }
     if (context.getMonotonicMillis() < barrierExpiryMillis) {
       barrierExpiryMillis = Long.MIN_VALUE;
-      sendBarrier(/* leaseMillis= */ 0);
+      // The other readers of a busy key wait for the same commits, and end within a round trip.
+      sendBarrier(read.hasBusyKey() ? (int) context.requester().getRoundTrip().getMeanMillis() : 0);
     }
   }
 
   private void startRead(long minTimestamp) {
     requiredVersions.clear();
-
-    read.start(minTimestamp, keys.size() > 1 ? MAX_RESTART_COUNT : 0);
+    requiredTimestamp = 0;
+    read.start(minTimestamp);
   }
 
   private void handleRecords(@Nullable Map<ByteString, Record> records) {
@@ -137,28 +156,32 @@ public final class OrderedRead {
       finish(records);
       return;
     }
-    Set<ByteString> recentKeys = new HashSet<>();
-    records.forEach(
-        (key, record) -> {
-          if (!read.precedesStart(record)) {
-            recentKeys.add(key);
-          }
-        });
+    Map<ByteString, Record> recent =
+        Maps.filterValues(records, record -> !read.precedesStart(record));
     previousRecords = records;
-    if (retryCount == 0 && recentKeys.size() > 1 && needsBarrier()) {
+    Set<ByteString> validatedKeys =
+        recent.size() == 1 && Iterables.all(recent.values(), this::precedesLaterCommits)
+            ? Sets.difference(keys, recent.keySet())
+            : keys;
+    if (recent.isEmpty() || validatedKeys.isEmpty()) {
+      finishIfCurrent(records);
+      return;
+    }
+    if (retryCount == 0 && needsBarrier()) {
       requestBarrier();
     }
-    // The commits of one key are ordered by their versions already.
-    ByteString busyKey = read.getBusyKey();
-    Set<ByteString> orderedKeys = busyKey != null ? ImmutableSet.of(busyKey) : recentKeys;
-    Set<ByteString> otherKeys = orderedKeys.size() == 1 ? Sets.difference(keys, orderedKeys) : keys;
-    if (recentKeys.isEmpty() || otherKeys.isEmpty()) {
-      finishIfCurrent(records);
-    } else {
-      context.countEvent("read_validations");
-      validation = new ValidationRound(otherKeys, records, busyKey);
-      validation.start();
-    }
+    context.countEvent("read_validations");
+    validation = new ValidationRound(validatedKeys, records);
+    validation.start();
+  }
+
+  /**
+   * Returns whether {@code record} was committed before every later version of its key. That holds
+   * for the write of an exclusive lock, which names its writer. A guarded update may still be
+   * collecting locks when a later one commits.
+   */
+  private boolean precedesLaterCommits(Record record) {
+    return record.getWriter() != 0 || read.isLatestAtQuorum(record);
   }
 
   private void finishIfCurrent(Map<ByteString, Record> records) {
@@ -188,10 +211,7 @@ public final class OrderedRead {
             () -> startRead(minTimestamp));
   }
 
-  /**
-   * A barrier delays writers, so it is the last resort. The writers of a sole busy key are not
-   * delayed for the sake of a validation, because they need none.
-   */
+  /** A barrier delays writers, so it is for keys that are unlikely to pause by themselves. */
   private boolean needsBarrier() {
     List<Long> commitCounts = new ArrayList<>(ImmutableList.of(0L));
     baseRecords.forEach(
@@ -202,54 +222,68 @@ public final class OrderedRead {
     long minCommitCount =
         Math.max(BUSY_KEY_COMMIT_COUNT, Collections.max(commitCounts) / BUSY_KEY_COMMIT_COUNT);
     int busyKeyCount = Collections2.filter(commitCounts, count -> count >= minCommitCount).size();
-    int maxRetryCount =
-        read.getBusyKey() == null || isOvertaken(previousRecords)
-            ? MAX_RETRIES_WITHOUT_BARRIER
-            : MAX_BUSY_RETRIES_WITHOUT_BARRIER;
-    return busyKeyCount > 1
-        || (retryCount >= maxRetryCount
-            && (busyKeyCount == 0 || read.getBusyKey() != null || isOvertaken(previousRecords)));
+    return read.hasBusyKey() || busyKeyCount > 1 || retryCount >= MAX_RETRIES_WITHOUT_BARRIER;
   }
 
   private boolean isOvertaken(Map<ByteString, Record> records) {
-    return Iterables.any(
-        records.values(),
-        record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L));
+    return read.getTimestamp() < requiredTimestamp
+        || Iterables.any(
+            records.values(),
+            record -> record.getVersion() < requiredVersions.getOrDefault(record.getKey(), 0L));
   }
 
-  /** The barrier lies above the timestamps of the attempts in flight, so that those can finish. */
   private void requestBarrier() {
-    long nowMillis = context.getMonotonicMillis();
-    if (nowMillis >= barrierExpiryMillis) {
-      context.countEvent("read_barriers");
-      long leadMillis =
-          Math.round(
-              BARRIER_LEAD_ROUND_TRIP_COUNT
-                  * (context.requester().getRoundTrip().getMeanMillis() + 1));
-      barrier =
-          BarrierRequest.newBuilder()
-              .setBarrierId(context.environment().createId())
-              .setTimestamp(context.clock().getTimestamp() + leadMillis * 1_000)
-              .build();
-      barrierExpiryMillis =
-          nowMillis
-              + leadMillis
-              + BARRIER_LEASE_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis();
+    // A lead would only make the attempts in flight take longer.
+    read.resetLateRoundCount();
+    if (context.getMonotonicMillis() >= barrierExpiryMillis) {
+      createBarrier();
     }
-    sendBarrier((int) (barrierExpiryMillis - nowMillis));
+    // A lease counts towards a member's quota, so it starts no sooner than it has to.
+    if (barrier.getTimestamp() / 1_000 - context.clock().getMillis()
+        <= getLeadMillis() + 2 * context.getSlowRoundTripMillis()) {
+      sendBarrier((int) (barrierExpiryMillis - context.getMonotonicMillis()));
+    }
+  }
+
+  /**
+   * The barrier lies above the timestamps of the attempts in flight, so that those can finish. The
+   * readers of a busy key share the first half of a period of the network time: if their barriers
+   * overlapped, the writers that one releases would defeat the next.
+   */
+  private void createBarrier() {
+    context.countEvent("read_barriers");
+    long networkMillis = context.clock().getMillis();
+    long startMillis = networkMillis + getLeadMillis();
+    long durationMillis = BARRIER_LEASE_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis();
+    if (read.hasBusyKey()) {
+      long roundTripMillis = context.requester().getRoundTrip().getMeanMillis() + 1;
+      barrierPeriodMillis =
+          Math.min(
+              Math.max(
+                  LongMath.ceilingPowerOfTwo(BARRIER_PERIOD_ROUND_TRIP_COUNT * roundTripMillis),
+                  2 * barrierPeriodMillis),
+              MAX_BARRIER_PERIOD_MILLIS);
+      startMillis += LongMath.mod(-startMillis, barrierPeriodMillis);
+      durationMillis = barrierPeriodMillis / 2;
+    }
+    barrier =
+        BarrierRequest.newBuilder()
+            .setBarrierId(context.environment().createId())
+            .setTimestamp(startMillis * 1_000)
+            .build();
+    barrierExpiryMillis =
+        context.getMonotonicMillis() + startMillis - networkMillis + durationMillis;
+  }
+
+  private long getLeadMillis() {
+    return Math.round(
+        BARRIER_LEAD_ROUND_TRIP_COUNT * (context.requester().getRoundTrip().getMeanMillis() + 1));
   }
 
   private void sendBarrier(int leaseMillis) {
     BarrierRequest.Builder header = barrier.toBuilder().setLeaseMillis(leaseMillis);
-    ByteString busyKey = read.getBusyKey();
-    if (busyKey != null && !isOvertaken(previousRecords)) {
-      header.setBusyPosition(Keys.computePosition(busyKey));
-    }
     Map<Peer, BarrierRequest.Builder> requestsByOwner = new LinkedHashMap<>();
     for (ByteString key : keys) {
-      if (header.hasBusyPosition() && key.equals(busyKey) && leaseMillis > 0) {
-        continue;
-      }
       for (Peer owner : context.routes().findOwners(key)) {
         requestsByOwner.computeIfAbsent(owner, unused -> header.clone()).addKeys(key);
       }
@@ -266,24 +300,15 @@ public final class OrderedRead {
   /** Asks a quorum of each key for the latest timestamp at which it may have a commit. */
   private final class ValidationRound extends QuorumCall<Long> {
     private final Map<ByteString, Record> records;
-    private final @Nullable ByteString busyKey;
-    private long latestTimestamp;
 
-    ValidationRound(
-        Set<ByteString> validatedKeys,
-        Map<ByteString, Record> records,
-        @Nullable ByteString busyKey) {
+    ValidationRound(Set<ByteString> validatedKeys, Map<ByteString, Record> records) {
       super(OrderedRead.this.context, validatedKeys, timestamp -> true);
       this.records = records;
-      this.busyKey = busyKey;
     }
 
     @Override
     protected Message.Builder buildRequest(List<Target<Long>> owned) {
       ReadRequest.Builder request = ReadRequest.newBuilder().setLatestTimestampsOnly(true);
-      if (busyKey != null) {
-        request.setBusyPosition(Keys.computePosition(busyKey));
-      }
       for (Target<Long> target : owned) {
         request.addEntries(
             ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
@@ -293,31 +318,19 @@ public final class OrderedRead {
 
     @Override
     protected void handleReply(Peer sender, Message message) {
-      read.addVersions(message.getReadReply());
-      boolean isOrdered = true;
+      long latestTimestamp = 0;
       for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
         addReply(
             getTarget(entry.getRecord().getKey()), entry.getVoter(), entry.getLatestTimestamp());
         latestTimestamp = Math.max(latestTimestamp, entry.getLatestTimestamp());
-        isOrdered &= isOrdered(entry.getRecord().getKey(), entry.getLatestTimestamp());
       }
-      if (!isComplete() && isOrdered) {
-        return;
-      }
-      close();
-      if (!isOrdered) {
+      if (latestTimestamp > read.getTimestamp()) {
+        close();
         retryRead(latestTimestamp);
-      } else {
+      } else if (isComplete()) {
+        close();
         finishIfCurrent(records);
       }
-    }
-
-    /** The read misses commits on a busy key, so only those that update it too may be recent. */
-    private boolean isOrdered(ByteString key, long timestamp) {
-      return timestamp <= read.getTimestamp()
-          && (busyKey == null
-              || read.precedesStart(requireNonNull(records.get(key)))
-              || read.getAges().precedesStart(key, timestamp));
     }
 
     @Override

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -45,6 +48,9 @@ import org.quorate.protocol.wire.RepairHint;
 public final class SnapshotRead {
   private static final int EXPECTED_ENTRY_BYTES = 400;
 
+  /** Limits the lead over a timestamp that is ahead of the clock to about 1 s. */
+  private static final int MAX_LEAD_DOUBLING_COUNT = 10;
+
   private final PeerContext context;
   private final Collection<ByteString> keys;
   private final OutcomeSubscriptions locks;
@@ -59,16 +65,21 @@ public final class SnapshotRead {
   private final Set<ByteString> inlineKeys = new HashSet<>();
 
   private @Nullable Round round;
-  private VersionAges ages;
 
-  private int remainingRestartCount;
-  private @Nullable ByteString busyKey;
+  /** The rounds that an owner has found below its latest timestamp. */
+  private int lateRoundCount;
+
+  private IntConsumer onLateRound = count -> {};
+  private boolean hasBusyKey;
 
   /** A fold has no freshness check, and no need to ask for the outcomes that it waits for. */
   private boolean followsLocks;
 
   /** The timestamp of the newest version of each key that a reply or a result has had. */
   private final Map<ByteString, Long> seenTimestamps = new HashMap<>();
+
+  /** The {@link #seenTimestamps} at the latest {@link #start}. */
+  private Map<ByteString, Long> oldTimestamps = ImmutableMap.of();
 
   /** The keys whose latest result is newer than every owner's record. */
   private final Set<ByteString> foldedKeys = new HashSet<>();
@@ -89,7 +100,6 @@ public final class SnapshotRead {
             context, () -> requireNonNull(round).handleEntries(ImmutableList.of()));
     locks.followProgress();
     this.callback = callback;
-    this.ages = new VersionAges(context);
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
   }
 
@@ -103,25 +113,34 @@ public final class SnapshotRead {
     this.admission = admission;
   }
 
-  /** Starts a read that reflects every commit acknowledged so far. */
-  public void start() {
-    start(/* minTimestamp= */ 0, /* maxRestartCount= */ 0);
+  /** Makes {@code listener} get the number of late rounds whenever one is repeated. */
+  void setLateRoundListener(IntConsumer listener) {
+    onLateRound = listener;
   }
 
-  /**
-   * Starts such a read at {@code minTimestamp} or later. It starts over when it learns of a recent
-   * version, up to {@code maxRestartCount} times, so that the version {@link #precedesStart}.
-   */
-  void start(long minTimestamp, int maxRestartCount) {
-    remainingRestartCount = maxRestartCount;
-    followsLocks = true;
+  /** Starts a read that reflects every commit acknowledged so far. */
+  public void start() {
+    start(/* minTimestamp= */ 0);
+  }
 
-    ages = new VersionAges(context);
-    seenTimestamps.forEach(ages::addOldVersion);
+  /** Starts such a read at {@code minTimestamp} or later. */
+  void start(long minTimestamp) {
+    followsLocks = true;
+    oldTimestamps = ImmutableMap.copyOf(seenTimestamps);
     for (ByteString key : keys) {
       freshnessTallies.put(key, new QuorumTally<>(timestamp -> true));
     }
-    startAt(Math.max(minTimestamp, context.clock().getTimestamp()));
+    startAt(computeTimestamp(minTimestamp));
+  }
+
+  /** Prepares for an unrelated later read of the same keys. */
+  void forgetBusyKey() {
+    hasBusyKey = false;
+  }
+
+  /** Makes the next rounds start with no lead. */
+  void resetLateRoundCount() {
+    lateRoundCount = 0;
   }
 
   /** Returns whether the result for {@code key} has updates that no owner in its quorum folded. */
@@ -140,48 +159,41 @@ public final class SnapshotRead {
     round.start();
   }
 
-  /** Returns whether {@code record} was committed before this read began. */
+  /**
+   * After two late rounds, the timestamp is ahead of the commits that can precede the request's
+   * arrival. The lead over {@code minTimestamp} doubles, so that the oldest of several readers
+   * succeeds where the commits are ahead of the clock.
+   */
+  private long computeTimestamp(long minTimestamp) {
+    long clockTimestamp = context.clock().getTimestamp();
+    if (lateRoundCount < 2) {
+      return Math.max(minTimestamp, clockTimestamp);
+    }
+    return Math.max(
+        minTimestamp + (1_000L << Math.min(lateRoundCount, MAX_LEAD_DOUBLING_COUNT)),
+        clockTimestamp + context.requester().getRoundTrip().getMeanMillis() * 1_000);
+  }
+
+  /** Returns whether {@code record} was seen committed before the latest {@link #start}. */
   boolean precedesStart(Record record) {
-    return ages.precedesStart(record);
+    return record.getTimestamp() <= oldTimestamps.getOrDefault(record.getKey(), 0L);
   }
 
-  /** Prepares for an unrelated later read of the same keys. */
-  void forgetBusyKey() {
-    busyKey = null;
+  /**
+   * Returns whether each owner of a quorum has answered with {@code result}, and with nothing above
+   * it. Every later commit on that key then got a vote after {@code result} had committed.
+   */
+  boolean isLatestAtQuorum(Record result) {
+    return requireNonNull(round).isLatestAtQuorum(result);
   }
 
-  VersionAges getAges() {
-    return ages;
+  /** Returns whether an owner has reported a busy key. */
+  boolean hasBusyKey() {
+    return hasBusyKey;
   }
 
-  /** Returns the first key that an owner has reported as busy, or null. */
-  @Nullable ByteString getBusyKey() {
-    return busyKey;
-  }
-
-  /** Notes the versions in {@code reply}, and returns whether one is a new, recent write. */
-  boolean addVersions(ReadReply reply) {
-    ages.addReply(reply);
-    boolean hasNewVersion = false;
-    for (ReadReply.Entry entry : reply.getEntriesList()) {
-      // Guarded updates may follow each other faster than the restarts would.
-      hasNewVersion |=
-          addSeenVersion(entry.getRecord())
-              && entry.getRecord().getWriter() != 0
-              && !precedesStart(entry.getRecord());
-      if (entry.getBusy() && busyKey == null) {
-        busyKey = entry.getRecord().getKey();
-      }
-    }
-    return hasNewVersion;
-  }
-
-  private boolean addSeenVersion(Record record) {
-    boolean isNew = record.getTimestamp() > seenTimestamps.getOrDefault(record.getKey(), 0L);
-    if (isNew) {
-      seenTimestamps.put(record.getKey(), record.getTimestamp());
-    }
-    return isNew;
+  private void addSeenVersion(Record record) {
+    seenTimestamps.merge(record.getKey(), record.getTimestamp(), Math::max);
   }
 
   /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
@@ -210,6 +222,9 @@ public final class SnapshotRead {
 
     /** Replies that wait for the outcome of a lock. */
     private final Set<ReadReply.Entry> heldEntries = new LinkedHashSet<>();
+
+    /** The replies that the reader has completed with such an outcome. */
+    private final Set<ReadReply.Entry> completedEntries = Sets.newIdentityHashSet();
 
     Round(long timestamp) {
       super(SnapshotRead.this.context, keys, entry -> !entry.getIncomplete());
@@ -243,19 +258,9 @@ public final class SnapshotRead {
     protected void handleReply(Peer sender, Message message) {
       ReadReply reply = message.getReadReply();
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
-      // A reply without the time is large, and a validation costs less than its repetition.
-      if (addVersions(reply)
-          && busyKey == null
-          && remainingRestartCount > 0
-          && reply.getNetworkTimeMillis() != 0) {
-        long minTimestamp = timestamp;
-        for (ReadReply.Entry entry : reply.getEntriesList()) {
-          minTimestamp = Math.max(minTimestamp, entry.getLatestTimestamp());
-        }
-        SnapshotRead.this.start(minTimestamp, remainingRestartCount - 1);
-        return;
-      }
       for (ReadReply.Entry entry : reply.getEntriesList()) {
+        addSeenVersion(entry.getRecord());
+        hasBusyKey |= entry.getBusy();
         if (entry.getOmittedValueBytes() > maxValueBytes) {
           finish(ImmutableMap.of());
           return;
@@ -278,7 +283,7 @@ public final class SnapshotRead {
       heldEntries.removeIf(
           held -> {
             ReadReply.Entry completed = completeReply(held);
-            return completed != null && entries.add(completed);
+            return completed != null && completedEntries.add(completed) && entries.add(completed);
           });
       long requiredTimestamp = 0;
       for (ReadReply.Entry entry : entries) {
@@ -292,7 +297,8 @@ public final class SnapshotRead {
         }
       }
       if (requiredTimestamp > timestamp) {
-        startAt(Math.max(requiredTimestamp, context.clock().getTimestamp()));
+        onLateRound.accept(++lateRoundCount);
+        startAt(computeTimestamp(requiredTimestamp));
       } else if (isComplete() && freshnessTallies.isEmpty()) {
         finishRound();
       }
@@ -308,7 +314,7 @@ public final class SnapshotRead {
         locks.subscribe(lock, ImmutableList.of());
         return null;
       }
-      ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock();
+      ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock().clearLatestTimestamp();
 
       if (decision.getCommitTimestamp() > timestamp) {
         return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
@@ -335,7 +341,7 @@ public final class SnapshotRead {
             ? entry.getLatestTimestamp()
             : 0;
       }
-      tally.addReply(entry.getVoter(), entry.getLatestTimestamp());
+      tally.addReply(entry.getVoter(), entry.getIncomplete() ? entry.getLatestTimestamp() : 0);
       QuorumTally<ReadReply.Entry> roundTally = getTarget(key).getTally();
       if (roundTally.hasQuorum()) {
         // Complete replies to a freshness check report nothing above the timestamp.
@@ -349,12 +355,33 @@ public final class SnapshotRead {
       return Collections.max(tally.getPositiveReplies());
     }
 
+    boolean isLatestAtQuorum(Record result) {
+      return getTarget(result.getKey())
+          .getTally()
+          .hasQuorum(
+              entry ->
+                  !entry.getIncomplete()
+                      && !completedEntries.contains(entry)
+                      && entry.getLatestTimestamp() == 0
+                      && computeVersion(entry) == result.getVersion());
+    }
+
+    /** Counts the commits that {@code entry} shows, with or without its value. */
+    private static long computeVersion(ReadReply.Entry entry) {
+      Record record = entry.getRecord();
+      return record.getVersion()
+          + Iterables.size(
+              Iterables.filter(
+                  entry.getUpdatesList(),
+                  update -> update.getCommitTimestamp() > record.getTimestamp()));
+    }
+
     @Override
     protected void handleTimeout() {
       if (isStalled()) {
         finish(null);
       } else if (isClockCorrected()) {
-        SnapshotRead.this.start(/* minTimestamp= */ 0, remainingRestartCount);
+        SnapshotRead.this.start(/* minTimestamp= */ 0);
       }
     }
 
@@ -363,8 +390,7 @@ public final class SnapshotRead {
       close();
       heldEntries.clear();
       downloads.close();
-      admission.runWhenAdmitted(
-          keys, () -> SnapshotRead.this.start(timestamp, remainingRestartCount));
+      admission.runWhenAdmitted(keys, () -> SnapshotRead.this.start(timestamp));
     }
 
     private void finishRound() {
@@ -421,7 +447,8 @@ public final class SnapshotRead {
         foldedKeys.add(target.getKey());
       } else {
         foldedKeys.remove(target.getKey());
-        if (newestReply.getAgeMillis() > 2 * context.getSlowRoundTripMillis()) {
+        if (context.clock().getTimestamp() - record.getTimestamp()
+            > 2_000 * context.getSlowRoundTripMillis()) {
           sendRepairHints(target, record.getVersion());
         }
       }

@@ -167,6 +167,15 @@ public final class KeyWatch {
     }
   }
 
+  /** Keeps the watch from delivering a snapshot that lacks a commit up to {@code timestamp}. */
+  void requireTimestamp(long timestamp) {
+    read.requireTimestamp(timestamp);
+    // No read runs during a delivery.
+    if (isDelivering && timestamp > read.getTimestamp()) {
+      isSuperseded = true;
+    }
+  }
+
   /** Subscribes to every key anew at a quorum, without waiting for a pending retry. */
   void renewSubscriptions() {
     cancelRetry();

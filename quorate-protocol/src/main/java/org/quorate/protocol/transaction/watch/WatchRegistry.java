@@ -18,14 +18,7 @@ import org.quorate.protocol.Keys;
 public final class WatchRegistry {
   private static final int MAX_WATCH_COUNT = 4_096;
 
-  /** A commit's result names no version, so only a read that begins later is known to have it. */
-  private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
-
-  private record WatchedKey(KeyWatch watch, String key) {
-    void requireVersion(long version) {
-      watch.requireVersion(key, version);
-    }
-  }
+  private record WatchedKey(KeyWatch watch, String key) {}
 
   private final Set<KeyWatch> watches = new LinkedHashSet<>();
 
@@ -42,12 +35,19 @@ public final class WatchRegistry {
     }
   }
 
-  /** Notes a commit that this client is about to report; {@code keys} is empty if not known. */
-  public void observeCommit(Set<String> keys) {
+  /**
+   * Notes a commit at or below {@code timestamp} that this client is about to report; {@code keys}
+   * is empty if not known.
+   */
+  public void observeCommit(Set<String> keys, long timestamp) {
     if (keys.isEmpty()) {
-      keysByPosition.values().forEach(watched -> watched.requireVersion(UNKNOWN_VERSION));
+      watches.forEach(watch -> watch.requireTimestamp(timestamp));
     } else if (!watches.isEmpty()) {
-      keys.forEach(key -> requireVersion(key, UNKNOWN_VERSION));
+      for (String key : keys) {
+        keysByPosition
+            .get(computePosition(key))
+            .forEach(watched -> watched.watch().requireTimestamp(timestamp));
+      }
     }
   }
 
@@ -74,7 +74,9 @@ public final class WatchRegistry {
   }
 
   private void requireVersion(String key, long version) {
-    keysByPosition.get(computePosition(key)).forEach(watched -> watched.requireVersion(version));
+    keysByPosition
+        .get(computePosition(key))
+        .forEach(watched -> watched.watch().requireVersion(watched.key(), version));
   }
 
   private static long computePosition(String key) {
