@@ -294,7 +294,9 @@ abstract class Scenario {
         .setTransactionId(ByteString.copyFrom(id.toByteArray()))
         .setAttemptId(1)
         .setEpoch(getRoute().getEpoch());
-    List<Envelope> replies = watchMessages(Messages.REGISTER_REPLY.and(matchRecipients(client)));
+    List<Envelope> replies =
+        watchMessages(
+            Messages.REGISTER_REPLY.and(Messages.matchSenders(owner)).and(matchRecipients(client)));
     client
         .getSession()
         .getRequester()
