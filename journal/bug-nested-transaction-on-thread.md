@@ -16,10 +16,12 @@ in a browser.
 An `InheritableThreadLocal` was rejected. It misses existing pool threads, and a pool thread that happens to be created
 inside a function would reject unrelated transactions.
 
-**What is left.** A function that does this through a second client on another thread still looks like one with a rival.
+**What is left.** The nested call is not rejected, so it commits once while the function is refused. Its calls are
+exactly those of another thread's correct transaction. Through a second client it still looks like a rival at every rerun.
 
 **Cost.** A slow function with a real rival on its own client gets a retryable refusal in place of a rerun. A rival
 normally waits for the function's read lock, so that takes a function slower than 3 slow round trips, or a member's,
 which takes no lock.
 
-**Test.** `ConcurrentClientCallsTest.appliesTransactionThatFunctionStartsOnAnotherThreadOnce`.
+**Test.** `ConcurrentClientCallsTest.appliesTransactionThatFunctionStartsOnAnotherThreadOnce`, and the expected
+failure `rejectsTransactionThatFunctionStartsOnAnotherThread`.

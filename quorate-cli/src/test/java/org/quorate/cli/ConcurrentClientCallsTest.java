@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
@@ -64,6 +65,21 @@ class ConcurrentClientCallsTest {
         .isInstanceOfSatisfying(
             TransactionResult.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.CONFLICT));
+  }
+
+  @Test
+  @ExpectedToFail(value = "nested-transaction-on-thread", withExceptions = AssertionError.class)
+  void rejectsTransactionThatFunctionStartsOnAnotherThread() {
+    Runnable chargeFee = () -> client.runTransaction(nested -> nested.add("savings", -1, -99, 0));
+
+    client.runTransaction(
+        transaction -> {
+          transaction.get("savings");
+          CompletableFuture.runAsync(chargeFee).exceptionally(rejection -> null).join();
+          transaction.decline("the test has ended");
+        });
+
+    assertThat(client.getRecord("savings").isPresent()).isFalse();
   }
 
   @Test
