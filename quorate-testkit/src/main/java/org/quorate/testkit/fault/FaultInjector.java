@@ -130,8 +130,10 @@ final class FaultInjector {
         relay.setBadFraction(0);
       }
       case DUPLICATE -> duplicateNode(minority.get(0));
-      case MEMBER_FLOOD ->
-          holdFlood(victim, floods.startMemberFlood(victim, new Random(random.nextLong())));
+      case MEMBER_FLOOD -> {
+        holdFlood(victim, floods.startMemberFlood(victim, new Random(random.nextLong())));
+        checkFloodIsWellFormed(victim);
+      }
       case OUTSIDER_FLOOD ->
           holdFlood(victim, floods.startOutsiderFlood(victim, new Random(random.nextLong())));
       case OVERLOAD -> overloadNodes();
@@ -310,6 +312,18 @@ final class FaultInjector {
     try (flood;
         RepeatedTask unused = new RepeatedTask(log, "flood-probe", askVictim)) {
       holdFault();
+    }
+  }
+
+  /** A request that the node rejects as malformed takes no lock, and tests nothing. */
+  private void checkFloodIsWellFormed(Peer victim) {
+    long malformedCount =
+        probe
+            .fetchStatus(victim, RECOVERY_TIMEOUT)
+            .map(status -> status.getCountersOrDefault("malformed_messages", 0))
+            .orElse(0L);
+    if (malformedCount > 0) {
+      log.addViolation("the flooded node rejected " + malformedCount + " messages as malformed");
     }
   }
 

@@ -148,6 +148,7 @@ final class Floods {
             .addEntries(
                 LockRequest.Entry.newBuilder()
                     .setKey(key)
+                    .setMode(LockRequest.Mode.VOTE)
                     .setChange(
                         Change.newBuilder()
                             .setReplace(Change.Replace.newBuilder().setValue(key)))));
