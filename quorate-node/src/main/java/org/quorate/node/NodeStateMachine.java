@@ -72,7 +72,7 @@ public final class NodeStateMachine implements MessageHandler {
     LoadShedder shedder = new LoadShedder(environment);
     NetworkClock clock = new NetworkClock(environment.scheduler());
     RevocationTable revocations = new RevocationTable(storage, settings.revocationVerifier());
-    credentialGate = new CredentialGate(environment, clock, revocations);
+    credentialGate = new CredentialGate(environment, clock, this::hasTimeAgreement, revocations);
     addresses = new AddressBook(credentialGate, settings.self());
     Environment forwarding =
         new Environment(
@@ -305,6 +305,10 @@ public final class NodeStateMachine implements MessageHandler {
   /** See {@link Dht#sampleRoundTrip}. */
   public void sampleRoundTrip() {
     dht.sampleRoundTrip();
+  }
+
+  private boolean hasTimeAgreement() {
+    return dht.hasTimeAgreement();
   }
 
   private boolean ownsPosition(long position) {

@@ -204,6 +204,11 @@ public final class Dht implements PeerDirectory {
     horizonRefresh.scheduleIf(true);
   }
 
+  /** Returns whether a majority of the nodes supports this node's network time. */
+  public boolean hasTimeAgreement() {
+    return clockSampler.hasAgreement();
+  }
+
   /** Tells a co-owner if the source address of its datagrams has changed. */
   public void observeCoOwner(Peer sender) {
     probes.observeSource(sender);

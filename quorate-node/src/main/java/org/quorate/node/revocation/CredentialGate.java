@@ -2,6 +2,7 @@ package org.quorate.node.revocation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
@@ -18,19 +19,28 @@ import org.quorate.protocol.wire.Message;
  * Cuts off peers whose credentials are invalid, expired or revoked. The transport has checked their
  * signatures. Such a peer gets a rejection in answer to each of its messages, and in place of every
  * reply or notification that is still due to it.
+ *
+ * <p>Only a time with agreement ends a credential. Without agreement, this node accepts other
+ * nodes, from which it learns the time, and ignores the members that are invalid by its own time.
  */
 public final class CredentialGate extends ForwardingNetwork {
   private final Counters counters;
   private final NetworkClock clock;
+  private final BooleanSupplier hasTimeAgreement;
   private final RevocationTable revocations;
   private @Nullable Cause ownRejection;
   private int coOwnerSecretNumber;
 
   /** Creates a gate in front of the network of {@code environment}. */
-  public CredentialGate(Environment environment, NetworkClock clock, RevocationTable revocations) {
+  public CredentialGate(
+      Environment environment,
+      NetworkClock clock,
+      BooleanSupplier hasTimeAgreement,
+      RevocationTable revocations) {
     super(environment.network());
     counters = environment.counters();
     this.clock = clock;
+    this.hasTimeAgreement = hasTimeAgreement;
     this.revocations = revocations;
   }
 
@@ -40,6 +50,10 @@ public final class CredentialGate extends ForwardingNetwork {
    * @throws IllegalArgumentException if it is a rejection with a forged proof
    */
   public boolean admitMessage(Peer sender, Message message) {
+    if (ownRejection == null) {
+      // Nodes that expire together have no valid peer whose rejection would stop them.
+      ownRejection = checkValidityPeriod(getLocalPrincipal());
+    }
     Cause cause = findCause(sender.principal());
     if (message.hasCredentialRejection()) {
       if (cause == null && !sender.principal().isMember()) {
@@ -70,14 +84,21 @@ public final class CredentialGate extends ForwardingNetwork {
     return Math.max(coOwnerSecretNumber, getLocalPrincipal().secretNumber());
   }
 
-  /** Returns why other nodes have rightly rejected this node's own credential, or null. */
+  /** Returns why this node's own credential has ended, or null. */
   public @Nullable Cause getOwnRejection() {
     return ownRejection;
   }
 
-  /** One node's word does not stop another, unless a newer full invite stands behind it. */
+  /**
+   * One node's word does not stop another, unless a newer full invite stands behind it. An expiry
+   * always needs this node's clock too; the sender, which has agreement, supplies the majority.
+   */
   private void handleOwnRejection(Principal sender, CredentialRejection rejection) {
-    if (sender.secretNumber() > getLocalPrincipal().secretNumber()) {
+    if (rejection.getCause() == Cause.EXPIRED) {
+      if (clock.getMillis() >= getLocalPrincipal().expiryMillis()) {
+        ownRejection = Cause.EXPIRED;
+      }
+    } else if (sender.secretNumber() > getLocalPrincipal().secretNumber()) {
       ownRejection = rejection.getCause();
     } else if (ownRejection == null) {
       if (rejection.hasRevocation()) {
@@ -101,7 +122,8 @@ public final class CredentialGate extends ForwardingNetwork {
   /** A node with a wrong clock has to hear other nodes, or it never learns the network time. */
   private @Nullable Cause checkValidityPeriod(Principal holder) {
     long nowMillis = clock.getMillis();
-    if (nowMillis >= holder.expiryMillis() && (holder.isMember() || clock.isSynchronized())) {
+    if (nowMillis >= holder.expiryMillis()
+        && (holder.isMember() || hasTimeAgreement.getAsBoolean())) {
       return Cause.EXPIRED;
     }
     return holder.isMember()
@@ -112,6 +134,10 @@ public final class CredentialGate extends ForwardingNetwork {
 
   private void sendRejection(Peer peer, Cause cause) {
     counters.increment("credential_rejections");
+    if ((cause == Cause.EXPIRED || cause == Cause.NOT_YET_VALID)
+        && !hasTimeAgreement.getAsBoolean()) {
+      return;
+    }
     CredentialRejection.Builder rejection =
         CredentialRejection.newBuilder()
             .setCause(cause)

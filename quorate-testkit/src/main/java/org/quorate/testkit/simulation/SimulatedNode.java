@@ -24,6 +24,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.StatusReply;
@@ -202,6 +203,14 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Returns the running node's view of itself. */
   public StatusReply getStatus() {
     return getStateMachine().getStatus();
+  }
+
+  /**
+   * Returns why a real node would stop because of its credential, or null. The simulated one runs
+   * on.
+   */
+  public CredentialRejection.@Nullable Cause getOwnRejection() {
+    return getStateMachine().getOwnRejection();
   }
 
   /** Returns the node's roles and warnings as lines of text, for a failure report. */
