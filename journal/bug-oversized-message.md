@@ -24,7 +24,8 @@ one.
 
 **Not bounded.** Two replies can still exceed the limit, and are then dropped: an export's page whose
 single row has about 1.5 MiB of undecided appends, and the routes of some thousands of distinct shards
-in answer to one request. Neither has been reproduced.
+in answer to one request. The first has an expected failure,
+`MessageSizeScenarioTest.exportsRowWhoseLocksExceedLargestMessage`. The second has not been reproduced.
 
 **Cost.** Messages below 512 KiB are unchanged. The time was not measured.
 

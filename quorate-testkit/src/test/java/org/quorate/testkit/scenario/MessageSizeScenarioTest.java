@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -39,7 +40,9 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 
@@ -179,6 +182,19 @@ final class MessageSizeScenarioTest extends Scenario {
     installRows(rows);
 
     assertThat(nodeC.getStorage().getVisibleEntries().keySet()).containsAll(rows.keySet());
+  }
+
+  @Test
+  @ExpectedToFail(value = "oversized-export-row", withExceptions = AssertionError.class)
+  void exportsRowWhoseLocksExceedLargestMessage() {
+    startCluster(3);
+    installLocks(List.of(KEY), 2_000, /* commitTimestamp= */ 0);
+    PendingResult<ExportResult> export = addClient().startExport(List.of(), () -> 0);
+    awaitMessage(Messages.matchMessage(Message::hasScanReply));
+
+    removeNetworkFaults();
+
+    assertThat(export.awaitResult().records()).isEqualTo(Map.of(KEY, createValue(1, "10")));
   }
 
   /** Gives each key {@code lockCount} appends, of which the owners learn nothing more. */
