@@ -245,6 +245,7 @@ final class LargeValueScenarioTest extends Scenario {
           Lock.newBuilder()
               .setTransactionId(transactionId)
               .setAttemptId(attemptId)
+              .setMaxTimestamp(1)
               .setChange(Change.newBuilder().setAppend(ByteString.copyFromUtf8(LARGE_VALUE)));
       Row row = Row.newBuilder().setRecord(Record.newBuilder().setKey(key)).addLocks(lock).build();
       for (SimulatedNode node : List.of(nodeA, nodeB)) {

@@ -208,6 +208,7 @@ final class MessageSizeScenarioTest extends Scenario {
             Lock.newBuilder()
                 .setTransactionId(transactionId)
                 .setAttemptId(attemptId)
+                .setMaxTimestamp(1)
                 .setCommitTimestamp(commitTimestamp)
                 .setChange(change);
         rows.put(RecordCodec.createLockKey(attemptId, key), createRow(key).addLocks(lock).build());
