@@ -149,6 +149,14 @@ class LockGrantScenarioTest extends Scenario {
     resumeMajority();
     confirmations.remove();
 
+    Vote vote =
+        awaitMessage(VOTES.and(matchSenders(nodeA)).and(matchRecipients(client)))
+            .message()
+            .getVotes()
+            .getVotes(0);
+    assertThat(vote.getMinTimestamp())
+        .isGreaterThan(NodeState.getStoredRecord(nodeA, KEY).getTimestamp());
+    removeNetworkFaults();
     assertCommitted(call);
     verifyRecord(3, "14");
   }

@@ -3,6 +3,9 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
+import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -18,6 +21,7 @@ import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 
 /** A resumption can copy an accept that its source has not synced, and then loses. */
 class UnsyncedAcceptScenarioTest extends Scenario {
@@ -71,7 +75,10 @@ class UnsyncedAcceptScenarioTest extends Scenario {
   }
 
   private RegisterReply requestPromise(SimulatedNode owner) {
-    return callRegister(
-        client, owner, id, RegisterRequest.newBuilder().setBallot(Ballots.FIRST_RECOVERY));
+    // The owners that were asked before may repeat their replies meanwhile.
+    List<Envelope> replies =
+        watchMessages(REGISTER_REPLY.and(matchSenders(owner)).and(matchRecipients(client)));
+    callRegister(client, owner, id, RegisterRequest.newBuilder().setBallot(Ballots.FIRST_RECOVERY));
+    return replies.get(0).message().getRegisterReply();
   }
 }
