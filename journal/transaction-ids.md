@@ -40,7 +40,7 @@ between its commit and the import let it pay again.
 | Put the highest such ID into the export | Rejected. It needs a scan of the outcomes, and `importRecords` takes records with no summary. |
 | Expire every such ID after an import | Chosen. `new-id` then needs the invite in that network. This was first rejected as a break of 0.1.0's scripts, but its manual sets `QUORATE_INVITE` for them. |
 
-A retry that reaches the new network before the import starts finds none of the old records there.
+The network's own IDs are judged by a watermark; see [that bug](bug-own-id-reapplied-after-import.md).
 
 ## The decision shard
 

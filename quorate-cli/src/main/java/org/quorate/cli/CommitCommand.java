@@ -51,7 +51,8 @@ abstract class CommitCommand extends ClientCommand {
     } else if (result instanceof TransactionResult.Expired) {
       printError(
           "the ID is older than the retention period, or this network has imported an export and"
-              + " the ID was not created with its invite; an earlier call may have committed");
+              + " the ID was not created with its invite since; an earlier call may have committed,"
+              + " so read the records, and get a valid ID from 'quorate new-id --invite FILE'");
     }
     return result instanceof TransactionResult.Refused ? ExitCodes.REFUSED : ExitCodes.UNKNOWN;
   }

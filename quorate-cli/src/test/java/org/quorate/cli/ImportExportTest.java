@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
+import org.quorate.api.TransactionId;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
@@ -279,6 +281,22 @@ class ImportExportTest {
     assertThat(runCommand("import", target, backup).output()).contains("2 written");
 
     assertThat(runCommand("get", target, "a", "b")).isEqualTo(runCommand("get", source, "a", "b"));
+  }
+
+  @Test
+  void expiresIdsOnlyOnceItWritesLineWithVersion() throws IOException {
+    String invite = startNetwork();
+    runCommand("put", invite, "a", "1");
+    String ownId = runCommand("new-id", invite).output().strip();
+    String untaggedId = TransactionId.create(System.currentTimeMillis(), new Random(1)).toString();
+
+    importLines(invite, List.of("{\"key\":\"a\",\"version\":1,\"value\":\"1\"}"));
+    assertThat(runCommand("put", invite, "--id", untaggedId, "b", "1").exitCode()).isZero();
+
+    importLines(invite, List.of("{\"key\":\"c\",\"version\":1,\"value\":\"1\"}"));
+    CommandResult retry = runCommand("put", invite, "--id", ownId, "c", "2");
+    assertThat(retry.output()).startsWith("expired");
+    assertThat(retry.errors()).contains("quorate new-id --invite FILE");
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.quorate.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -73,7 +75,7 @@ final class RecordImporter {
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private boolean hasRestoreMark;
+  private final Supplier<Boolean> restoreMark = Suppliers.memoize(this::addRestoreMark);
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -103,9 +105,6 @@ final class RecordImporter {
     try {
       while (records.hasNext()) {
         Collection<Item> window = readWindow(records);
-        if (!hasRestoreMark && Iterables.any(window, item -> item.getVersion() > 0)) {
-          addRestoreMark();
-        }
         List<List<Item>> batches =
             Batches.groupByPosition(
                 window.iterator(), Item::key, Item::getSize, ThreadLocalRandom.current());
@@ -152,18 +151,12 @@ final class RecordImporter {
   }
 
   /** Keeps the transactions whose effects an export holds from being applied here again. */
-  private void addRestoreMark() {
-    hasRestoreMark =
-        ClientConnection.waitForResult(
-            connection.<Boolean>startOperation(
-                false,
-                timeoutMillis,
-                (session, callback) ->
-                    session.getCoordinator().markRestored(timeoutMillis, callback)));
-    if (!hasRestoreMark) {
-      throw new UnavailableException(
-          "no quorum recorded the start of the import within " + timeoutMillis + " ms");
-    }
+  private boolean addRestoreMark() {
+    return ClientConnection.waitForResult(
+        connection.<Boolean>startOperation(
+            false,
+            timeoutMillis,
+            (session, callback) -> session.getCoordinator().markRestored(timeoutMillis, callback)));
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {
@@ -238,6 +231,10 @@ final class RecordImporter {
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
         if (shouldWrite(item, current)) {
+          if (item.getVersion() > 0 && !requireNonNull(restoreMark.get())) {
+            throw new UnavailableException(
+                "not every shard recorded the start of the import within " + timeoutMillis + " ms");
+          }
           byte[] value = item.record().getBytes();
           builder
               .expect(item.key(), current.getVersion())

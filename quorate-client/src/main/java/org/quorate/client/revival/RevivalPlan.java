@@ -110,6 +110,12 @@ public record RevivalPlan(
           latestEpoch = held.getRoute().getEpoch();
           configuration.setAwaitsImport(held.getAwaitsImport());
         }
+        // A watermark of 0 is not kept, because the holder may have missed an import.
+        long importMillis = held.getRoute().getImportWatermarkMillis();
+        if (importMillis > configuration.getRoute().getImportWatermarkMillis()) {
+          configuration.setRoute(
+              configuration.getRoute().toBuilder().setImportWatermarkMillis(importMillis));
+        }
         configuration
             .setLockWatermarkMillis(
                 Math.max(configuration.getLockWatermarkMillis(), held.getLockWatermarkMillis()))

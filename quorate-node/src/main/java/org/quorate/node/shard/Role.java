@@ -90,6 +90,9 @@ public final class Role {
   /** True once an operator has asked to open this configuration, which awaits an import. */
   public boolean isOpenRequested;
 
+  /** The highest import watermark that an import has asked this configuration's successors for. */
+  public long requestedImportMillis;
+
   /** When this role was last fenced, or last served a revival. */
   public long fencedMillis;
 
@@ -212,7 +215,18 @@ public final class Role {
 
   /** Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). */
   public boolean isBelowLockWatermark(ByteString transactionId) {
-    return Keys.getCreationMillis(transactionId) < getConfiguration().getLockWatermarkMillis();
+    return Keys.getCreationMillis(transactionId)
+        < Math.max(getConfiguration().getLockWatermarkMillis(), getImportWatermarkMillis());
+  }
+
+  /** Returns the start of the latest import of an export, or 0. */
+  public long getImportWatermarkMillis() {
+    return getConfiguration().getRoute().getImportWatermarkMillis();
+  }
+
+  /** Returns whether an import waits for a handoff that raises the import watermark. */
+  public boolean isImportMarkRequested() {
+    return requestedImportMillis > getImportWatermarkMillis();
   }
 
   /** Returns whether the decision record of {@code transactionId} is deleted (R10). */

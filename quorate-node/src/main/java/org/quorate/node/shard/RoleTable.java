@@ -89,6 +89,7 @@ public final class RoleTable {
                 Route.newBuilder()
                     .setShard(Shards.ROOT)
                     .setEpoch(FIRST_EPOCH)
+                    .setImportWatermarkMillis(0)
                     .addOwners(self.encode()))
             .addIncarnations(incarnation)
             .setAwaitsOwners(!genesis.getSingleNode())

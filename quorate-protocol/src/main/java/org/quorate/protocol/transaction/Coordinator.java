@@ -190,7 +190,8 @@ public final class Coordinator {
       long timeoutMillis,
       Consumer<TransactionResult> callback,
       LongConsumer onPermitted) {
-    if (ids.hasNetworkTag(id)) {
+    // Only the owners can tell a member's ID of this network from another's, by their watermark.
+    if (ids.hasNetworkTag(id) || id.belongsToMember()) {
       onPermitted.accept(timeoutMillis);
       return;
     }
@@ -239,12 +240,21 @@ public final class Coordinator {
   }
 
   /**
-   * Records that an export is about to be imported, so that the IDs of its network are expired
-   * here. Passes false if a quorum is unavailable.
+   * Records that an export is about to be imported, so that every ID with no outcome that may be
+   * older is expired here. Passes false if a quorum is unavailable.
    */
   public void markRestored(long timeoutMillis, Consumer<Boolean> callback) {
-    new RestoreMark(context, timeoutMillis, () -> callback.accept(false))
-        .writeMark(this, () -> callback.accept(true));
+    RestoreMark mark = new RestoreMark(context, timeoutMillis, () -> callback.accept(false));
+    connect(
+        ImmutableList.of(),
+        timeoutMillis,
+        isConnected -> {
+          if (isConnected) {
+            mark.markImport(this, () -> callback.accept(true));
+          } else {
+            callback.accept(false);
+          }
+        });
   }
 
   /** Passes whether an export was ever imported, or null if a quorum is unavailable. */

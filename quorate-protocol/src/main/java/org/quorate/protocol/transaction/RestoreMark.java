@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.read.CommittedRead;
@@ -18,7 +19,8 @@ import org.quorate.protocol.wire.Record;
  * effects of transactions without their outcomes, so after an import an ID that lacks this
  * network's tag may already be applied. Its time proves nothing, because any clock may have set it.
  *
- * <p>The mark is the aborted receipt of a fixed ID, dated so late that it never expires.
+ * <p>The mark is the aborted receipt of a fixed ID, dated so late that it never expires. An ID is
+ * checked against it only if the route of the ID's own shard does not tell.
  */
 final class RestoreMark {
   private static final TransactionId MARK_ID =
@@ -39,8 +41,25 @@ final class RestoreMark {
     return Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
   }
 
+  /**
+   * Runs {@code onMarked} once every shard has the {@link ImportWatermark}, and the mark is
+   * written.
+   */
+  void markImport(Coordinator coordinator, Runnable onMarked) {
+    new ImportWatermark(
+            context,
+            isRaised -> {
+              if (isRaised) {
+                writeMark(coordinator, onMarked);
+              } else {
+                onUnavailable.run();
+              }
+            })
+        .start(getRemainingMillis());
+  }
+
   /** Writes the mark, and runs {@code onApplied} once every quorum read finds it. */
-  void writeMark(Coordinator coordinator, Runnable onApplied) {
+  private void writeMark(Coordinator coordinator, Runnable onApplied) {
     coordinator.abortId(
         MARK_ID,
         getRemainingMillis(),
@@ -64,12 +83,17 @@ final class RestoreMark {
    * committed in a network whose export was imported.
    */
   void checkImported(TransactionId id, Consumer<Boolean> callback) {
-    checkRestored(
-        isRestored -> {
-          if (isRestored) {
-            readReceipt(id, receipt -> callback.accept(receipt.getVersion() == 0));
-          } else {
+    readReceipt(
+        id,
+        receipt -> {
+          // The route is at least as new as the quorum that has just answered.
+          ShardRoute route = context.routes().findRoute(Keys.computePosition(getReceiptKey(id)));
+          if (receipt.getVersion() > 0) {
             callback.accept(false);
+          } else if (route != null && route.wire().hasImportWatermarkMillis()) {
+            callback.accept(route.wire().getImportWatermarkMillis() > 0);
+          } else {
+            checkRestored(callback);
           }
         });
   }

@@ -53,6 +53,24 @@ class RevivalScenarioTest extends ShardedScenario {
     assertUnreadable(addClient());
   }
 
+  /** Like a revived shard, those of an earlier release have no import watermark. */
+  @Test
+  void shardWithoutImportWatermarkChecksMarkOfEarlierRelease() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    nodeB.crash();
+    nodeC.crash();
+    runSeconds(15);
+    reviveShards();
+    long nowMillis = getCreationMillis(addClient().createTransactionId());
+    Random random = new Random(1);
+    assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.ABORTED);
+
+    resolveOutcome(TransactionId.parse("0fffffff-ffff-7000-8000-000000000001"));
+    runSeconds(1);
+
+    assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.EXPIRED);
+  }
+
   @Test
   void listsRecentCommitOfOldId() {
     startCluster(3);

@@ -2,19 +2,25 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
+import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
 
 /** Who may commit an ID, and where its decision record lies. */
 class TransactionIdScenarioTest extends ShardedScenario {
@@ -104,6 +110,107 @@ class TransactionIdScenarioTest extends ShardedScenario {
     }
     assertThat(resolveOutcome(committedId)).isEqualTo(Outcome.COMMITTED);
     verifyRecord(2, "9");
+  }
+
+  @Test
+  void importExpiresOwnOlderIdsThatHaveNoOutcomeInEveryShard() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    Call committed = startCommit(client, createDecrement());
+    assertCommitted(committed);
+    List<TransactionId> ids = new ArrayList<>(List.of(client.createPortableTransactionId()));
+    cluster
+        .getShardMap()
+        .getEntries()
+        .forEach(entry -> ids.add(createIdInShard(client, entry.getRoute().getShard())));
+    runSeconds(1);
+
+    markImport(cluster.addClient());
+
+    for (TransactionId id : ids) {
+      assertThat(startCommit(client, id, createDecrement()).awaitResult())
+          .isEqualTo(new TransactionResult.Expired(id));
+      assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    }
+    assertCommitted(startCommit(client, committed.id(), createDecrement()));
+    assertCommitted(startCommit(client, createDecrement()));
+    verifyRecord(3, "8");
+  }
+
+  @Test
+  void administratorAbortsOnlyMemberIdsThatAreYoungerThanImport() {
+    startCluster(3);
+    Principal ada = MemberScenario.createMember("ada", "read,write:" + KEY);
+    SimulatedClient administrator = addClient();
+    TransactionId exportedId =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("other")
+                .restrictTo(ada)
+                .drawUuid(getCreationMillis(administrator.createTransactionId()), new Random(1)));
+    runSeconds(1);
+    markImport(administrator);
+    runSeconds(1);
+    SimulatedClient member = cluster.addClient(ada);
+    TransactionId liveId = member.createTransactionId();
+
+    assertThat(startCommit(administrator, exportedId, createDecrement()).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(exportedId));
+    assertThat(resolveOutcome(exportedId)).isEqualTo(Outcome.EXPIRED);
+    assertThat(resolveOutcome(liveId)).isEqualTo(Outcome.ABORTED);
+    assertRefused(startCommit(member, liveId, createDecrement()), RefusalReason.ABORTED);
+    verifyRecord(1, "10");
+  }
+
+  @Test
+  void idWithoutNetworkTagNeedsNoShardButItsOwn() {
+    startShardedCluster(createSettings());
+    TransactionId markId = TransactionId.parse("0fffffff-ffff-7000-8000-000000000001");
+    List<SimulatedNode> markOwners = cluster.getDecisionOwners(markId);
+    String key = Collections.disjoint(markOwners, keyOwners) ? KEY : otherKey;
+    assertThat(cluster.getOwners(key)).doesNotContainAnyElementsOf(markOwners);
+    SimulatedClient client = addClient();
+    long nowMillis = getCreationMillis(client.createTransactionId());
+    Random random = new Random(1);
+    TransactionId id =
+        Stream.generate(() -> TransactionId.create(nowMillis, random))
+            .filter(other -> cluster.getDecisionOwners(other).equals(cluster.getOwners(key)))
+            .findFirst()
+            .orElseThrow();
+    cluster.blockLinks(List.of(client), markOwners);
+
+    assertCommitted(startCommit(client, id, TransactionRequest.newBuilder().put(key, "9").build()));
+
+    verifyRecords(Map.of(key, createValue(2, "9")));
+  }
+
+  /** A client that had no network time has dated this ID by a clock that was an hour ahead. */
+  @Test
+  @ExpectedToFail(value = "postdated-id-passes-import", withExceptions = AssertionError.class)
+  void importExpiresOwnOlderIdThatIsDatedAfterIt() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    long wrongMillis = getCreationMillis(client.createTransactionId()) + 3_600_000;
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("").drawUuid(wrongMillis, new Random(1)));
+
+    markImport(client);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "id-reapplied-after-import", withExceptions = AssertionError.class)
+  void idOfOtherNetworkDoesNotCommitBeforeImport() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("other")
+                .drawUuid(getCreationMillis(client.createTransactionId()), new Random(1)));
+
+    assertThat(startCommit(client, id, createDecrement()).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(id));
   }
 
   @Test

@@ -222,7 +222,9 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   private long computeDelayMillis(HandoffPlanner.Plan draft, int rank) {
     boolean isPostponed =
-        !draft.isRepair() && Iterables.any(role.views, view -> view.health.isOverloaded());
+        !draft.isRepair()
+            && !role.isImportMarkRequested()
+            && Iterables.any(role.views, view -> view.health.isOverloaded());
     boolean isOtherStaging = context.getMonotonicMillis() - role.stagedMillis < RANK_DELAY_MILLIS;
     return rank * (isOtherStaging ? STAGING_DELAY_MILLIS : RANK_DELAY_MILLIS)
         + (isPostponed ? OVERLOAD_DELAY_MILLIS : 0);

@@ -134,7 +134,7 @@ public final class HandoffPlanner {
     if (maySplit && isSplitDue(candidates)) {
       return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
     }
-    return isForced || role.isOpenRequested || !isSame || isRenamed
+    return isForced || role.isOpenRequested || role.isImportMarkRequested() || !isSame || isRenamed
         ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
         : null;
   }
@@ -153,7 +153,7 @@ public final class HandoffPlanner {
         return false;
       }
     }
-    return !isMovePostponed && !role.isOpenRequested;
+    return !isMovePostponed && !role.isOpenRequested && !role.isImportMarkRequested();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -360,6 +360,9 @@ public final class HandoffPlanner {
             || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
         role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
+    if (role.isImportMarkRequested()) {
+      route.setImportWatermarkMillis(role.requestedImportMillis);
+    }
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
     Set<ByteString> mustCopy = new HashSet<>();

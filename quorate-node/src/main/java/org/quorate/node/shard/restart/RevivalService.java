@@ -53,10 +53,12 @@ public final class RevivalService {
     ReviveRequest request = message.getReviveRequest();
     Route route = request.getConfiguration().getRoute();
     checkArgument(
-        (Configurations.decodeOwners(request.getConfiguration()).size() == 1
-                || request.getStep() == ReviveRequest.Step.OPEN)
-            && Epochs.getGeneration(route.getEpoch()) > 0
-            && request.getSourcesCount() <= MAX_SOURCE_COUNT,
+        request.getStep() == ReviveRequest.Step.MARK_IMPORT
+            ? Shards.isValid(route.getShard())
+            : (Configurations.decodeOwners(request.getConfiguration()).size() == 1
+                    || request.getStep() == ReviveRequest.Step.OPEN)
+                && Epochs.getGeneration(route.getEpoch()) > 0
+                && request.getSourcesCount() <= MAX_SOURCE_COUNT,
         "invalid revival of shard %s",
         route.getShard());
     Result result =
@@ -66,6 +68,7 @@ public final class RevivalService {
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
           case OPEN -> requestOpening(request.getConfiguration());
+          case MARK_IMPORT -> requestImportMark(route);
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
         };
     Message.Builder reply =
@@ -91,6 +94,20 @@ public final class RevivalService {
     }
     role.isOpenRequested = role.getConfiguration().getAwaitsImport();
     return Result.PENDING;
+  }
+
+  /** An active role proves that a majority of its predecessor has stopped voting. */
+  private Result requestImportMark(Route route) {
+    Role role = roles.findActiveRole(Shards.getStart(route.getShard()));
+    if (role == null || !Shards.containsShard(role.getShard(), route.getShard())) {
+      return Result.FAILED;
+    }
+    long watermarkMillis = route.getImportWatermarkMillis();
+    // A watermark never falls, so one client's clock must not put it into the future.
+    if (watermarkMillis <= context.peer().clock().getIdMillis()) {
+      role.requestedImportMillis = Math.max(role.requestedImportMillis, watermarkMillis);
+    }
+    return role.getImportWatermarkMillis() >= watermarkMillis ? Result.DONE : Result.PENDING;
   }
 
   private Result pollLossCheck(ReviveRequest request) {

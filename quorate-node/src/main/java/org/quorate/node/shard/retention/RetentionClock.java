@@ -36,6 +36,7 @@ public final class RetentionClock {
         // The margin covers the watermarks of other shards, which advance at other times.
         clock.raiseIdFloor(watermarkMillis + retentionMillis / 2);
       }
+      clock.raiseIdFloor(role.getImportWatermarkMillis());
       if (clock.isSynchronized() && role.countActivatedOwners() >= role.getQuorumSize()) {
         clock.raiseHorizon(clock.getMillis());
       }
