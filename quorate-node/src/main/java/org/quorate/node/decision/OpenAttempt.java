@@ -84,6 +84,11 @@ final class OpenAttempt {
   private int recoveryDelayMillis = OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS;
   private int rejectionCount;
   private long highestBallot;
+
+  // The highest recovery ballots whose prepare and accept requests have restarted the timer.
+  private long observedPrepareBallot;
+  private long observedAcceptBallot;
+
   private Timer timer = Timer.NONE;
   private Timer recovery = Timer.NONE;
   private @Nullable Peer coordinator;
@@ -164,9 +169,28 @@ final class OpenAttempt {
     } else {
       answerRegisterRequest(sender, message);
     }
-    if (Ballots.isRecovery(request.getBallot()) || mayPostponeRecovery()) {
+    if (Ballots.isRecovery(request.getBallot())
+        ? observeRecoveryStep(request)
+        : mayPostponeRecovery()) {
       restartTimer();
     }
+  }
+
+  /**
+   * Returns whether {@code request} advances a recovery. A retransmission does not: its sender may
+   * receive nothing, and must not postpone the next owner.
+   */
+  private boolean observeRecoveryStep(RegisterRequest request) {
+    long ballot = request.getBallot();
+    if (ballot < observedPrepareBallot
+        || ballot == (request.hasProposal() ? observedAcceptBallot : observedPrepareBallot)) {
+      return false;
+    }
+    observedPrepareBallot = ballot;
+    if (request.hasProposal()) {
+      observedAcceptBallot = ballot;
+    }
+    return true;
   }
 
   // Counting, as the learner or a backup.

@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.BALLOT_ZERO;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
@@ -11,7 +10,6 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -21,12 +19,8 @@ import org.quorate.testkit.simulation.network.LinkModel;
 /** The decision owner that recovers an orphan fails as it sends its first prepare request. */
 class SendOnlyOwnerScenarioTest extends Scenario {
   @Test
-  @ExpectedToFail(value = "failing-seeds", withExceptions = AssertionError.class)
   void commitsBehindOrphanWhoseRecoveringOwnerReceivesNothing() {
-    assertThat(
-            runSteps(
-                () ->
-                    commitBehindOrphan(owner -> GrayFailure.SENDS_ONLY.injectInto(cluster, owner))))
+    assertThat(commitBehindOrphan(owner -> GrayFailure.SENDS_ONLY.injectInto(cluster, owner)))
         .isInstanceOf(TransactionResult.Committed.class);
   }
 

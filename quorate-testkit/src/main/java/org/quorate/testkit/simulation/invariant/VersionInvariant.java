@@ -1,20 +1,28 @@
 package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.node.state.OutcomeBlocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.MessageTracer;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
-/** Each version of a record has one value. */
+/**
+ * Each version of a record has one value. Only the reply to a member's read without a timestamp may
+ * omit a receipt's fingerprint.
+ */
 public final class VersionInvariant implements MessageObserver {
   private record Version(ByteString key, long version) {
     @Override
@@ -26,6 +34,10 @@ public final class VersionInvariant implements MessageObserver {
   private final WriteOnceMap<Version, Optional<ByteString>> values =
       new WriteOnceMap<>("two_values");
 
+  private record Request(ByteString senderKey, long requestId) {}
+
+  private final WriteOnceMap<Version, Receipt> redactedReceipts = new WriteOnceMap<>("two_values");
+  private final Set<Request> timestampedReceiptReads = new HashSet<>();
   private final Predicate<ByteString> isExempt;
 
   /** Creates a check of the keys that fail {@code isExempt}. */
@@ -36,11 +48,24 @@ public final class VersionInvariant implements MessageObserver {
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
     switch (message.getBodyCase()) {
+      case READ_REQUEST -> {
+        ReadRequest request = message.getReadRequest();
+        if (request.getTimestamp() != 0
+            && request.getEntriesList().stream()
+                .anyMatch(entry -> Keys.isReceiptKey(entry.getKey()))) {
+          timestampedReceiptReads.add(
+              new Request(sender.getPeer().publicKey(), message.getRequestId()));
+        }
+      }
       case READ_REPLY -> {
+        boolean mayOmitFingerprint =
+            recipient.principal().isMember()
+                && !timestampedReceiptReads.contains(
+                    new Request(recipient.publicKey(), message.getRequestId()));
         for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
           // A reply may omit values, so an absent one does not show a tombstone.
           if (entry.getRecord().hasValue()) {
-            checkRecord(entry.getRecord(), sender);
+            checkRecord(entry.getRecord(), sender, mayOmitFingerprint);
           }
         }
       }
@@ -71,9 +96,21 @@ public final class VersionInvariant implements MessageObserver {
   }
 
   private void checkRecord(Record record, SimulatedHost sender) {
+    checkRecord(record, sender, /* mayOmitFingerprint= */ false);
+  }
+
+  private void checkRecord(Record record, SimulatedHost sender, boolean mayOmitFingerprint) {
     ByteString key = record.getKey();
     if (isExempt.test(key)) {
       return;
+    }
+    if (Keys.isReceiptKey(key) && record.hasValue()) {
+      Receipt receipt = Records.parseReceipt(record);
+      Receipt redacted = receipt.toBuilder().clearRequestFingerprint().build();
+      redactedReceipts.checkValue(new Version(key, record.getVersion()), redacted, sender);
+      if (mayOmitFingerprint && receipt.equals(redacted)) {
+        return;
+      }
     }
     // A copied tombstone has only the hashed key.
     values.checkValue(

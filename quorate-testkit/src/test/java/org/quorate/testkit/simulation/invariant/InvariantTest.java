@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.Principal;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.FetchReply;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
@@ -103,6 +109,34 @@ class InvariantTest {
   }
 
   @Test
+  void permitsReceiptWithoutFingerprintOnlyInMemberReadWithoutTimestamp() {
+    MessageObserver invariant = new VersionInvariant(key -> false);
+    Peer member = other.getPeer().withPrincipal(Principal.createMember("alice", List.of()));
+    Peer administrator = other.getPeer().withPrincipal(Principal.ADMINISTRATOR);
+    Receipt redacted = Receipt.getDefaultInstance();
+    Receipt full = redacted.toBuilder().setRequestFingerprint(7).build();
+    sendMessage(invariant, createReceiptReply(full));
+
+    invariant.observeSend(host, member, createReceiptReply(redacted).build());
+
+    assertThatThrownBy(
+            () -> invariant.observeSend(host, administrator, createReceiptReply(redacted).build()))
+        .hasMessageStartingWith("two_values: ");
+    Message rival = createReceiptReply(Receipt.newBuilder().setAborted(true).build()).build();
+    assertThatThrownBy(() -> invariant.observeSend(host, member, rival))
+        .hasMessageStartingWith("two_values: ");
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setTimestamp(5)
+            .addEntries(ReadRequest.Entry.newBuilder().setKey(Keys.getReceiptKey(ID)));
+    invariant.observeSend(
+        other, host.getPeer(), Message.newBuilder().setReadRequest(request).build());
+    assertThatThrownBy(
+            () -> invariant.observeSend(host, member, createReceiptReply(redacted).build()))
+        .hasMessageStartingWith("two_values: ");
+  }
+
+  @Test
   void checksCopiesOfGrantsAndAccepts() {
     MessageObserver invariant = new DecisionInvariant(key -> false);
     Message.Builder acceptCopy =
@@ -172,6 +206,17 @@ class InvariantTest {
                 .setTransactionId(ID)
                 .setAttemptId(attemptId)
                 .setDecision(Decision.newBuilder().setCommitTimestamp(commitTimestamp)));
+  }
+
+  private static Message.Builder createReceiptReply(Receipt receipt) {
+    Record.Builder record =
+        Record.newBuilder()
+            .setKey(Keys.getReceiptKey(ID))
+            .setVersion(1)
+            .setValue(receipt.toByteString());
+    return Message.newBuilder()
+        .setReadReply(
+            ReadReply.newBuilder().addEntries(ReadReply.Entry.newBuilder().setRecord(record)));
   }
 
   private static Message.Builder createRepair(long version, String value) {
