@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.TestFiles;
@@ -40,6 +41,17 @@ class AdoptionTest {
         .isNotIn(productionGeneration, original.getGeneration())
         .isEqualTo(adoptStore("staging-2", NEW_ADDRESSES).getGeneration())
         .isEqualTo(adoptStore("staging-2", List.of()).getGeneration());
+  }
+
+  /** The machines of one copy have to agree, and cannot tell each other from those of another. */
+  @Test
+  @ExpectedToFail(value = "shared-generation", withExceptions = AssertionError.class)
+  void twoCopiesWithoutAddressesGetDifferentGenerations() throws Exception {
+    copyOriginal("production");
+    copyOriginal("staging");
+
+    assertThat(adoptStore("staging", List.of()).getGeneration())
+        .isNotEqualTo(adoptStore("production", List.of()).getGeneration());
   }
 
   @Test
