@@ -24,7 +24,8 @@ wait's limit of 3 slow round trips.
 
 **What is left.** If each transaction has a shared record that the next one lacks, each link still takes
 at least a round trip. A chain that grows faster than that reaches the timeout, and its calls are refused as
-`conflict`. Nothing is lost or reordered.
+`conflict`. Nothing is lost or reordered. In one run each on 7 node processes, 100 of 100 transactions on the same
+two ledgers committed, and 126 of the 300 on 2 to 8 of 100 ledgers did not.
 
 | Rejected on paper | Why |
 |---|---|
