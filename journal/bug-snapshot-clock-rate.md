@@ -11,6 +11,11 @@ That compares two clocks' rates, against rule R1.
 **Fix.** Snapshots use no ages. A version is old only if the reader itself saw it committed before the round began.
 The early restarts, which served the same shortcut, are gone too.
 
-**Cost.** A snapshot of several existing records takes two round trips in place of one. One record still takes one.
+Locking reads had the same shortcut: a function of an abandoned attempt could see the credit alone. Every version that a
+call has not read before now needs the lock check, and owners keep no ages.
 
-**Test.** `ReadOrderScenarioTest#snapshotKeepsCommitOrderWhileReadersClocksStandStill`.
+**Cost.** A snapshot of several existing records takes two round trips in place of one. One record still takes one.
+A function that reads several existing records commits in three round trips in place of two.
+
+**Tests.** `ReadOrderScenarioTest#snapshotKeepsCommitOrderWhileReadersClocksStandStill` and
+`LockingReadScenarioTest#functionOfAttemptThatWasAbandonedUnnoticedMissesNoEarlierWrite`.

@@ -82,7 +82,6 @@ final class LockService {
                 < Records.TIMESTAMP_LIMIT
             && request.getEntriesCount() <= Records.MAX_KEY_COUNT
             && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
-            && request.getUpdatePositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getAppendPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getUnorderedPositionsCount() <= Limits.MAX_RECORD_COUNT
             && request.getBackupsCount() <= Shards.OWNER_COUNT,
@@ -301,8 +300,7 @@ final class LockService {
           Iterables.size(
               Iterables.filter(
                   vote.getPredecessorsList(), other -> other.getLock().getCommitTimestamp() == 0));
-      boolean isChanged =
-          !vote.equals(previous.toBuilder().setAgeMillis(vote.getAgeMillis()).build());
+      boolean isChanged = !vote.equals(previous);
       if (isChanged && undecidedCount <= Records.MAX_PREDECESSOR_COUNT) {
         sendVotes(sender, message, ImmutableList.of(vote), budget);
       }

@@ -336,8 +336,6 @@ final class LockVoter {
               Longs.max(
                   lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
           .setUnconditional(entry.getUnconditional())
-          .clearUpdatePositions()
-          .addAllUpdatePositions(request.getUpdatePositionsList())
           .setReady(lock.getReady() || entry.getReady());
       if (entry.getChange().hasAppend() && request.getUnorderedPositionsCount() > 0) {
         lock.clearUnorderedPositions()
@@ -348,9 +346,6 @@ final class LockVoter {
   }
 
   private void storeLock(LiveRow row, Lock lock) {
-    if (lock.getUnconditional()) {
-      context.rows().getPinnedRows().getRecordAges().recordProposal(lock.getAttemptId());
-    }
     if (Records.isObsolete(lock, row.getRecord())) {
       context.rows().removeLock(row, lock.getAttemptId());
     } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
@@ -364,10 +359,7 @@ final class LockVoter {
       vote.setOmittedValueBytes(record.getValue().size());
       record.clearValue();
     }
-    vote.setRecord(record)
-        .setAgeMillis(
-            context.rows().getPinnedRows().getRecordAges().getProposalAgeMillis(row.getPosition()))
-        .setExceedsDiskLimit(context.store().exceedsDiskLimit());
+    vote.setRecord(record).setExceedsDiskLimit(context.store().exceedsDiskLimit());
     int byteCount = 0;
     for (Lock lock : predecessors) {
       Lock description = Records.describeLock(lock);

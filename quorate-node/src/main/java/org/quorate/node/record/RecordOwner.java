@@ -319,10 +319,7 @@ public final class RecordOwner {
     } else if (lock.getChange().hasReplace()
         || (entry.hasBaseVersion() && entry.getBaseVersion() == record.getVersion())) {
       rows.removeLock(row, attemptId);
-      if (rows.installRecord(row, Records.applyLock(record, lock, timestamp))
-          && row.getRecord().getVersion() == record.getVersion() + 1) {
-        rows.getPinnedRows().getRecordAges().recordSoleWriter(row.getPosition(), lock);
-      }
+      rows.installRecord(row, Records.applyLock(record, lock, timestamp));
     } else if (lock.getCommitTimestamp() == 0) {
       rows.putLock(row, lock.toBuilder().setCommitTimestamp(timestamp).build());
       repairer.scheduleFold(row);

@@ -52,7 +52,6 @@ public final class PinnedRows {
   private final RowStore rows;
   private final PinnedRowCipher cipher;
   private final Map<Long, Lease> leasesByPinId = new LinkedHashMap<>();
-  private final RecordAges ages;
   private long highestRecordTimestamp;
   private long writtenBound;
   private final CoalescedTask expiry;
@@ -66,7 +65,6 @@ public final class PinnedRows {
         new CoalescedTask(environment.scheduler(), SWEEP_INTERVAL_MILLIS, this::sweepCopies);
     this.store = store;
     this.rows = rows;
-    this.ages = new RecordAges(environment);
     this.cipher = new PinnedRowCipher(environment.random());
     writtenBound = store.getNumber(BOUND_KEY);
     highestRecordTimestamp = writtenBound;
@@ -84,10 +82,6 @@ public final class PinnedRows {
           });
     }
     sweep.scheduleIf(true);
-  }
-
-  public RecordAges getRecordAges() {
-    return ages;
   }
 
   /** Returns an upper bound of the timestamps of all records in the store, receipts aside. */
@@ -161,7 +155,6 @@ public final class PinnedRows {
     if (Keys.isReceiptKey(record.getKey())) {
       return;
     }
-    ages.recordChange(position, record, locks, next == null ? Record.getDefaultInstance() : next);
     long nextTimestamp = next == null ? Long.MAX_VALUE : next.getTimestamp();
     if (next != null && nextTimestamp > highestRecordTimestamp) {
       highestRecordTimestamp = nextTimestamp;

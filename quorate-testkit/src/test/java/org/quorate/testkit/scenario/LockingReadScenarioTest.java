@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -300,8 +301,9 @@ class LockingReadScenarioTest extends ShardedScenario {
 
   /** The reader's clock is ahead, so a later commit of the other key alone is below its bound. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void functionOfAttemptThatWasAbandonedUnnoticedMissesNoEarlierWrite(boolean isOneTransaction) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void functionOfAttemptThatWasAbandonedUnnoticedMissesNoEarlierWrite(
+      boolean isOneTransaction, boolean stopsReadersClocks) {
     startShardedCluster(createSettings());
     SimulatedClient reader = addClient();
     SimulatedClient writer = addClient();
@@ -326,6 +328,10 @@ class LockingReadScenarioTest extends ShardedScenario {
                         TransferLoad.createTransfer(KEY, otherKey, reads::add).execute(transaction),
                     () -> {}));
     awaitMatches(secondRead, 1);
+    long sleepStartMillis = cluster.getQueue().getMillis();
+    if (stopsReadersClocks) {
+      reader.startSleep();
+    }
 
     if (isOneTransaction) {
       assertCommitted(startLockingTransfer(writer));
@@ -334,9 +340,14 @@ class LockingReadScenarioTest extends ShardedScenario {
       assertCommitted(
           startCommit(writer, TransactionRequest.newBuilder().put(otherKey, "11").build()));
     }
-    cluster.runFor(SHORT_WAIT);
+    cluster.runFor(stopsReadersClocks ? Duration.ofSeconds(2) : SHORT_WAIT);
     assertThat(getCount(reader, "attempts")).isOne();
     secondRead.release();
+    if (stopsReadersClocks) {
+      reader.setClockOffset(Duration.ofMillis(sleepStartMillis - cluster.getQueue().getMillis()));
+      reader.resume();
+      cluster.runFor(SHORT_WAIT);
+    }
     silence.remove();
 
     assertCommitted(call);

@@ -33,7 +33,6 @@ import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
-import org.quorate.protocol.transaction.read.VersionAges;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
@@ -80,7 +79,6 @@ public final class Attempt implements RegisterCall.Listener {
   private final Listener listener;
   private final long nonce;
   private final long attemptId;
-  private final VersionAges ages;
   private final ByteString receiptKey;
   private final OutcomeProof proof;
   private final DeadlockDetector deadlocks = new DeadlockDetector(this);
@@ -92,9 +90,7 @@ public final class Attempt implements RegisterCall.Listener {
   /** Every record for which a read lock was requested. */
   private final Set<ByteString> readKeys = new LinkedHashSet<>();
 
-  /** The read bounds of the first and of the latest request for read locks. They never fall. */
-  private long firstReadBound;
-
+  /** The read bound of the latest request for read locks. It never falls. */
   private long readBound;
 
   private final Map<ByteString, LockedRecord> lockedRecords = new LinkedHashMap<>();
@@ -140,7 +136,6 @@ public final class Attempt implements RegisterCall.Listener {
   public Attempt(PeerContext context, AttemptPlan plan, Listener listener) {
     this.context = context;
     this.plan = plan;
-    this.ages = new VersionAges(context);
     this.listener = listener;
     this.receiptKey = Keys.getReceiptKey(plan.transactionId());
     this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
@@ -237,14 +232,6 @@ public final class Attempt implements RegisterCall.Listener {
     }
     stepTimer = context.schedule(getMaxWaitMillis(), () -> abandon(new AttemptFailure(Kind.IDLE)));
     callback.accept(getRecords());
-  }
-
-  /**
-   * Returns whether {@code record} may have been committed after this attempt lost its locks. The
-   * read bound rules that out for rivals of the attempt, and the age for all other writers.
-   */
-  boolean mayFollowAbandonment(Record record) {
-    return record.getTimestamp() > firstReadBound || !ages.precedesStart(record);
   }
 
   // Step 2: write and propose.
@@ -552,11 +539,6 @@ public final class Attempt implements RegisterCall.Listener {
     return plan;
   }
 
-  /** Returns the ages of the versions read, relative to the start of this attempt. */
-  VersionAges getVersionAges() {
-    return ages;
-  }
-
   boolean readsSeveralKeys() {
     return readKeys.size() > 1;
   }
@@ -604,9 +586,6 @@ public final class Attempt implements RegisterCall.Listener {
     LockRequest.Builder request =
         createLockRequest(context.clock().getTimestamp() + 2 * getRoundTripMicros());
     readBound = Math.max(readBound, computeVoteTimestamp());
-    if (readKeys.isEmpty()) {
-      firstReadBound = readBound;
-    }
     readKeys.addAll(Sets.difference(keys, ImmutableSet.of(receiptKey)));
     if (readKeys.size() <= MAX_POSITION_COUNT) {
       readKeys.forEach(key -> request.addPositions(Keys.computePosition(key)));

@@ -19,9 +19,9 @@ import org.quorate.protocol.wire.Record;
 
 /**
  * Keeps the function of an attempt that was abandoned unnoticed from reading one commit and missing
- * an earlier one. Each version that {@linkplain Attempt#mayFollowAbandonment may follow} the
- * abandonment needs a quorum of new grants of the receipt, requested after its writer had all its
- * locks. No decision owner grants the receipt after a recovery promise.
+ * an earlier one. Each version that the call has not read before needs a quorum of new grants of
+ * the receipt, requested after its writer had all its locks. No decision owner grants the receipt
+ * after a recovery promise.
  *
  * <p>The requests leave at the first sign of such a writer, so they overlap with its commit. A
  * writer that knows of this attempt sends its own, one network delay earlier: see {@link
@@ -51,8 +51,7 @@ final class LockCheck {
 
   /** Notes that {@code record} is committed. */
   void addVersion(Record record) {
-    if (record.getVersion() > versionsByKey.getOrDefault(record.getKey(), 0L)
-        && attempt.mayFollowAbandonment(record)) {
+    if (record.getVersion() > versionsByKey.getOrDefault(record.getKey(), 0L)) {
       versionsByKey.put(record.getKey(), record.getVersion());
       // A folded version names none of its writers.
       addWriter(
@@ -89,10 +88,15 @@ final class LockCheck {
     }
   }
 
-  /** Returns whether the function may see {@code records}, whose writers have all been added. */
+  /**
+   * Returns whether the function may see {@code records}, whose writers have all been added. An
+   * exclusive writer has waited for the earlier versions of its key, so its check covers them.
+   */
   boolean permitsRecords(Iterable<Record> records) {
     return checkedWriterIds.containsAll(writerIds)
-        || !Iterables.any(records, attempt::mayFollowAbandonment);
+        || Iterables.all(
+            records,
+            record -> record.getVersion() == 0 || checkedWriterIds.contains(record.getWriter()));
   }
 
   void close() {

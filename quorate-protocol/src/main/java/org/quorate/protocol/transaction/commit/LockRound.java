@@ -43,7 +43,7 @@ abstract class LockRound extends QuorumCall<Vote> {
   protected abstract LockRequest.Entry.Builder createEntry(ByteString key);
 
   /** Sees each vote before it is counted. */
-  protected void observeVote(Peer sender, Vote vote, long networkMillis) {}
+  protected void observeVote(Peer sender, Vote vote) {}
 
   /** Ends the round if the votes so far suffice. */
   protected abstract void evaluateVotes();
@@ -110,7 +110,7 @@ abstract class LockRound extends QuorumCall<Vote> {
       hasUnlockedVote |= vote.getKind() == Vote.Kind.UNLOCKED;
       Target<Vote> target = getTarget(vote.getKey());
       attempt.observeVote(sender, vote);
-      observeVote(sender, vote, message.getVotes().getNetworkTimeMillis());
+      observeVote(sender, vote);
       addReply(target, vote.getVoter(), vote);
       if (isRefusal(vote) && target.getTally().hasQuorum(this::isRefusal)) {
         abandonRefused(vote);

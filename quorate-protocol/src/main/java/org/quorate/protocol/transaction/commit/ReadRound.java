@@ -112,7 +112,7 @@ final class ReadRound extends LockRound {
   }
 
   @Override
-  protected void observeVote(Peer sender, Vote vote, long networkMillis) {
+  protected void observeVote(Peer sender, Vote vote) {
     if (vote.getKind() == Vote.Kind.SKIPPED) {
       skippedKeys.add(vote.getKey());
     }
@@ -122,7 +122,6 @@ final class ReadRound extends LockRound {
     KeyGrants grants = getGrants(vote.getKey());
     grants.addGrant(vote);
     Record record = vote.getRecord().toBuilder().setKey(vote.getKey()).build();
-    attempt.getVersionAges().addAge(record, vote.getAgeMillis(), networkMillis);
     check.addVersion(record);
     for (Vote.Predecessor predecessor : vote.getPredecessorsList()) {
       Lock lock = predecessor.getLock();
@@ -194,8 +193,10 @@ final class ReadRound extends LockRound {
     }
     boolean isPermitted =
         check.permitsRecords(Iterables.transform(records.values(), LockedRecord::record));
-    // An early check often proves needless, and saves little time on a local network.
-    if (Iterables.all(getTargets(), this::isSatisfied) ? !isPermitted : context.isWideArea()) {
+    // An early check saves time only beside a wait for a predecessor, on a wide-area network.
+    if (Iterables.all(getTargets(), this::isSatisfied)
+        ? !isPermitted
+        : context.isWideArea() && !predecessors.isEmpty()) {
       check.requestGrants();
     }
     return isPermitted;

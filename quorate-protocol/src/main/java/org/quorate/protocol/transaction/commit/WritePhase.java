@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.Escrow;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
@@ -27,7 +26,6 @@ import org.quorate.protocol.wire.Vote;
  * read-locked need a higher timestamp, or depend on other updates, confirmation rounds follow.
  */
 final class WritePhase {
-  private static final int MAX_UPDATE_POSITION_COUNT = 16;
 
   private final PeerContext context;
   private final Attempt attempt;
@@ -57,13 +55,8 @@ final class WritePhase {
     this.keys = keys;
 
     this.appends = new AppendOrder(writeSet.getChanges());
-    LockRequest.Builder header =
-        request.toBuilder().addAllAppendPositions(appends.listAppendPositions());
-    if (writeSet.getChanges().size() > 1) {
-      Iterables.limit(getUpdatedKeys(), MAX_UPDATE_POSITION_COUNT)
-          .forEach(key -> header.addUpdatePositions(Keys.computePosition(key)));
-    }
-    this.round = new Round(header.build());
+    this.round =
+        new Round(request.toBuilder().addAllAppendPositions(appends.listAppendPositions()).build());
   }
 
   WriteSet getWriteSet() {
@@ -169,7 +162,7 @@ final class WritePhase {
     }
 
     @Override
-    protected void observeVote(Peer sender, Vote vote, long networkMillis) {
+    protected void observeVote(Peer sender, Vote vote) {
       mayFail |= !isUsable(vote);
       isGuardInDoubt |= isRefusal(vote);
     }
