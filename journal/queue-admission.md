@@ -23,4 +23,12 @@ A node drops the reservations in a store of an earlier release when it starts.
 
 **Cost.** The admission of a crashed client keeps its room until its queue entry expires, after 4 to 5 s. A
 reservation ended with its attempt's recovery, after about a slow round trip. An admission needs no sync.
-Throughput was not measured.
+
+A sell-out became slower. These are single runs of `quorate simulate --profile sell-out --guarded --scale 0.007
+--duration 30s --warm-up 1s`, with no refusal while in stock. The second commit has other fixes too, so the share of
+this change is unknown.
+
+| Commit | Sold out after | Sale bookings, p50 / p99 | "Sold out" answer, p50 / p99 | Snapshots, p99 |
+|---|---|---|---|---|
+| 3d07617 | 16.9 s | 0.85 / 4.2 s | 0.67 / 0.97 s | 6.5 s |
+| d12a576 | 19.9 s | 2.0 / 7.0 s | 1.4 / 3.7 s | 16.5 s |
