@@ -20,6 +20,7 @@ import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.ProbedCall;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -38,6 +39,7 @@ import org.quorate.protocol.wire.Record;
 final class Delegation {
   private static final int MAX_SILENT_ROUND_TRIP_COUNT = 3;
   private static final long MIN_SILENT_MILLIS = 1_500;
+  private static final int MAX_DOUBLING_COUNT = 4;
 
   private final PeerContext context;
   private final TransactionId id;
@@ -158,20 +160,22 @@ final class Delegation {
     }
 
     private void callDelegate() {
+      Peer recipient = requireNonNull(delegate);
+      Message.Builder message = Message.newBuilder().setDelegationRequest(request);
       long timeoutMillis =
-          request.build().getSerializedSize() > LargeValues.MAX_PIECE_BYTES
-              ? request.getTimeoutMillis()
-              : Math.max(
-                  MAX_SILENT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
-                  MIN_SILENT_MILLIS);
-      step =
-          context
-              .requester()
-              .call(
-                  requireNonNull(delegate),
-                  Message.newBuilder().setDelegationRequest(request),
-                  timeoutMillis,
-                  this::handleReply);
+          Math.max(
+              MAX_SILENT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(), MIN_SILENT_MILLIS);
+      if (request.build().getSerializedSize() <= LargeValues.MAX_PIECE_BYTES) {
+        step = context.requester().call(recipient, message, timeoutMillis, this::handleReply);
+        return;
+      }
+      // The upload may delay the probe, so each replacement of a delegate doubles its timeout.
+      ProbedCall.Probe probe =
+          new ProbedCall.Probe(
+              Message.newBuilder().setDelegationRequest(request.clone().clearEntries()),
+              timeoutMillis << Math.min(unansweredCount - 1, MAX_DOUBLING_COUNT),
+              Message::hasDelegationReply);
+      step = new ProbedCall(context, recipient, probe, this::handleReply).start(message);
     }
 
     private void handleReply(@Nullable Message message) {

@@ -176,9 +176,18 @@ public final class MemberRights {
     }
     // Refusals at chosen bounds would reveal the number.
     return write instanceof Write.Add add
-            && ((add.min() != 0 && add.min() != Long.MIN_VALUE) || add.max() != Long.MAX_VALUE)
+            && (hasRevealingMinimum(add) || add.max() != Long.MAX_VALUE)
         ? findUnreadableKey(member, ImmutableList.of(key))
         : null;
+  }
+
+  /**
+   * A minimum from 0 to the delta is the guard of a smaller {@code add} with the minimum 0. It
+   * results from folding several such updates into one.
+   */
+  private static boolean hasRevealingMinimum(Write.Add add) {
+    return add.min() != Long.MIN_VALUE
+        && (add.min() < Math.min(add.delta(), 0) || add.min() > Math.max(add.delta(), 0));
   }
 
   private static @Nullable FailedCondition findExcessCredit(

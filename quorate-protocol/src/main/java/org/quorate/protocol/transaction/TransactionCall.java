@@ -61,9 +61,6 @@ final class TransactionCall implements Attempt.Listener {
   private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
 
-  /** Well within the 15 s after which the decision owners abort an ID with no lock request. */
-  private static final long ID_RENEWAL_MILLIS = 6_000;
-
   /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
   private static final long MAX_LOCKING_ROUND_TRIP_MILLIS = 800;
 
@@ -72,6 +69,7 @@ final class TransactionCall implements Attempt.Listener {
   private final TransactionBody body;
   private final Principal principal;
   private final Delegation delegation;
+  private final IdRenewal renewal;
   private final Consumer<TransactionResult> callback;
   private final long deadlineMillis;
   private final Map<ByteString, Long> firstEpochs = new HashMap<>();
@@ -118,7 +116,6 @@ final class TransactionCall implements Attempt.Listener {
   private Timer operation = Timer.NONE;
 
   private Timer deadlineTimer = Timer.NONE;
-  private Timer renewalTimer = Timer.NONE;
 
   TransactionCall(
       PeerContext context,
@@ -135,6 +132,7 @@ final class TransactionCall implements Attempt.Listener {
     this.context = context.withEpochObserver(this::observeEpoch);
     this.principal = context.environment().network().getLocalPrincipal();
     this.delegation = new Delegation(context, id, body);
+    this.renewal = new IdRenewal(context, this::lockReceipt);
     this.admission = Admission.createExempt(context);
   }
 
@@ -218,6 +216,7 @@ final class TransactionCall implements Attempt.Listener {
       if (!Iterables.all(
           Sets.union(allKeys, declaredKeys), key -> MemberRights.canLock(principal, key))) {
         stopLocking();
+        renewal.resumeTimer();
       }
       Consumer<Map<ByteString, Record>> deliverRecords =
           records -> {
@@ -529,8 +528,11 @@ final class TransactionCall implements Attempt.Listener {
 
   /** Leaves the locks to a delegate, for which those of this client would be in the way. */
   private void stopLocking() {
+    if (attempt != null) {
+      renewal.restartInterval();
+    }
     releaseAttempt(/* isDeclined= */ false);
-    renewalTimer.cancel();
+    renewal.cancelTimer();
     readsWithoutLocks = true;
     isOptimistic = false;
   }
@@ -606,8 +608,7 @@ final class TransactionCall implements Attempt.Listener {
       retryStep();
       return;
     }
-    renewalTimer.cancel();
-    renewalTimer = context.schedule(ID_RENEWAL_MILLIS, this::lockReceipt);
+    renewal.restartInterval();
     // Only locks guarantee progress against rivals.
     if (failure.kind() != Kind.IDLE && isOptimistic) {
       isOptimistic = false;
@@ -776,7 +777,7 @@ final class TransactionCall implements Attempt.Listener {
     isFinished = true;
     admission.close();
     deadlineTimer.cancel();
-    renewalTimer.cancel();
+    renewal.cancelTimer();
     if (attempt != null) {
       attempt.close();
     }

@@ -1,0 +1,156 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** A member's delegated transaction commits wherever an administrator's would. */
+final class DelegationProgressScenarioTest extends MemberScenario {
+  private static final String LARGE_VALUE = "x".repeat(100_000);
+
+  @Test
+  void largeRequestGoesToAnotherDelegateAfterCrash() {
+    startLendingCluster(3);
+    MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
+    Call call = startLargePayment();
+
+    findNode(awaitMessage(DelegationProgressScenarioTest::hasRequest).recipient()).crash();
+    delayed.release();
+
+    assertCommitted(call);
+  }
+
+  @Test
+  void slowUploadKeepsItsDelegate() {
+    startLendingCluster(3);
+    List<Envelope> requests = watchMessages(DelegationProgressScenarioTest::hasRequest);
+    MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
+    Call call = startLargePayment();
+
+    runSeconds(10);
+    delayed.release();
+
+    assertCommitted(call);
+    assertThat(
+            requests.stream()
+                .map(sent -> sent.message().getDelegationRequest().getDelegationId())
+                .distinct())
+        .hasSize(1);
+    verifyChanges(Map.of(CALENDAR, LARGE_VALUE, DEPOSIT, "30", OTHER_DEPOSIT, "90"));
+  }
+
+  /** The function reads a writable key, and then a read-only key before each of its pauses. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void functionOfFortySecondsKeepsItsId(int pauseCount) {
+    startLendingCluster(3);
+    SimulatedClient ada = addMember("ada");
+    TransactionBody body =
+        transaction ->
+            transaction.read(
+                List.of(CALENDAR),
+                records -> readAndPause(ada, transaction, pauseCount, 40_000 / pauseCount),
+                () -> {});
+    ada.setTimeout(Duration.ofSeconds(60));
+
+    assertCommitted(startTransaction(ada, body));
+
+    assertThat(auditRecords(List.of(CALENDAR))).containsValue(createValue(2, "ada"));
+  }
+
+  @Test
+  void creditNeedsNoReadForMinimumUpToItsAmount() {
+    startLendingCluster(3);
+    SimulatedClient ada = addMember("ada");
+
+    assertThat(startCommit(ada, createBoundedPayment(9)).awaitResult().toString())
+        .contains("READ_FORBIDDEN");
+    // A function folds credits of 5 and 3, each with the minimum 0, into this update.
+    assertCommitted(startCommit(ada, createBoundedPayment(3)));
+    verifyChanges(Map.of(DEPOSIT, "42", OTHER_DEPOSIT, "78"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "member-read-and-write-starves", withExceptions = AssertionError.class)
+  void readAndDebitCommitsAmongCredits() {
+    assertCommitted(runDebitAmongCredits("read,debit:deposit/ada"));
+  }
+
+  @Test
+  void readAndDebitWithWriteRightCommitsAmongCredits() {
+    assertCommitted(runDebitAmongCredits("read,write:deposit/ada"));
+  }
+
+  private Call runDebitAmongCredits(String permission) {
+    startLendingCluster(3);
+    SimulatedClient payer = addClient();
+    SimulatedClient ada = cluster.addClient(createMember("ada", permission));
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(300)));
+    TransactionRequest credit =
+        TransactionRequest.newBuilder().add(DEPOSIT, 1, 0, Long.MAX_VALUE).build();
+    TransactionRequest debit =
+        TransactionRequest.newBuilder().add(DEPOSIT, -5, 0, Long.MAX_VALUE).build();
+    Runnable sendCredit =
+        () -> {
+          startCommit(payer, credit);
+          cluster.runFor(Duration.ofMillis(500));
+        };
+    for (int index = 0; index < 4; index++) {
+      sendCredit.run();
+    }
+
+    Call call = startTransaction(ada, createReadAndCommit(DEPOSIT, debit));
+    for (int index = 0; index < 40; index++) {
+      sendCredit.run();
+    }
+    return call;
+  }
+
+  private static void readAndPause(
+      SimulatedClient client, TransactionContext transaction, int pauseCount, long pauseMillis) {
+    if (pauseCount == 0) {
+      transaction.commit(TransactionRequest.newBuilder().put(CALENDAR, "ada").build());
+      return;
+    }
+    transaction.read(
+        List.of("ban/" + pauseCount),
+        records ->
+            client
+                .getSession()
+                .getContext()
+                .schedule(
+                    pauseMillis,
+                    () -> readAndPause(client, transaction, pauseCount - 1, pauseMillis)),
+        () -> {});
+  }
+
+  private static TransactionRequest createBoundedPayment(long min) {
+    return TransactionRequest.newBuilder()
+        .add(DEPOSIT, -8, 0, Long.MAX_VALUE)
+        .add(OTHER_DEPOSIT, 8, min, Long.MAX_VALUE)
+        .build();
+  }
+
+  private static boolean hasRequest(Envelope envelope) {
+    return envelope.message().getDelegationRequest().getEntriesCount() > 0;
+  }
+
+  private Call startLargePayment() {
+    return startCommit(addMember("ada"), createPayment(20, 20).put(CALENDAR, LARGE_VALUE).build());
+  }
+}
