@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public final class DecisionOwner {
   private final ReceiptTimers receiptTimers;
   private final RegisterAcceptor acceptor;
   private final JobWindow recoveries;
+  private final JobWindow writePushes;
   private final Map<Long, OpenAttempt> attemptsById = new HashMap<>();
 
   /** Creates a decision owner that passes each outcome it learns to {@code onOutcome}. */
@@ -55,6 +57,7 @@ public final class DecisionOwner {
     this.receiptTimers = new ReceiptTimers(context);
     this.acceptor = new RegisterAcceptor(context, receiptTimers);
     this.recoveries = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
+    this.writePushes = new JobWindow(context.peer(), MAX_RECOVERY_COUNT, RECOVERY_SLICE_MILLIS);
   }
 
   /** Notes that {@code request} holds the receipt's lock. */
@@ -222,6 +225,9 @@ public final class DecisionOwner {
     if (attempt != null) {
       forgetAttempt(outcome.getAttemptId());
       attempt.announceOutcome(outcome);
+      if (outcome.getDeclined()) {
+        receiptTimers.markDeclined(Keys.getReceiptKey(outcome.getTransactionId()));
+      }
     }
   }
 
@@ -237,8 +243,19 @@ public final class DecisionOwner {
     return acceptor;
   }
 
-  Timer submitRecovery(long position, Supplier<Timer> starter) {
-    return recoveries.submitJob(position, starter);
+  Timer submitRecovery(ByteString receiptKey, Supplier<Timer> starter) {
+    return recoveries.submitJob(
+        context.rows().getPosition(receiptKey), receiptTimers.getPriority(receiptKey), starter);
+  }
+
+  /** Delivers the writes of a chosen COMMIT, and then applies its {@code outcome}. */
+  Timer submitWrites(AttemptOutcome outcome, List<KeyChange> writes) {
+    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, this::applyOutcome);
+    delivery.submitJobs(
+        writePushes,
+        receiptTimers.getPriority(Keys.getReceiptKey(outcome.getTransactionId())),
+        writes);
+    return delivery::close;
   }
 
   private static void checkRequest(RegisterRequest request) {

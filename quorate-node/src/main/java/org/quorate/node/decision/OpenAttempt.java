@@ -51,7 +51,8 @@ import org.quorate.protocol.wire.Votes;
  *   |        the timer expires, or the coordinator gives up: promise the first recovery ballot
  * SUSPECTED  all owners' empty promises prove ABANDON to anyone who counts them
  *   |        the learner has a quorum of empty promises, or this owner's rank is due
- * RECOVERING a {@link Recovery} runs; if it is rejected, the state is SUSPECTED again
+ * RECOVERING a {@link Recovery} runs, and after a COMMIT a {@link WriteDelivery}; if the recovery
+ *            is rejected, the state is SUSPECTED again
  * </pre>
  */
 final class OpenAttempt {
@@ -407,12 +408,19 @@ final class OpenAttempt {
     state = State.RECOVERING;
     owesAnnouncement = true;
     restartTimer();
-    recovery = owner.submitRecovery(position, this::runRecovery);
+    recovery = owner.submitRecovery(receiptKey, this::runRecovery);
   }
 
   private Timer runRecovery() {
     peer.countEvent("recoveries");
-    Recovery run = new Recovery(peer, transactionId, attemptId, owner::applyOutcome, this::backOff);
+    Recovery run =
+        new Recovery(
+            peer,
+            transactionId,
+            attemptId,
+            owner::applyOutcome,
+            this::deliverWrites,
+            this::backOff);
     Long emptyEpoch = proof.findEmptyQuorumEpoch();
     if (emptyEpoch != null && rejectionCount == 0) {
       run.proposeAbandon(emptyEpoch);
@@ -423,6 +431,12 @@ final class OpenAttempt {
               context.rows().getRow(receiptKey).getRegister(attemptId).getPromisedBallot()));
     }
     return run::close;
+  }
+
+  /** Frees the recovery's part of the window, because a record shard may have no quorum. */
+  private void deliverWrites(AttemptOutcome outcome, List<KeyChange> writes) {
+    recovery.cancel();
+    recovery = owner.submitWrites(outcome, writes);
   }
 
   private void backOff(long promisedBallot) {

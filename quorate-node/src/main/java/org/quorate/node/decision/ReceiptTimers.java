@@ -32,12 +32,18 @@ final class ReceiptTimers {
   /** Exceeds the poll interval plus the time in which the previous rank's lock request arrives. */
   private static final long RANK_DELAY_MILLIS = 800;
 
+  /** Sorts after every monotonic time. */
+  private static final long DECLINED_PRIORITY = Long.MAX_VALUE / 2;
+
   private static final int MAX_RESOLVER_COUNT = 32;
   private static final long RESOLVER_SLICE_MILLIS = 20_000;
 
   private final OwnerContext context;
   private final JobWindow resolvers;
   private final Map<ByteString, Timer> timersByReceiptKey = new HashMap<>();
+
+  /** For each key of timersByReceiptKey, the monotonic time at which its ID went quiet. */
+  private final Map<ByteString, Long> prioritiesByReceiptKey = new HashMap<>();
 
   ReceiptTimers(OwnerContext context) {
     this.context = context;
@@ -46,7 +52,7 @@ final class ReceiptTimers {
 
   /** Restarts the timer after a lock request. */
   void restartTimer(Role role, ByteString receiptKey) {
-    scheduleAbort(role, receiptKey, QUIET_MILLIS);
+    startTimer(role, receiptKey, QUIET_MILLIS);
   }
 
   /** Starts the timer of an ID whose latest lock request this node has not seen, unless it runs. */
@@ -57,13 +63,33 @@ final class ReceiptTimers {
     long ageMillis =
         context.peer().clock().getMillis()
             - Keys.getCreationMillis(Keys.getTransactionId(receiptKey));
-    scheduleAbort(
+    startTimer(
         role,
         receiptKey,
         Longs.constrainToRange(QUIET_MILLIS - ageMillis, MIN_QUIET_MILLIS, QUIET_MILLIS));
   }
 
+  private void startTimer(Role role, ByteString receiptKey, long delayMillis) {
+    prioritiesByReceiptKey.put(
+        receiptKey, context.peer().getMonotonicMillis() + delayMillis - QUIET_MILLIS);
+    scheduleAbort(role, receiptKey, delayMillis);
+  }
+
+  /** Puts the abort of an ID behind all others, because its client has declined and knows that. */
+  void markDeclined(ByteString receiptKey) {
+    prioritiesByReceiptKey.computeIfPresent(
+        receiptKey, (key, unused) -> DECLINED_PRIORITY + context.peer().getMonotonicMillis());
+  }
+
+  /**
+   * Returns the {@link JobWindow} priority of the work that settles the ID of {@code receiptKey}.
+   */
+  long getPriority(ByteString receiptKey) {
+    return prioritiesByReceiptKey.getOrDefault(receiptKey, context.peer().getMonotonicMillis());
+  }
+
   void cancelTimer(ByteString receiptKey) {
+    prioritiesByReceiptKey.remove(receiptKey);
     Timer timer = timersByReceiptKey.remove(receiptKey);
     if (timer != null) {
       timer.cancel();
@@ -71,8 +97,10 @@ final class ReceiptTimers {
   }
 
   private void replaceTimer(ByteString receiptKey, Timer timer) {
-    cancelTimer(receiptKey);
-    timersByReceiptKey.put(receiptKey, timer);
+    Timer previous = timersByReceiptKey.put(receiptKey, timer);
+    if (previous != null) {
+      previous.cancel();
+    }
   }
 
   /** Ranks rotate with each abandoned attempt, so that a faulty owner is not always the first. */
@@ -90,7 +118,11 @@ final class ReceiptTimers {
                 delayMillis + rank * RANK_DELAY_MILLIS,
                 () ->
                     replaceTimer(
-                        receiptKey, resolvers.submitJob(position, () -> startAbort(receiptKey)))));
+                        receiptKey,
+                        resolvers.submitJob(
+                            position,
+                            getPriority(receiptKey) + rank * RANK_DELAY_MILLIS,
+                            () -> startAbort(receiptKey)))));
   }
 
   private Timer startAbort(ByteString receiptKey) {

@@ -1,15 +1,18 @@
 package org.quorate.node.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -21,56 +24,104 @@ import org.quorate.protocol.runtime.Timer;
  * limit a backlog of them delays every reply, which starts more of them and never ends.
  *
  * <p>Jobs wait in one queue per shard, and the queues get equal parts of the window, so that the
- * backlog of an unavailable shard cannot starve the others.
+ * backlog of an unavailable shard cannot starve the others. A job that outlasts a time slice is
+ * stalled, and moves to a second queue of its shard, which gets a smaller part.
+ *
+ * <p>The window grows while jobs finish and others wait, so that the round trip does not limit the
+ * throughput. It has no such growth under overload (R11).
  */
 public final class JobWindow {
   /** Restarting a call resets its backoff, so a job within its queue's part runs this long. */
   private static final long MIN_FAIR_SLICE_MILLIS = 10_000;
 
+  private static final long MIN_SLICE_MILLIS = 3_000;
+  private static final int SLICE_ROUND_TRIP_COUNT = 6;
+
+  /** A running job of a stalled queue counts this many times towards the queue's part. */
+  private static final int STALLED_WEIGHT = 8;
+
+  private static final int MAX_EXTRA_COUNT = 1_024;
+
   /** What a job would replace may only be waiting in this many queues like this node's (R11). */
   private static final int HOP_COUNT = 3;
 
-  // The queues of jobs whose route is unknown. A first time slice normally finds the route.
-  private static final long FIRST_SLICE_QUEUE = -1;
-  private static final long UNROUTABLE_QUEUE = -2;
+  /** Stands for the shard of jobs whose route is unknown. A first time slice normally finds it. */
+  private static final long UNKNOWN_SHARD = -1;
+
+  private record QueueId(long shard, boolean isStalled) {}
 
   private final PeerContext context;
-  private final int maxRunningCount;
-  private final long timeSliceMillis;
-  private final ListMultimap<Long, Job> waitingJobs =
-      MultimapBuilder.linkedHashKeys().arrayListValues().build();
-  private final Multiset<Long> runningQueues = HashMultiset.create();
+  private final int baseRunningCount;
+  private final long maxSliceMillis;
+  private final SetMultimap<QueueId, Job> waitingJobs =
+      MultimapBuilder.linkedHashKeys()
+          .treeSetValues(
+              Comparator.<Job>comparingLong(job -> job.priority)
+                  .thenComparingLong(job -> job.sequence))
+          .build();
+  private final Multiset<QueueId> runningQueues = HashMultiset.create();
   private final CoalescedTask dispatch;
+  private int extraCount;
+  private long nextSequence;
 
   /**
    * Creates an empty window.
    *
-   * @param timeSliceMillis after this time a job yields to waiting ones and is started again later,
-   *     so that calls to an unavailable shard cannot fill the window for good
+   * @param baseRunningCount the size of the window before it grows or shrinks
+   * @param maxSliceMillis the time slice under overload. After its slice a job yields to waiting
+   *     ones and is started again later, so that stalled calls cannot fill the window for good.
    */
-  public JobWindow(PeerContext context, int maxRunningCount, long timeSliceMillis) {
+  public JobWindow(PeerContext context, int baseRunningCount, long maxSliceMillis) {
     this.context = context;
     this.dispatch = new CoalescedTask(context.environment().scheduler(), 0, this::dispatchJobs);
-    this.maxRunningCount = maxRunningCount;
-    this.timeSliceMillis = timeSliceMillis;
+    this.baseRunningCount = baseRunningCount;
+    this.maxSliceMillis = maxSliceMillis;
   }
 
   /**
    * Runs {@code starter} in a later task, once there is room.
    *
    * @param position the position of the key that the call goes to
+   * @param priority lower values start first. It is normally the monotonic time from which the 30 s
+   *     of promise 4 run.
    * @param starter starts the call and returns a handle that stops it
    * @return a handle that ends the job; cancel it when the call has finished, too
    */
-  public Timer submitJob(long position, Supplier<Timer> starter) {
-    Job job = new Job(position, starter);
+  public Timer submitJob(long position, long priority, Supplier<Timer> starter) {
+    Job job = new Job(position, priority, starter);
     long delayMillis = HOP_COUNT * context.environment().load().getDelayMillis();
     job.sliceTimer = context.schedule(delayMillis, job::enqueue);
     return job;
   }
 
+  private int getScaledCount() {
+    return context.environment().load().scaleBudget(baseRunningCount);
+  }
+
+  private boolean hasRecentOverload() {
+    return getScaledCount() < baseRunningCount;
+  }
+
   private boolean hasRoom() {
-    return runningQueues.size() < context.environment().load().scaleBudget(maxRunningCount);
+    if (hasRecentOverload()) {
+      extraCount = 0;
+    }
+    return runningQueues.size() < getScaledCount() + extraCount;
+  }
+
+  private void resizeWindow(boolean shouldGrow) {
+    extraCount =
+        shouldGrow ? Math.min(extraCount + 1, MAX_EXTRA_COUNT) : Math.max(extraCount - 1, 0);
+  }
+
+  private long computeSliceMillis() {
+    return Math.min(
+        maxSliceMillis,
+        Math.max(MIN_SLICE_MILLIS, SLICE_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis()));
+  }
+
+  private int getWeightedCount(QueueId queue) {
+    return runningQueues.count(queue) * (queue.isStalled() ? STALLED_WEIGHT : 1);
   }
 
   private void scheduleDispatch() {
@@ -78,39 +129,44 @@ public final class JobWindow {
   }
 
   /**
-   * Starts one of the oldest jobs, as those are nearest to the deadline of promise 4. Co-owners
-   * have the same backlog, so in strict order they would all contend for one job.
+   * Starts one of the jobs that are nearest to their deadline. Co-owners have the same backlog, so
+   * in strict order they would all contend for one job.
    */
   private void dispatchJobs() {
     while (!waitingJobs.isEmpty() && hasRoom()) {
       Random random = context.environment().random();
-      List<Long> queues = new ArrayList<>(waitingJobs.keySet());
+      List<QueueId> queues = new ArrayList<>(waitingJobs.keySet());
       Collections.shuffle(queues, random);
-      long queue = Collections.min(queues, Comparator.comparingInt(runningQueues::count));
-      List<Job> jobs = waitingJobs.get(queue);
-      Job job = jobs.remove(random.nextInt(Math.min(jobs.size(), maxRunningCount)));
+      QueueId queue = Collections.min(queues, Comparator.comparingInt(this::getWeightedCount));
+      Set<Job> jobs = waitingJobs.get(queue);
+      Job job =
+          requireNonNull(
+              Iterables.get(jobs, random.nextInt(Math.min(jobs.size(), baseRunningCount))));
+      jobs.remove(job);
       // The route may have become known, or the shard may have split, while the job waited.
-      long currentQueue = job.findQueue(queue);
-      if (currentQueue == queue) {
-        job.startCall(queue);
+      if (job.findShard() == queue.shard()) {
+        job.startCall();
       } else {
-        waitingJobs.put(currentQueue, job);
+        job.enqueue();
       }
     }
   }
 
   private final class Job implements Timer {
     private final long position;
+    private final long sequence = nextSequence++;
     private final Supplier<Timer> starter;
+    private long priority;
     private long startMillis;
-    private long runningQueue;
+    private QueueId queue = new QueueId(UNKNOWN_SHARD, /* isStalled= */ false);
     private Timer call = Timer.NONE;
     private Timer sliceTimer = Timer.NONE;
     private boolean isRunning;
     private boolean isCancelled;
 
-    Job(long position, Supplier<Timer> starter) {
+    Job(long position, long priority, Supplier<Timer> starter) {
       this.position = position;
+      this.priority = priority;
       this.starter = starter;
     }
 
@@ -118,59 +174,74 @@ public final class JobWindow {
     public void cancel() {
       isCancelled = true;
       sliceTimer.cancel();
-      stopCall();
+      if (isRunning) {
+        resizeWindow(/* shouldGrow= */ !waitingJobs.isEmpty());
+        stopCall();
+      } else {
+        waitingJobs.remove(queue, this);
+      }
     }
 
     void enqueue() {
-      waitingJobs.put(findQueue(FIRST_SLICE_QUEUE), this);
+      queue = new QueueId(findShard(), queue.isStalled());
+      waitingJobs.put(queue, this);
       scheduleDispatch();
     }
 
-    long findQueue(long queueWithoutRoute) {
+    long findShard() {
       ShardRoute route = context.routes().findRoute(position);
-      return route == null ? queueWithoutRoute : route.getShard();
+      return route == null ? UNKNOWN_SHARD : route.getShard();
     }
 
-    void startCall(long queue) {
-      if (isCancelled) {
-        return;
-      }
+    void startCall() {
       isRunning = true;
       startMillis = context.getMonotonicMillis();
-      runningQueue = queue;
       runningQueues.add(queue);
-      sliceTimer = context.schedule(timeSliceMillis, this::endTimeSlice);
+      scheduleSliceEnd();
       call = starter.get();
       if (isCancelled) {
         call.cancel();
       }
     }
 
+    private void scheduleSliceEnd() {
+      sliceTimer = context.schedule(computeSliceMillis(), this::endTimeSlice);
+    }
+
     private void endTimeSlice() {
-      long queue = findQueue(UNROUTABLE_QUEUE);
-      int runningCount = runningQueues.count(runningQueue);
+      long runMillis = context.getMonotonicMillis() - startMillis;
+      boolean isOverloaded = hasRecentOverload();
+      if (isOverloaded && runMillis < maxSliceMillis) {
+        scheduleSliceEnd();
+        return;
+      }
+      resizeWindow(/* shouldGrow= */ false);
+      runningQueues.remove(queue);
+      boolean hasHadTurn = runMillis >= Math.max(MIN_FAIR_SLICE_MILLIS, maxSliceMillis);
+      // Under overload every call is slow, and restarting it would add work (R11).
+      queue = new QueueId(findShard(), queue.isStalled() || hasHadTurn || !isOverloaded);
+      runningQueues.add(queue);
       boolean shouldYield =
-          queue != runningQueue
-              || context.getMonotonicMillis() - startMillis >= MIN_FAIR_SLICE_MILLIS
+          hasHadTurn
               || Iterables.any(
-                  waitingJobs.keySet(), other -> runningQueues.count(other) < runningCount);
+                  waitingJobs.keySet(), other -> getWeightedCount(other) < getWeightedCount(queue));
       if (waitingJobs.isEmpty() || !shouldYield) {
-        sliceTimer = context.schedule(timeSliceMillis, this::endTimeSlice);
+        scheduleSliceEnd();
       } else {
         context.countEvent("background_calls_preempted");
+        // Stalled jobs take turns, because the oldest may never finish.
+        priority = context.getMonotonicMillis();
         waitingJobs.put(queue, this);
         stopCall();
       }
     }
 
     private void stopCall() {
-      if (isRunning) {
-        isRunning = false;
-        runningQueues.remove(runningQueue);
-        sliceTimer.cancel();
-        call.cancel();
-        scheduleDispatch();
-      }
+      isRunning = false;
+      runningQueues.remove(queue);
+      sliceTimer.cancel();
+      call.cancel();
+      scheduleDispatch();
     }
   }
 }

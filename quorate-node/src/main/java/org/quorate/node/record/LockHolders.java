@@ -291,7 +291,7 @@ final class LockHolders {
     private void submitQuery() {
       if (query == Timer.NONE) {
         long position = Keys.computePosition(Keys.getReceiptKey(transactionId));
-        query = queries.submitJob(position, this::startQuery);
+        query = queries.submitJob(position, startMillis, this::startQuery);
       }
     }
 

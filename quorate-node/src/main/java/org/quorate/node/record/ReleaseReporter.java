@@ -58,7 +58,10 @@ final class ReleaseReporter {
       receiptKey = Keys.getReceiptKey(transactionId);
       peer.schedule(
           DELAY_MILLIS,
-          () -> job = jobs.submitJob(Keys.computePosition(receiptKey), this::startJob));
+          () ->
+              job =
+                  jobs.submitJob(
+                      Keys.computePosition(receiptKey), peer.getMonotonicMillis(), this::startJob));
     }
 
     private Timer startJob() {

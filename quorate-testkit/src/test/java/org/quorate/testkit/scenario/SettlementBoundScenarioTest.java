@@ -36,9 +36,8 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   private final List<Runnable> pendingCommits = new ArrayList<>();
 
   @Test
-  @ExpectedToFail(value = "declines-delay-settlement", withExceptions = AssertionError.class)
   void settlesOrphansAfterManyDeclines() {
-    assertThat(runSteps(() -> countLateOrphansAfterLoad((call, key) -> call.cancel()))).isZero();
+    assertThat(countLateOrphansAfterLoad((call, key) -> call.cancel())).isZero();
   }
 
   @Test
@@ -47,9 +46,8 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "dead-shard-starves-recovery", withExceptions = AssertionError.class)
   void recoversOrphansOfHealthyShardWhileCommitsWaitForLostShard() {
-    assertThat(runSteps(() -> countLateOrphansBesideLostShard(600))).isZero();
+    assertThat(countLateOrphansBesideLostShard(600)).isZero();
   }
 
   @Test
@@ -68,7 +66,10 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     assertThat(isReadableAfterOrphan(1)).as("%s is readable", KEY).isTrue();
   }
 
-  /** Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. */
+  /**
+   * Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. Their
+   * IDs count too, because a client can vanish before it reports its result.
+   */
   private long countLateOrphansAfterLoad(BiConsumer<TransactionContext, String> finish) {
     startCluster(
         3,
@@ -76,17 +77,18 @@ class SettlementBoundScenarioTest extends ShardedScenario {
             .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
     Iterator<SimulatedClient> clients = Iterators.cycle(addClients(4));
     SimulatedClient vanishing = addClient();
+    List<TransactionId> ids = new ArrayList<>();
     for (int index = 0; index < 5_000; index++) {
       String key = "load/" + index;
-      startTransaction(
-          clients.next(),
-          call -> call.read(List.of(key), records -> finish.accept(call, key), () -> {}));
+      TransactionBody body =
+          call -> call.read(List.of(key), records -> finish.accept(call, key), () -> {});
+      ids.add(startTransaction(clients.next(), body).id());
       cluster.runFor(Duration.ofMillis(5));
     }
-    List<TransactionId> orphans =
-        startReads(vanishing, getRoute().getShard(), listKeys(KEY, "orphan/", ORPHAN_COUNT));
+    ids.addAll(
+        startReads(vanishing, getRoute().getShard(), listKeys(KEY, "orphan/", ORPHAN_COUNT)));
     vanishing.crash();
-    return countLateIds(orphans);
+    return countLateIds(ids);
   }
 
   /**
