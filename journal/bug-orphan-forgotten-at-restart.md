@@ -6,9 +6,13 @@
 restarts before it has reached the decision owners. None of 120 such IDs got an outcome unprompted. Resolving
 one aborts it.
 
-**Cause.** Once the lock is deleted, the duty to report the ID exists only in the memory of `LockHolders`.
+**Cause.** Once the lock was deleted, the duty to report the ID existed only in the memory of `LockHolders`.
+`ReleaseReporter` had the same flaw for an attempt that was released while its decision shard had no quorum.
 
-**Not fixed.** No fix was attempted. Storing the ID needs a table of its own.
+**Fix.** Both store the ID in a table of its own, in the task that deletes the lock, and delete it once the
+decision owners have answered. A starting node reports every ID in that table.
 
-**Test.** `UnpromptedAbortScenarioTest.settlesOrphanWhoseOnlyLockIsSupersededBeforeItsOwnerRestarts` is
-expected to fail. `settlesOrphanWhoseOnlyLockIsSuperseded` is the same without the restart, and passes.
+**Cost.** One write and one deletion, neither synced, for each such attempt. Not measured.
+
+**Tests.** `UnpromptedAbortScenarioTest.settlesOrphanWhoseOnlyLockIsSupersededBeforeItsOwnerRestarts` and
+`LostShardScenarioTest.settlesIdWhoseCoordinatorReleasedItsLocksAndVanished`.

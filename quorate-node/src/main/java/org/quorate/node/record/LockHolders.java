@@ -59,6 +59,7 @@ final class LockHolders {
 
   private final OwnerContext context;
   private final LostShardDetector lostShards;
+  private final UnreportedIds unreportedIds;
   private final JobWindow queries;
   private final Multiset<ByteString> chargedSenders = HashMultiset.create();
   private final Consumer<AttemptOutcome> onOutcome;
@@ -69,6 +70,8 @@ final class LockHolders {
     this.queries = new JobWindow(context.peer(), MAX_QUERY_COUNT, QUERY_SLICE_MILLIS);
     this.onOutcome = onOutcome;
     this.lostShards = new LostShardDetector(context);
+    this.unreportedIds = new UnreportedIds(context.store());
+    context.rows().setLockRemovalListener(this::storeUndecidedId);
   }
 
   /** Notes that {@code request} has locked {@code key}, which shows that its sender is alive. */
@@ -222,6 +225,9 @@ final class LockHolders {
     holder.timer.cancel();
     holder.query.cancel();
     holder.releaseCharge();
+    if (holder.isStored) {
+      unreportedIds.removeAttempt(attemptId);
+    }
     return holder.keys;
   }
 
@@ -230,6 +236,15 @@ final class LockHolders {
     Holder holder = holdersByAttempt.get(attemptId);
     if (holder != null && holder.keys.remove(key) && holder.keys.isEmpty()) {
       removeAttempt(attemptId);
+    }
+  }
+
+  /** Keeps the ID of a deleted lock for the next start, unless its attempt has an outcome. */
+  private void storeUndecidedId(long attemptId) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder != null && !holder.isStored && !context.recentDecisions().containsKey(attemptId)) {
+      holder.isStored = true;
+      unreportedIds.addAttempt(holder.transactionId, attemptId);
     }
   }
 
@@ -264,6 +279,7 @@ final class LockHolders {
     private long minCommitTimestamp;
     private boolean startsRecovery;
     private boolean isOverdue;
+    private boolean isStored;
 
     Holder(ByteString transactionId, long attemptId) {
       this.transactionId = transactionId;

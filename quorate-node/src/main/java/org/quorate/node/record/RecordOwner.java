@@ -65,7 +65,7 @@ public final class RecordOwner {
     this.context = context;
     queues = new KeyQueues(context);
     holders = new LockHolders(context, this::applyOutcome);
-    releases = new ReleaseReporter(context.peer());
+    releases = new ReleaseReporter(context.peer(), context.store());
     reads = new ReadService(context, queues, holders);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer());
@@ -81,6 +81,7 @@ public final class RecordOwner {
 
   /** Watches the stored locks, whose IDs need a receipt even if this node has been replaced. */
   public void start() {
+    releases.resumeReports();
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
       decisions.getAcceptor().migrateRegisters(row);
       dropReservations(row);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
+import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -16,7 +17,8 @@ import org.quorate.protocol.wire.Record;
 
 /**
  * Tells the decision owners of an ID that only record owners may know, because its coordinator has
- * released an attempt that no decision quorum had answered (promise 4).
+ * released an attempt that no decision quorum had answered, or because this node has restarted
+ * after deleting the attempt's lock (promise 4).
  */
 final class ReleaseReporter {
   /** Decision owners that know the ID have normally written its receipt by then. */
@@ -27,19 +29,42 @@ final class ReleaseReporter {
   private static final long SLICE_MILLIS = 5_000;
 
   private final PeerContext peer;
+  private final UnreportedIds unreportedIds;
   private final JobWindow jobs;
   private final Map<ByteString, Report> reportsByTransactionId = new HashMap<>();
 
-  ReleaseReporter(PeerContext peer) {
+  ReleaseReporter(PeerContext peer, NodeStore store) {
+    this.unreportedIds = new UnreportedIds(store);
     this.peer = peer;
     this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
   }
 
   void scheduleReport(AttemptOutcome release) {
-    if (reportsByTransactionId.size() < MAX_REPORT_COUNT) {
-      reportsByTransactionId.computeIfAbsent(
-          release.getTransactionId(), id -> new Report(id, release.getAttemptId()));
+    if (addReport(release.getTransactionId(), release.getAttemptId(), DELAY_MILLIS)) {
+      unreportedIds.addAttempt(release.getTransactionId(), release.getAttemptId());
     }
+  }
+
+  /** Reports the IDs that an earlier process has stored. */
+  void resumeReports() {
+    for (OutcomeRequest stored : unreportedIds.loadAttempts()) {
+      if (!addReport(stored.getTransactionId(), stored.getAttemptId(), /* delayMillis= */ 0)) {
+        unreportedIds.removeAttempt(stored.getAttemptId());
+      }
+    }
+  }
+
+  /** Returns false if {@code transactionId} has a report already, or there are too many. */
+  private boolean addReport(ByteString transactionId, long attemptId, long delayMillis) {
+    if (reportsByTransactionId.containsKey(transactionId)) {
+      return false;
+    }
+    if (reportsByTransactionId.size() >= MAX_REPORT_COUNT) {
+      peer.countEvent("overdue_attempts_dropped");
+      return false;
+    }
+    reportsByTransactionId.put(transactionId, new Report(transactionId, attemptId, delayMillis));
+    return true;
   }
 
   /** Reads the receipt first, because a minority that knows the attempt would answer a query. */
@@ -49,7 +74,7 @@ final class ReleaseReporter {
     private Timer job = Timer.NONE;
     private Timer call = Timer.NONE;
 
-    Report(ByteString transactionId, long attemptId) {
+    Report(ByteString transactionId, long attemptId, long delayMillis) {
       request =
           OutcomeRequest.newBuilder()
               .setTransactionId(transactionId)
@@ -57,7 +82,7 @@ final class ReleaseReporter {
               .build();
       receiptKey = Keys.getReceiptKey(transactionId);
       peer.schedule(
-          DELAY_MILLIS,
+          delayMillis,
           () ->
               job =
                   jobs.submitJob(
@@ -88,6 +113,7 @@ final class ReleaseReporter {
 
     private void finishReport() {
       job.cancel();
+      unreportedIds.removeAttempt(request.getAttemptId());
       reportsByTransactionId.remove(request.getTransactionId());
     }
   }

@@ -35,6 +35,8 @@ public final class NodeStore {
     LOCKS('l'),
     /** Attempt ID and receipt key to a Row with one register. */
     REGISTERS('g'),
+    /** Attempt ID to the OutcomeRequest for an ID that may be known to this node alone. */
+    UNREPORTED_IDS('i'),
     /** Shard and epoch to RoleState. */
     ROLES('o'),
     /** Shard and epoch to WitnessedMarks. */

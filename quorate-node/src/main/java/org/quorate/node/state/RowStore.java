@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
@@ -56,6 +57,7 @@ public final class RowStore {
   private final Map<ByteString, Integer> lockedValueBytesByKey = new HashMap<>();
 
   private Consumer<LiveRow> listener = row -> {};
+  private LongConsumer lockRemovalListener = attemptId -> {};
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
   private long loadedBytes;
@@ -83,6 +85,11 @@ public final class RowStore {
   /** Sets the listener that runs after a merge has changed a row in memory. */
   public void setMergeListener(Consumer<LiveRow> listener) {
     this.listener = listener;
+  }
+
+  /** Sets the listener that gets the attempt ID of each deleted lock, in the same task. */
+  public void setLockRemovalListener(LongConsumer listener) {
+    lockRemovalListener = listener;
   }
 
   public PinnedRows getPinnedRows() {
@@ -175,6 +182,7 @@ public final class RowStore {
           row.locks.isEmpty() ? lockedValueBytesByKey.remove(row.storageKey) : null;
       lockBytes -= getLockBytes(lock) + (valueBytes == null ? 0 : valueBytes);
       store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
+      lockRemovalListener.accept(attemptId);
       updateTwin(row);
       addEvictionCandidate(row);
     }

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
@@ -44,8 +46,9 @@ class LostShardScenarioTest extends ShardedScenario {
     verifyRecord(3, "8");
   }
 
-  @Test
-  void settlesIdWhoseCoordinatorReleasedItsLocksAndVanished() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesIdWhoseCoordinatorReleasedItsLocksAndVanished(boolean restartsRecordOwners) {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
 
@@ -63,6 +66,9 @@ class LostShardScenarioTest extends ShardedScenario {
             client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("0")));
     runSeconds(40);
     assertThat(keyOwners).allMatch(owner -> countStoredLocks(owner, KEY) == 0);
+    if (restartsRecordOwners) {
+      keyOwners.forEach(SimulatedNode::restart);
+    }
     decisionOwners.forEach(SimulatedNode::restart);
     runSeconds(30);
 

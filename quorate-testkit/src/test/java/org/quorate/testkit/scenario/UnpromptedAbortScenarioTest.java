@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
@@ -19,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
@@ -105,23 +103,16 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "orphan-forgotten-at-restart", withExceptions = AssertionError.class)
   void settlesOrphanWhoseOnlyLockIsSupersededBeforeItsOwnerRestarts() {
-    Outcome outcome =
-        runSteps(
-            () -> {
-              MessageRule outage = supersedeOnlyLockOfOrphan();
-              // The sync of this write makes the deletion of the lock durable.
-              writeRecords(Map.of(KEY, "7"));
-              nodeA.restart();
-              runSeconds(1);
-              outage.remove();
-              cluster.waitUntilSettled();
-              cluster.runFor(SETTLE_BOUND);
-              return observer.startPeekOutcome(orphans.get(0).id()).awaitResult();
-            });
+    MessageRule outage = supersedeOnlyLockOfOrphan();
+    // The sync of this write makes the deletion of the lock durable.
+    writeRecords(Map.of(KEY, "7"));
+    nodeA.restart();
+    runSeconds(1);
+    outage.remove();
+    runSeconds(SETTLE_BOUND.toSeconds() - 1);
 
-    assertThat(outcome).isEqualTo(Outcome.ABORTED);
+    assertAllAborted();
   }
 
   @ParameterizedTest
