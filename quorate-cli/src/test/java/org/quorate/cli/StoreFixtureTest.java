@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,6 +134,17 @@ class StoreFixtureTest {
     assertThat(client.commit(client.createTransactionId(), request).isCommitted()).isTrue();
 
     assertThat(client.getRecord("balance")).isEqualTo(createRecord(4, "26"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = AssertionError.class)
+  void rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint() throws IOException {
+    assumeTrue(fixture.endsWith("0.1.0"));
+    TransactionId id = readId("logged");
+    TransactionRequest request = TransactionRequest.newBuilder().put("other", "1").build();
+
+    assertThatThrownBy(() -> client.commit(id, request))
+        .isInstanceOf(TransactionIdReusedException.class);
   }
 
   @Test

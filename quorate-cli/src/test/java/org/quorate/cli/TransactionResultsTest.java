@@ -14,15 +14,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.Permission;
@@ -76,6 +79,46 @@ class TransactionResultsTest {
       }
     }
     assertThat(client.getRecord("c").getVersion()).isZero();
+  }
+
+  @Test
+  void acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest() {
+    TransactionId id = client.createTransactionId();
+    client.commit(id, createPut("vise", "ada"));
+    TransactionId portableId = client.createPortableTransactionId();
+    client.commit(portableId, createPut("vise", "ada"));
+
+    for (TransactionId usedId : List.of(id, portableId)) {
+      assertThatThrownBy(() -> client.runTransaction(usedId, other -> other.put("hoe", "ben")))
+          .isInstanceOf(TransactionIdReusedException.class);
+      assertThatThrownBy(() -> client.runTransaction(usedId, other -> other.get("hoe")))
+          .isInstanceOf(TransactionIdReusedException.class);
+    }
+    assertThat(client.runTransaction(portableId, same -> same.put("vise", "ada")))
+        .isEqualTo(new TransactionResult.Committed(portableId, /* byEarlierCall= */ true));
+    assertThat(client.getRecord("hoe").getVersion()).isZero();
+  }
+
+  @Test
+  void retryOfFunctionMayComputeOtherWrites() {
+    TransactionId id = client.createPortableTransactionId();
+    Iterator<String> values = IntStream.range(0, 100).mapToObj(Integer::toString).iterator();
+    TransactionFunction function = transaction -> transaction.put("draw", values.next());
+    client.runTransaction(id, function);
+
+    assertThat(client.runTransaction(id, function))
+        .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
+    assertThat(client.getRecord("draw").getVersion()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = AssertionError.class)
+  void rejectsOtherFunctionUnderCommittedId() {
+    TransactionId id = client.createPortableTransactionId();
+    client.runTransaction(id, transaction -> transaction.put("ladder", "ada"));
+
+    assertThatThrownBy(() -> client.runTransaction(id, other -> other.put("rake", "ben")))
+        .isInstanceOf(TransactionIdReusedException.class);
   }
 
   @Test

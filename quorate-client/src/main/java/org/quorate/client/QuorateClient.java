@@ -339,6 +339,8 @@ public final class QuorateClient implements AutoCloseable {
    * there is no rerun, and the result is {@code Refused} with {@code CONFLICT}.
    *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
+   * @throws TransactionIdReusedException if {@link #commit} has committed {@code id}, unless {@code
+   *     function} runs and makes the same request
    */
   public TransactionResult runTransaction(TransactionId id, TransactionFunction function) {
     return calls.prepareFunction(Objects.requireNonNull(id, "id"), function).get();

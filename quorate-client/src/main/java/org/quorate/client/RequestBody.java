@@ -22,6 +22,11 @@ final class RequestBody implements TransactionBody {
   }
 
   @Override
+  public boolean hasFixedRequest() {
+    return true;
+  }
+
+  @Override
   public void observeEarlierCommit(long fingerprint) {
     isIdReused = !RequestFingerprint.matchesRequest(fingerprint, request);
   }

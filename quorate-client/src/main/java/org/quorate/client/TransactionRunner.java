@@ -21,9 +21,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.slf4j.Logger;
@@ -65,6 +67,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
   /** Null before the call has started, and after it has ended. */
   private @Nullable TransactionContext context;
 
+  /** Set on the loop, before the result, if another call has committed the ID. */
+  private volatile long earlierFingerprint;
+
+  private @Nullable TransactionRequest latestRequest;
   private @Nullable Throwable failure;
   private TransactionResult.@Nullable Refused refusal;
 
@@ -89,7 +95,18 @@ final class TransactionRunner implements FunctionExecution.Reader {
   TransactionId startCall(Collection<String> keys) {
     if (call == null) {
       TransactionId id = idSource.apply(keys, this::getRemainingMillis);
-      TransactionBody body = started -> contexts.add(Optional.of(started));
+      TransactionBody body =
+          new TransactionBody() {
+            @Override
+            public void execute(TransactionContext started) {
+              contexts.add(Optional.of(started));
+            }
+
+            @Override
+            public void observeEarlierCommit(long fingerprint) {
+              earlierFingerprint = fingerprint;
+            }
+          };
       CompletableFuture<TransactionResult> result =
           new TransactionStarter(connection, id, getRemainingMillis()).startCall(body);
       var unused = result.whenComplete((value, error) -> contexts.add(Optional.empty()));
@@ -120,6 +137,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
   private void runExecution() {
     // The coordinator ignores the cancellation of a superseded context, so it is repeated here.
     TransactionRequest request = isCancelled() ? null : runFunction();
+    latestRequest = request;
     TransactionContext current = context;
     if (current != null && isCancelled()) {
       connection.executeTask(current::cancel);
@@ -210,6 +228,12 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   /** Returns the result for the application, or throws the exception of its function. */
   TransactionResult interpretResult(TransactionResult result) {
+    // A function may compute other writes in each call, so only a fixed request can be compared.
+    if (RequestFingerprint.isFixedRequest(earlierFingerprint)
+        && (latestRequest == null
+            || !RequestFingerprint.matchesRequest(earlierFingerprint, latestRequest))) {
+      throw new TransactionIdReusedException(result.id());
+    }
     if (!(result instanceof TransactionResult.Refused)) {
       // An earlier call with this ID has or may have committed, and its writes may be the cause.
       if (failure != null) {

@@ -52,6 +52,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public boolean hasFixedRequest() {
+    return body.hasFixedRequest();
+  }
+
+  @Override
   public void observeEarlierCommit(long fingerprint) {
     submittedKeys.clear();
     body.observeEarlierCommit(fingerprint);

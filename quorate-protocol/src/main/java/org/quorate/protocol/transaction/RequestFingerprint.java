@@ -16,7 +16,20 @@ public final class RequestFingerprint {
   /** The low bits, which in a delegated receipt identify the call and not the request. */
   private static final long CALL_MASK = 0xff_ffff;
 
+  /** Clear only if the request was fixed. Every earlier release sets it, or writes UNKNOWN. */
+  private static final long FUNCTION_BIT = 1;
+
   private RequestFingerprint() {}
+
+  /** Returns whether a receipt with {@code fingerprint} is known to be of no function. */
+  public static boolean isFixedRequest(long fingerprint) {
+    return fingerprint != UNKNOWN && (fingerprint & FUNCTION_BIT) == 0;
+  }
+
+  /** Returns {@code fingerprint}, marked if the request of {@code body} is fixed. */
+  static long markFixedRequest(long fingerprint, TransactionBody body) {
+    return body.hasFixedRequest() ? fingerprint & ~FUNCTION_BIT : fingerprint;
+  }
 
   /** Returns whether a receipt with {@code fingerprint} may have committed {@code request}. */
   public static boolean matchesRequest(long fingerprint, TransactionRequest request) {

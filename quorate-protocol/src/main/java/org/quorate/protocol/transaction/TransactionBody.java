@@ -14,6 +14,11 @@ public interface TransactionBody {
    */
   void execute(TransactionContext context);
 
+  /** Returns whether every execution, in every call of the ID, submits the same request. */
+  default boolean hasFixedRequest() {
+    return false;
+  }
+
   /**
    * Reports, before the result, that another call has committed the ID.
    *

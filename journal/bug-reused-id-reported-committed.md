@@ -1,0 +1,23 @@
+# Another request under a committed ID was reported as committed
+
+Found by an independent, model-run test of retries. In each case the caller's write did not exist.
+
+| Case | Cause | Result |
+|---|---|---|
+| TypeScript, after a failed first request | The client ignored every error of a later request, also `id_reused` | Fixed: it rejects with that error |
+| A Java function under the ID of a fixed request | A function never looked at the receipt's fingerprint | Fixed |
+| A Java function under the ID of another function | The same | Open |
+| An ID that release 0.1.0 committed | Its receipt has no fingerprint | Open, for one retention period after the upgrade |
+
+**Fix.** One bit of the fingerprint, which earlier releases always set, is now clear for a fixed request.
+A function under such an ID throws, unless it ran and made the same request. The receipt does not grow.
+
+**Why not compare functions.** Let one program retry a function that picks a free tool, and picks the saw
+the second time. Let another run a second function, which books the saw. The library sees the same calls
+in both, and must answer committed to the first. Likewise a receipt of 0.1.0 is the same for two requests
+that put different values. Its list of keys could expose some reuse, but the migration drops it.
+
+**Tests.** `TransactionResultsTest#acceptsOnlySameWritesFromFunctionUnderIdOfFixedRequest` and
+`retryOfFunctionMayComputeOtherWrites`; in TypeScript, "rejects another request under a committed ID after
+a failed request". The open cases are `TransactionResultsTest#rejectsOtherFunctionUnderCommittedId` and
+`StoreFixtureTest#rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint`.
