@@ -93,7 +93,9 @@ final class Delegation {
       long deadlineMillis,
       Consumer<TransactionResult> callback) {
     long fingerprint =
-        RequestFingerprint.computeCallFingerprint(request, context.environment().createId());
+        RequestFingerprint.markFixedRequest(
+            RequestFingerprint.computeCallFingerprint(request, context.environment().createId()),
+            body);
     fingerprints.add(fingerprint);
     DelegationRequest.Builder message =
         ticketRequest.toBuilder()

@@ -382,7 +382,8 @@ final class TransactionCall implements Attempt.Listener {
       Receipt.Builder receipt =
           Receipt.newBuilder()
               .setRequestFingerprint(
-                  RequestFingerprint.computeFingerprint(requireNonNull(request)));
+                  RequestFingerprint.markFixedRequest(
+                      RequestFingerprint.computeFingerprint(requireNonNull(request)), body));
       openAttempt(ImmutableSet.of(), open -> open.commit(receipt, changes, valueReferences));
     }
 
