@@ -120,24 +120,27 @@ class ClientEndToEndTest {
   }
 
   @Test
-  void unwindsFunctionBeforeItSeesPartOfAnotherTransaction() {
+  void unwindsFunctionBeforeItSeesPartOfAnotherTransaction() throws IOException {
     AtomicInteger executionCount = new AtomicInteger();
     List<List<Long>> seenVersions = new ArrayList<>();
     TransactionRequest concurrentRequest =
         TransactionRequest.newBuilder().put("left", "1").put("right", "1").build();
 
-    TransactionResult result =
-        client.runTransaction(
-            client.createTransactionId(),
-            transaction -> {
-              long leftVersion = transaction.get("left").getVersion();
-              if (executionCount.incrementAndGet() == 1) {
-                CompletableFuture.runAsync(
-                        () -> commitRequest(concurrentRequest), task -> new Thread(task).start())
-                    .join();
-              }
-              seenVersions.add(List.of(leftVersion, transaction.get("right").getVersion()));
-            });
+    TransactionResult result;
+    try (QuorateClient other = QuorateClient.connect(invite)) {
+      result =
+          other.runTransaction(
+              other.createTransactionId(),
+              transaction -> {
+                long leftVersion = transaction.get("left").getVersion();
+                if (executionCount.incrementAndGet() == 1) {
+                  CompletableFuture.runAsync(
+                          () -> commitRequest(concurrentRequest), task -> new Thread(task).start())
+                      .join();
+                }
+                seenVersions.add(List.of(leftVersion, transaction.get("right").getVersion()));
+              });
+    }
 
     assertThat(result).isInstanceOf(TransactionResult.Committed.class);
     assertThat(executionCount).hasValueGreaterThan(1);
@@ -155,7 +158,7 @@ class ClientEndToEndTest {
     assertThatThrownBy(() -> client.runTransaction(client.createTransactionId(), failingFunction))
         .isSameAs(failure);
 
-    TransactionId id = commitRequest(TransactionRequest.newBuilder().put("earlier", "1").build());
+    TransactionId id = client.runTransaction(transaction -> transaction.put("earlier", "1")).id();
 
     assertThat(client.runTransaction(id, failingFunction))
         .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
