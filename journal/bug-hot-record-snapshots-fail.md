@@ -21,4 +21,4 @@ the first half of the period. A reader keeps its barrier for one more round trip
 
 A member's quota of barriers covers few such periods, so its read of a hot record relies on other readers' barriers.
 
-**Test.** `ReadProgressScenarioTest#overlappingSnapshotsOfHotRecordFinish`.
+**Test.** `ReadProgressScenarioTest#overlappingSnapshotsOfHotRecordShareBarriersAndFinish`.

@@ -14,8 +14,10 @@ import org.quorate.api.HashedKeys;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 
 /** On a healthy network, every read ends and every watch delivers while commits continue. */
@@ -42,13 +44,14 @@ class ReadProgressScenarioTest extends Scenario {
   }
 
   @Test
-  void overlappingSnapshotsOfHotRecordFinish() {
+  void overlappingSnapshotsOfHotRecordShareBarriersAndFinish() {
     startCluster(3);
     SimulatedClient writer = addClient();
     SimulatedClient reader = addClient();
     cluster
         .getNetwork()
         .setLinkModel(LinkModel.createUniform(Duration.ofMillis(100), Duration.ofMillis(300)));
+    List<Envelope> barriers = watchMessages(Messages.matchMessage(Message::hasBarrierRequest));
     List<Call> calls = new ArrayList<>();
     List<PendingResult<Optional<Map<String, VersionedValue>>>> snapshots = new ArrayList<>();
 
@@ -68,6 +71,12 @@ class ReadProgressScenarioTest extends Scenario {
     }
 
     assertThat(snapshots).allSatisfy(snapshot -> assertThat(snapshot.awaitResult()).isPresent());
+    assertThat(
+            barriers.stream()
+                .map(barrier -> barrier.message().getBarrierRequest().getTimestamp())
+                .distinct())
+        .isNotEmpty()
+        .hasSizeLessThan(snapshots.size() / 4);
     calls.forEach(Scenario::assertCommitted);
     cluster.checkHistory();
   }
