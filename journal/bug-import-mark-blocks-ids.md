@@ -15,4 +15,5 @@ because an earlier import may have left only the mark. Its untagged IDs still re
 now costs them two round trips in place of one.
 
 **Tests.** `TransactionIdScenarioTest#idWithoutNetworkTagNeedsNoShardButItsOwn`, and
-`RevivalScenarioTest#shardWithoutImportWatermarkChecksMarkOfEarlierRelease`.
+`RevivalScenarioTest#shardWithoutImportWatermarkChecksMarkOfEarlierRelease`. The open case is
+`idWithoutNetworkTagInRevivedShardNeedsNoOtherShard`.

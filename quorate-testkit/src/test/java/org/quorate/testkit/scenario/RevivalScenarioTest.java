@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.CommitListReply;
@@ -69,6 +73,35 @@ class RevivalScenarioTest extends ShardedScenario {
     runSeconds(1);
 
     assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "import-mark-blocks-ids", withExceptions = AssertionError.class)
+  void idWithoutNetworkTagInRevivedShardNeedsNoOtherShard() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    List<SimulatedNode> markOwners =
+        cluster.getDecisionOwners(TransactionId.parse("0fffffff-ffff-7000-8000-000000000001"));
+    String key = Collections.disjoint(markOwners, keyOwners) ? KEY : otherKey;
+    cluster.getOwners(key).subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(30);
+    reviveShards();
+    runSeconds(60);
+    long shard = getConfiguration(Keys.encodeKey(key)).getRoute().getShard();
+    SimulatedClient client = addClient();
+    long nowMillis = getCreationMillis(client.createTransactionId());
+    Random random = new Random(1);
+    TransactionId id =
+        Stream.generate(() -> TransactionId.create(nowMillis, random))
+            .filter(candidate -> isInShard(getReceiptKey(candidate), shard))
+            .findFirst()
+            .orElseThrow();
+    cluster.blockLinks(List.of(client), markOwners);
+    TransactionRequest request = TransactionRequest.newBuilder().put(key, "9").build();
+    assertCommitted(startCommit(client, createIdInShard(client, shard), request));
+
+    assertThat(startCommit(client, id, request).awaitResult())
+        .as("the ID without a tag")
+        .isEqualTo(new TransactionResult.Committed(id));
   }
 
   @Test
