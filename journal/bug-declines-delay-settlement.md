@@ -18,3 +18,5 @@ the backlog had no bound.
 
 **Test.** `SettlementBoundScenarioTest.settlesOrphansAfterManyDeclines` checks 20 orphans and the 5,000
 declined IDs before them. Without the fix, none of the orphans has an outcome after 30 s.
+`settlesOrphansBeforeDeclinedIdsWhoseAbortsExceedCpuCapacity` checks the order. On nodes that are short of
+CPU, [the declined IDs themselves](bug-declines-exceed-settlement-capacity.md) can still be late.

@@ -32,12 +32,35 @@ import org.quorate.testkit.simulation.network.LinkModel;
 class SettlementBoundScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
 
+  /** Lets 3 nodes serve 200 declines a second, but not their aborts. */
+  private static final double CPU_SLOWDOWN = 30;
+
+  /** The IDs of the load whose function has read its key. */
+  private final List<TransactionId> loadIds = new ArrayList<>();
+
   /** The commits of the transaction functions that have read their key and wait. */
   private final List<Runnable> pendingCommits = new ArrayList<>();
 
   @Test
   void settlesOrphansAfterManyDeclines() {
     assertThat(countLateOrphansAfterLoad((call, key) -> call.cancel())).isZero();
+  }
+
+  @Test
+  void settlesOrphansBeforeDeclinedIdsWhoseAbortsExceedCpuCapacity() {
+    List<TransactionId> orphans = leaveOrphansAfterLoad(CPU_SLOWDOWN, (call, key) -> call.cancel());
+
+    assertThat(countLateIds(orphans)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "declines-exceed-settlement-capacity",
+      withExceptions = AssertionError.class)
+  void admitsNoMoreDeclinesThanItCanSettle() {
+    runSteps(() -> leaveOrphansAfterLoad(CPU_SLOWDOWN, (call, key) -> call.cancel()));
+
+    assertThat(countLateIds(loadIds)).isZero();
   }
 
   @Test
@@ -66,29 +89,44 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     assertThat(isReadableAfterOrphan(1)).as("%s is readable", KEY).isTrue();
   }
 
-  /**
-   * Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. Their
-   * IDs count too, because a client can vanish before it reports its result.
-   */
+  /** The IDs of the load count too, because a client can vanish before it reports its result. */
   private long countLateOrphansAfterLoad(BiConsumer<TransactionContext, String> finish) {
+    List<TransactionId> ids = new ArrayList<>(leaveOrphansAfterLoad(/* cpuSlowdown= */ 0, finish));
+    ids.addAll(loadIds);
+    return countLateIds(ids);
+  }
+
+  /** Runs 200 transactions a second that read a key and then call {@code finish}, for 25 s. */
+  private List<TransactionId> leaveOrphansAfterLoad(
+      double cpuSlowdown, BiConsumer<TransactionContext, String> finish) {
     startCluster(
         3,
         createSettings()
             .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
     Iterator<SimulatedClient> clients = Iterators.cycle(addClients(4));
     SimulatedClient vanishing = addClient();
-    List<TransactionId> ids = new ArrayList<>();
+    long shard = getRoute().getShard();
+    cluster.setCpuSlowdowns(List.of(cpuSlowdown));
     for (int index = 0; index < 5_000; index++) {
       String key = "load/" + index;
+      SimulatedClient client = clients.next();
+      TransactionId id = createIdInShard(client, shard);
       TransactionBody body =
-          call -> call.read(List.of(key), records -> finish.accept(call, key), () -> {});
-      ids.add(startTransaction(clients.next(), body).id());
+          call ->
+              call.read(
+                  List.of(key),
+                  records -> {
+                    loadIds.add(id);
+                    finish.accept(call, key);
+                  },
+                  () -> {});
+      startTransaction(client, id, body);
       cluster.runFor(Duration.ofMillis(5));
     }
-    ids.addAll(
-        startReads(vanishing, getRoute().getShard(), listKeys(KEY, "orphan/", ORPHAN_COUNT)));
+    List<TransactionId> orphans =
+        startReads(vanishing, shard, listKeys(KEY, "orphan/", ORPHAN_COUNT));
     vanishing.crash();
-    return countLateIds(ids);
+    return orphans;
   }
 
   /**
