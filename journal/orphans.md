@@ -14,7 +14,7 @@ record owners alone, those have to tell it, and they stopped asking when they lo
 | 265f20f | For 15 s after it last held the lock | Fixed that case only. It lost the ID if the decision owners stayed unreachable for longer, or if the node was replaced while stopped |
 | dc96d48 | Until it gets an answer, and also about the locks that it finds at its start | Chosen. It exposed the starvation below |
 
-Storing the ID after its lock is gone would also cover a restart at that point. It was not built: it
+Storing the ID after its lock is gone would also cover a restart at that point. It was not built then: it
 needs a table of its own, and `resolveOutcome` aborts such an ID at once.
 
 ## On real processes
@@ -30,8 +30,8 @@ lock on one of those nodes alone. Cells give the orphans with no receipt 30 s af
 | The owner is killed, and restarts at the heal | 120 of 120 | 120 of 120 | 0 of 120 |
 | The owner restarts after it has deleted the lock | not run | not run | 120 of 120 |
 
-The last column held at both fb0f34b and b0fe838. The last row is the exception in
-[the guarantees](../docs/guarantees.md#assumptions).
+The last column held at both fb0f34b and b0fe838. The last row was
+[fixed later](bug-orphan-forgotten-at-restart.md).
 
 **Wrong guess: that the replacement alone explained the hour.** In a small network the owner regains
 its shard within about 7 s, and asks again. The defect also needs a slow handoff back, which is
