@@ -8,7 +8,8 @@
 **Cause.** An owner above its limit counts as draining, and `HandoffPlanner` names a new incarnation only for
 a live owner. With no replacement there is no handoff, and a suspended role does not reconcile.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A restarted owner that is draining and has no replacement rejoins like a live one.
 
-**Test.** `RepairDelayScenarioTest.rejoinsAfterRestartAboveDiskLimit` is expected to fail. Below the limit,
-the owner rejoins.
+**Cost.** One more handoff for such a restart.
+
+**Test.** `RepairDelayScenarioTest.rejoinsAfterRestartAboveDiskLimit`.

@@ -9,7 +9,11 @@ after a restart and three new nodes.
 **Cause.** `ShardManager` ends a leave as soon as the node has no role, even if it has reported a staged copy
 as ready. The sole owner chooses its successor on that report.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A leave also waits until the node has no copy of a shard that it does not own. Such a copy ends with
+the handoff, or 20 s after the last staging request that the node accepted.
 
-**Test.** `LeaveScenarioTest.commitsAfterStagedSuccessorOfSoleOwnerIsAskedToLeave` is expected to fail.
-Without the second `leave`, the transaction commits.
+**Cost.** A leave during a copy takes up to 20 s longer.
+
+**Test.** `LeaveScenarioTest.commitsAfterStagedSuccessorOfSoleOwnerIsAskedToLeave`.
+
+A [narrower case](bug-leave-retires-uninformed-successor.md) remains.

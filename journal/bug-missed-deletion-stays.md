@@ -8,8 +8,10 @@ rounds a running owner still had the value 61 to 80 s later.
 **Cause.** `Reconciler` compares with one random co-owner every 20 to 40 s, and that one may have missed the
 deletion too.
 
-**Not fixed.** No fix was attempted.
+**Fix.** Each turn compares with enough co-owners to form a majority with this one, one after the other, and
+skips those that it doubts. Every majority includes an owner of the commit's quorum.
 
-**Test.** `RepairDelayScenarioTest.erasesValueWithinMinuteAtThreeOwnersThatMissedItsDeletion` is expected to
-fail. It repeats the deletion up to 500 times, because the choice is random; it failed with each of 12 seeds.
-If one owner misses the deletion, it passes.
+**Cost.** With 7 owners, three comparisons a turn instead of one; their time was not measured.
+
+**Test.** `RepairDelayScenarioTest.erasesValueWithinMinuteAtThreeOwnersThatMissedItsDeletion` repeats the
+deletion 500 times, because the choice of co-owners is random.

@@ -8,7 +8,11 @@ Mbit/s. There was no repair within 90 s, and a second kill ended the quorum.
 **Cause.** `OwnerSelection` takes the closest peer, `StagingRound` polls it with no deadline, and
 `HandoffDriver` makes no other plan meanwhile.
 
-**Not fixed.** No fix was attempted.
+**Fix.** After 30 s, times 4 for each owner that the shard can still spare, `HandoffDriver` also stages a plan
+without the peers that it is waiting for. The plan that is ready first is elected. A deadline would restart
+every copy that is long because of its size or its sources.
 
-**Test.** `RepairDelayScenarioTest.replacesFailedOwnerIfFirstSubstituteIsSlow` is expected to fail. If the
-other spare node is the slow one, the shard is repaired.
+**Cost.** A long repair can move twice the data; not measured. Two slow substitutes still delay a repair,
+because a third is tried only if one of them fails.
+
+**Test.** `RepairDelayScenarioTest.replacesFailedOwnerIfFirstSubstituteIsSlow`.

@@ -8,7 +8,7 @@ three new nodes joined, but 90 s later the shard was in the same epoch.
 **Cause.** `OwnerSelection` shrinks to the failed owner, which ranks before leaving ones. The plan skips that
 owner, so its `StagingRound` has no copy, sends nothing and never ends.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A shard does not shrink to a configuration of which a majority has failed. The leaving owners stay
+until the failed one returns or other peers can replace them.
 
-**Test.** `LeaveScenarioTest.replacesTwoOwnersThatStartedToLeaveWhileThirdWasDown` is expected to fail. If the
-third owner keeps running, both nodes leave.
+**Test.** `LeaveScenarioTest.replacesTwoOwnersThatStartedToLeaveWhileThirdWasDown`.

@@ -85,7 +85,7 @@ final class ShardMap {
       if (role.getPhase() == RolePhase.ROLE_ACTIVE) {
         activeCount++;
         writableCount += role.getUnwritable() ? 0 : 1;
-        atTargetCount += role.getAtTarget() ? 1 : 0;
+        atTargetCount += role.getAtTarget() && !role.getLacksOutcomes() ? 1 : 0;
         recordCount = Math.max(recordCount, role.getRecordCount());
         recordBytes = Math.max(recordBytes, role.getRecordBytes());
       } else if (role.getPhase() == RolePhase.ROLE_JOINING) {

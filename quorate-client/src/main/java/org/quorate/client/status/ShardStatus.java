@@ -10,7 +10,8 @@ import org.quorate.protocol.routing.ShardRoute;
  * @param writableOwnerCount how many of the active owners have a disk that is neither full nor
  *     stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
- * @param isAtTarget whether every owner is active and healthy, and no change of owners is due
+ * @param isAtTarget whether every owner is active, healthy and has the old outcomes, and no change
+ *     of owners is due
  * @param recordCount the highest of the active owners' estimates
  * @param recordBytes the highest of the active owners' estimates
  */

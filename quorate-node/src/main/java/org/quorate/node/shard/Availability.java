@@ -76,9 +76,12 @@ public final class Availability {
 
   /** Returns whether this node offers to own more shards. */
   boolean acceptsShards() {
-    return !isDraining()
-        && !isOnProbation()
-        && scheduler.getMonotonicMillis() - declinedMillis >= DISK_LIMIT_COOLDOWN_MILLIS;
+    return !isDraining() && !isOnProbation() && !hasDeclinedShard();
+  }
+
+  /** Returns whether a shard has recently been refused because of the disk limit. */
+  boolean hasDeclinedShard() {
+    return scheduler.getMonotonicMillis() - declinedMillis < DISK_LIMIT_COOLDOWN_MILLIS;
   }
 
   /** Tests a disk that has stalled, because a node without shards has nothing else to sync. */

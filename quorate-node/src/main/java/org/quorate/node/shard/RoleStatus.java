@@ -79,6 +79,10 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " on each. If other nodes keep running, add --keep-generation.");
     }
 
+    if (context.availability().hasDeclinedShard()) {
+      status.addWarnings(
+          "A shard did not fit this node's --disk-limit, so it takes no new shard for 10 minutes.");
+    }
     if (context.availability().isDiskStalled()) {
       status.addWarnings("The disk is full or failing, so this node does not vote.");
     }

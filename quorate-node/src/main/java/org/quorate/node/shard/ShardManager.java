@@ -213,7 +213,8 @@ public final class ShardManager {
     driveHandoffs();
     if (!drainCallbacks.isEmpty()
         && context.roles().getRoles().isEmpty()
-        && (!context.availability().isLeaving() || collector.pollArchiving())) {
+        && (!context.availability().isLeaving()
+            || (!copies.isStagedAsNewOwner() && collector.pollArchiving()))) {
       drainCallbacks.forEach(context.store()::sync);
       drainCallbacks.clear();
     }

@@ -21,22 +21,33 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** Two nodes of a small network are asked to leave at nearly the same time. */
 class LeaveScenarioTest extends Scenario {
   @Test
-  @ExpectedToFail(value = "leave-retires-successor", withExceptions = AssertionError.class)
   void commitsAfterStagedSuccessorOfSoleOwnerIsAskedToLeave() {
-    assertThat(runSteps(() -> commitAfterSoleOwnerLeaves(/* successorLeaves= */ true)))
+    assertThat(commitAfterSoleOwnerLeaves(/* successorLeaves= */ true, /* delaySeconds= */ 1))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leave-retires-uninformed-successor",
+      withExceptions = AssertionError.class)
+  void commitsAfterLeavingSuccessorLearnsOfItsElectionLate() {
+    assertThat(
+            runSteps(
+                () ->
+                    commitAfterSoleOwnerLeaves(
+                        /* successorLeaves= */ true, /* delaySeconds= */ 25)))
         .isInstanceOf(TransactionResult.Committed.class);
   }
 
   @Test
   void commitsAfterSoleOwnerHasLeft() {
-    assertThat(commitAfterSoleOwnerLeaves(/* successorLeaves= */ false))
+    assertThat(commitAfterSoleOwnerLeaves(/* successorLeaves= */ false, /* delaySeconds= */ 1))
         .isInstanceOf(TransactionResult.Committed.class);
   }
 
   @Test
-  @ExpectedToFail(value = "two-leaves-stop-handoffs", withExceptions = AssertionError.class)
   void replacesTwoOwnersThatStartedToLeaveWhileThirdWasDown() {
-    assertThat(runSteps(() -> listUnfinishedLeaves(/* isThirdOwnerDown= */ true))).isEmpty();
+    assertThat(listUnfinishedLeaves(/* isThirdOwnerDown= */ true)).isEmpty();
   }
 
   @Test
@@ -44,20 +55,20 @@ class LeaveScenarioTest extends Scenario {
     assertThat(listUnfinishedLeaves(/* isThirdOwnerDown= */ false)).isEmpty();
   }
 
-  private TransactionResult commitAfterSoleOwnerLeaves(boolean successorLeaves) {
+  private TransactionResult commitAfterSoleOwnerLeaves(boolean successorLeaves, int delaySeconds) {
     cluster = SimulatedCluster.startNodes(2, createSettings());
     writeRecords(Map.of(KEY, "10"));
     SimulatedNode owner = Iterables.getOnlyElement(cluster.getOwners(KEY));
     SimulatedNode successor = Iterables.find(cluster.getNodes(), node -> !node.equals(owner));
     owner.drain(/* leaving= */ true);
     awaitMessage(matchMessage(message -> message.getStageReply().getReady()));
-    // The owner chooses the successor, which hears of that only a second later.
+    // The owner chooses the successor, which hears of that only after the delay.
     MessageRule delay = holdMessages(matchRecipients(successor));
     cluster.runFor(Duration.ofMillis(100));
     if (successorLeaves) {
       successor.drain(/* leaving= */ true);
     }
-    runSeconds(1);
+    runSeconds(delaySeconds);
     delay.release();
     runSeconds(5);
     cluster.addNodes(3);

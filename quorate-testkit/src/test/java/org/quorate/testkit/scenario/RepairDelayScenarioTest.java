@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
 import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
@@ -16,7 +15,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.Message;
@@ -37,21 +35,18 @@ class RepairDelayScenarioTest extends Scenario {
           .and(matchMessage(message -> message.getSerializedSize() > LARGE_VALUE.length()));
 
   @Test
-  @ExpectedToFail(value = "handoff-backlog", withExceptions = AssertionError.class)
   void keepsCommittingWhileWipedOwnerIsRefilledOverSlowLinks() {
-    assertThat(runSteps(() -> measureLongestPause(Duration.ofSeconds(4)))).isLessThan(SETTLE_BOUND);
+    verifyRefillUnderLoad(Duration.ofSeconds(4));
   }
 
   @Test
   void keepsCommittingWhileWipedOwnerIsRefilledOverFastLinks() {
-    assertThat(measureLongestPause(Duration.ofMillis(200))).isLessThan(SETTLE_BOUND);
+    verifyRefillUnderLoad(Duration.ofMillis(200));
   }
 
   @Test
-  @ExpectedToFail(value = "slow-peer-blocks-repair", withExceptions = AssertionError.class)
   void replacesFailedOwnerIfFirstSubstituteIsSlow() {
-    assertThat(runSteps(() -> listOwnersAfterRepair(/* isFirstSlow= */ true)))
-        .hasSizeGreaterThanOrEqualTo(3);
+    assertThat(listOwnersAfterRepair(/* isFirstSlow= */ true)).hasSizeGreaterThanOrEqualTo(3);
   }
 
   @Test
@@ -60,9 +55,8 @@ class RepairDelayScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "disk-limit-blocks-rejoin", withExceptions = AssertionError.class)
   void rejoinsAfterRestartAboveDiskLimit() {
-    assertThat(runSteps(() -> listOwnersAfterRestart(100_000))).contains(nodeC);
+    assertThat(listOwnersAfterRestart(100_000)).contains(nodeC);
   }
 
   @Test
@@ -71,9 +65,23 @@ class RepairDelayScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "missed-deletion-stays", withExceptions = AssertionError.class)
+  void refillsReplacedDiskIfShardTakesMostOfDiskLimit() {
+    replaceDiskOfNodeC(470_000);
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeC);
+  }
+
+  @Test
+  void warnsIfShardExceedsDiskLimitOfReplacedDisk() {
+    replaceDiskOfNodeC(390_000);
+
+    assertThat(cluster.getOwners(KEY)).doesNotContain(nodeC);
+    assertThat(nodeC.getStatus().getWarningsList()).anyMatch(text -> text.contains("--disk-limit"));
+  }
+
+  @Test
   void erasesValueWithinMinuteAtThreeOwnersThatMissedItsDeletion() {
-    assertThat(runSteps(() -> listStaleOwnersAfterDeletions(3, 500))).isEmpty();
+    assertThat(listStaleOwnersAfterDeletions(3, 500)).isEmpty();
   }
 
   @Test
@@ -82,16 +90,17 @@ class RepairDelayScenarioTest extends Scenario {
   }
 
   /**
-   * Returns the longest time with no commit while a wiped owner is refilled and clients write 200
-   * kB a second. The pages of all copies arrive once per {@code pageInterval}.
+   * Checks that commits continue, and none is omitted, while a wiped owner is refilled and clients
+   * write 200 kB a second. The pages of all copies arrive once per {@code pageInterval}.
    */
-  private Duration measureLongestPause(Duration pageInterval) {
+  private void verifyRefillUnderLoad(Duration pageInterval) {
     startCluster(3, createSettings().withoutInvariantChecks());
     installLargeRecords(2_000);
     SimulatedClient client = addClient();
     nodeC.wipeDisk();
     nodeC.start();
     List<Call> calls = new ArrayList<>();
+    List<String> keysBeforeSeal = List.of();
     long maxPauseMillis = 0;
     long lastCommitMillis = cluster.getQueue().getMillis();
     while (maxPauseMillis < SETTLE_BOUND.toMillis() && !cluster.getOwners(KEY).contains(nodeC)) {
@@ -106,16 +115,25 @@ class RepairDelayScenarioTest extends Scenario {
         cluster.runFor(WRITE_INTERVAL);
       }
       pages.release();
+      if (nodeC.getStatus().getRolesCount() == 0) {
+        keysBeforeSeal =
+            IntStream.range(0, firstIndex)
+                .filter(index -> isCommitted(calls.get(index)))
+                .mapToObj(index -> "load/" + index)
+                .toList();
+      }
       if (calls.subList(firstIndex, calls.size()).stream()
-          .anyMatch(
-              call ->
-                  call.result().isDone()
-                      && call.awaitResult() instanceof TransactionResult.Committed)) {
+          .anyMatch(RepairDelayScenarioTest::isCommitted)) {
         lastCommitMillis = cluster.getQueue().getMillis();
       }
       maxPauseMillis = Math.max(maxPauseMillis, cluster.getQueue().getMillis() - lastCommitMillis);
     }
-    return Duration.ofMillis(maxPauseMillis);
+    assertThat(Duration.ofMillis(maxPauseMillis)).isLessThan(SETTLE_BOUND);
+    assertThat(keysBeforeSeal).isNotEmpty().allMatch(key -> getStoredRecord(nodeC, key).hasValue());
+  }
+
+  private static boolean isCommitted(Call call) {
+    return call.result().isDone() && call.awaitResult() instanceof TransactionResult.Committed;
   }
 
   /**
@@ -153,9 +171,19 @@ class RepairDelayScenarioTest extends Scenario {
     return cluster.getOwners(KEY);
   }
 
+  /** Starts {@code nodeC} on an empty disk beside a shard of 400 kB, and runs for 60 s. */
+  private void replaceDiskOfNodeC(long diskLimitBytes) {
+    startCluster(3);
+    installLargeRecords(50);
+    nodeC.wipeDisk();
+    nodeC.start();
+    nodeC.getStorage().setDiskLimitBytes(diskLimitBytes);
+    runSeconds(60);
+  }
+
   /**
    * Returns the owners that have a value 60 s after missing its deletion. Each owner compares with
-   * a random co-owner, so the deletion is repeated until one is stale.
+   * random co-owners, so the deletion is repeated until one is stale.
    */
   private List<SimulatedNode> listStaleOwnersAfterDeletions(int cutOffCount, int maxRoundCount) {
     startCluster(7);

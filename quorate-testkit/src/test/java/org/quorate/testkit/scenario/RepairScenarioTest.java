@@ -163,6 +163,18 @@ class RepairScenarioTest extends Scenario {
   }
 
   @Test
+  void shardIsAtTargetOnlyAfterBackfill() {
+    SimulatedNode newOwner = replaceNodeCWithoutBackfill();
+    runSeconds(10);
+
+    assertThat(addClient().getNetworkStatus().isAtTarget()).isFalse();
+
+    removeNetworkFaults();
+    waitUntil(() -> getCount(newOwner, "outcome_backfills") == 1);
+    assertThat(addClient().getNetworkStatus().isAtTarget()).isTrue();
+  }
+
+  @Test
   void predecessorKeepsOldOutcomesUntilMajorityHasThem() {
     startAgedCluster();
     long epoch = getRoute().getEpoch();

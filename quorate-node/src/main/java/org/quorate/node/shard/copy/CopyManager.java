@@ -3,6 +3,7 @@ package org.quorate.node.shard.copy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,9 +27,14 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StageReply;
 import org.quorate.protocol.wire.StageRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs this node's incoming copies, for staging requests and for joining roles. */
 public final class CopyManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyManager.class);
+
+  /** Exceeds the time from the last poll of a staged copy to the end of its election. */
   private static final long ABANDON_MILLIS = 20_000;
 
   /**
@@ -64,6 +70,17 @@ public final class CopyManager {
   /** Returns the shards whose rows a copy relies on. */
   public Iterable<Long> getShards() {
     return Iterables.transform(copies.values(), ShardCopy::getShard);
+  }
+
+  /** Returns whether a handoff may be appointing this node to a shard that it does not own. */
+  public boolean isStagedAsNewOwner() {
+    Peer self = context.roles().getSelf();
+    return Iterables.any(
+        copies.keySet(),
+        id ->
+            Configurations.findOwnerIndex(
+                    Lists.transform(id.source().getOwnersList(), Peer::decode), self)
+                < 0);
   }
 
   public void handleStageRequest(Peer sender, Message message, boolean hasRoom) {
@@ -137,9 +154,14 @@ public final class CopyManager {
           Math.max(
               0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
     }
-    // The margin covers partly filled pages and some growth.
-    boolean fits = context.store().hasRoomFor(missingBytes + missingBytes / 4);
+    // The margin covers partly filled pages and some growth. A repair may have no other candidate.
+    long requiredBytes = missingBytes + (request.getIsRepair() ? 0 : missingBytes / 4);
+    boolean fits = context.store().hasRoomFor(requiredBytes);
     if (!fits) {
+      LOGGER.warn(
+          "Refused a copy of shard \"{}\", because {} more bytes would exceed the disk limit",
+          Shards.formatPrefix(id.shard()),
+          requiredBytes);
       context.peer().countEvent("copies_refused_for_space");
       context.availability().declineShards();
     }

@@ -17,6 +17,7 @@ final class DeltaPull implements Timer {
   private final Consumer<@Nullable ChangeCursor> onEnd;
   private @Nullable ChangeCursor firstCursor;
   private Timer call = Timer.NONE;
+  private boolean isCancelled;
 
   /** Creates a pull that passes the first page's cursor to {@code onEnd}, or null if it fails. */
   DeltaPull(
@@ -38,6 +39,7 @@ final class DeltaPull implements Timer {
 
   @Override
   public void cancel() {
+    isCancelled = true;
     call.cancel();
   }
 
@@ -50,6 +52,9 @@ final class DeltaPull implements Timer {
       firstCursor = reply.getCursor();
     }
     onPage.accept(reply);
+    if (isCancelled) {
+      return;
+    }
     if (reply.hasNextStart()) {
       start(DeltaPages.createNextRequest(request, reply));
       return;

@@ -1,6 +1,9 @@
 package org.quorate.node.shard.copy;
 
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.quorate.node.shard.Role;
@@ -9,7 +12,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.RangeRequest;
 
-/** Compares each active shard with a co-owner now and then, so that rarely read records heal. */
+/** Compares each active shard with co-owners now and then, so that rarely read records heal. */
 public final class Reconciler {
   private static final long MIN_INTERVAL_MILLIS = 20_000;
 
@@ -52,10 +55,22 @@ public final class Reconciler {
       timer = schedulePull();
       return;
     }
+    Collections.rotate(others, -context.peer().environment().random().nextInt(others.size()));
+    // With this node they are a majority, which includes an owner of every commit's quorum.
+    pullFromNextOwner(others.iterator(), role.getQuorumSize() - 1);
+  }
+
+  /** Compares with one of {@code owners} at a time, until {@code remainingCount} have answered. */
+  private void pullFromNextOwner(Iterator<Peer> owners, int remainingCount) {
+    Peer source = Iterators.find(owners, this::isAnswering, null);
+    if (remainingCount == 0 || source == null) {
+      timer = schedulePull();
+      return;
+    }
     RangePull pull =
         new RangePull(
             context,
-            others.get(context.peer().environment().random().nextInt(others.size())),
+            source,
             RangeRequest.newBuilder().setRole(role.id),
             new PendingRanges(
                 OutcomeBackfill.listRegions(context, role.getShard(), role.missingOutcomes)),
@@ -64,8 +79,12 @@ public final class Reconciler {
     pull.start(
         isFinished -> {
           context.peer().countEvent("reconciliations");
-          timer = schedulePull();
+          pullFromNextOwner(owners, remainingCount - (isFinished ? 1 : 0));
         });
+  }
+
+  private boolean isAnswering(Peer owner) {
+    return !role.views.get(role.getOwners().indexOf(owner)).health.isDoubted();
   }
 
   /** Counts a turn, and returns whether it is skipped because no co-owner has written for long. */

@@ -11,6 +11,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ChangeCursor;
+import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RangeRequest;
@@ -26,6 +27,9 @@ import org.quorate.protocol.wire.RoleId;
 final class SourceCopy {
   private static final long RETRY_MILLIS = 500;
   private static final long DELTA_INTERVAL_MILLIS = 1_500;
+
+  /** A final delta that is incomplete after this long leaves its backlog to a comparison. */
+  private static final long MAX_FINAL_DELTA_MILLIS = 2_000;
 
   private final ShardContext context;
   private final ShardCopy parent;
@@ -87,9 +91,12 @@ final class SourceCopy {
     latestCursor = null;
     cursor = null;
     isResponsive = false;
+    probeSource(pull -> continueCopy());
+  }
+
+  private void probeSource(Consumer<RangePull> onSuccess) {
     pullRanges(
-        new PendingRanges(ImmutableList.of(Region.coverShard(shard).withPeriods(0, 0))),
-        pull -> continueCopy());
+        new PendingRanges(ImmutableList.of(Region.coverShard(shard).withPeriods(0, 0))), onSuccess);
   }
 
   void close() {
@@ -123,22 +130,21 @@ final class SourceCopy {
     isIdle = false;
     isResponsive = true;
     if (cursor != null) {
-      DeltaRequest.Builder request =
-          DeltaRequest.newBuilder()
-              .setRole(sourceRole)
-              .setShard(shard)
-              .setCursor(cursor)
-              .setStart(Shards.getStart(shard));
-      Handoff handoff = parent.getHandoff();
+      boolean isFinal = parent.getHandoff() != null;
       // A background delta is given up as soon as the final one is possible.
-      isIdle = handoff == null;
-      timer =
-          new DeltaPull(
-                  context,
-                  source,
-                  parent::mergeDelta,
-                  next -> finishDelta(next, /* isFinal= */ handoff != null))
-              .start(handoff == null ? request : request.setHandoff(handoff));
+      isIdle = !isFinal;
+      long startMillis = context.getMonotonicMillis();
+      pullDelta(
+          cursor,
+          reply -> {
+            parent.mergeDelta(reply);
+            if (isFinal
+                && reply.hasNextStart()
+                && context.getMonotonicMillis() - startMillis > MAX_FINAL_DELTA_MILLIS) {
+              skipBacklog(reply.getCursor());
+            }
+          },
+          next -> finishDelta(next, isFinal));
       return;
     }
     PendingRanges firstCopy = parent.getFirstCopy();
@@ -151,6 +157,59 @@ final class SourceCopy {
     } else {
       compareAll();
     }
+  }
+
+  private void pullDelta(
+      ChangeCursor since, Consumer<DeltaReply> onPage, Consumer<ChangeCursor> onSuccess) {
+    DeltaRequest.Builder request =
+        DeltaRequest.newBuilder()
+            .setRole(sourceRole)
+            .setShard(shard)
+            .setCursor(since)
+            .setStart(Shards.getStart(shard));
+    Handoff handoff = parent.getHandoff();
+    timer =
+        new DeltaPull(
+                context,
+                source,
+                onPage,
+                next -> {
+                  if (next == null) {
+                    isIdle = false;
+                    retryLater();
+                  } else {
+                    onSuccess.accept(next);
+                  }
+                })
+            .start(handoff == null ? request : request.setHandoff(handoff));
+  }
+
+  /**
+   * Restarts the final delta at {@code recentCursor}, and then compares the records. A delta
+   * repeats every changed row, whereas a comparison moves only those that this node lacks. It comes
+   * last, so that a lock that ends meanwhile arrives as its result.
+   */
+  private void skipBacklog(ChangeCursor recentCursor) {
+    timer.cancel();
+    context.peer().countEvent("delta_backlogs_skipped");
+    pullDelta(
+        recentCursor,
+        parent::mergeDelta,
+        next -> pullRanges(parent.createRanges(), pull -> finishIfSourceIsUnchanged(next)));
+  }
+
+  /** A source that has restarted or lost rows since {@code deltaCursor} may have omitted some. */
+  private void finishIfSourceIsUnchanged(ChangeCursor deltaCursor) {
+    probeSource(
+        pull -> {
+          ChangeCursor current = pull.getLatestCursor();
+          if (current.getLogId() == deltaCursor.getLogId()
+              && current.getMissing().equals(deltaCursor.getMissing())) {
+            finishDelta(deltaCursor, /* isFinal= */ true);
+          } else {
+            retryLater();
+          }
+        });
   }
 
   private void compareAll() {
@@ -206,12 +265,7 @@ final class SourceCopy {
     timer = context.peer().schedule(isFinalDue ? 0 : DELTA_INTERVAL_MILLIS, this::continueCopy);
   }
 
-  private void finishDelta(@Nullable ChangeCursor nextCursor, boolean isFinal) {
-    if (nextCursor == null) {
-      isIdle = false;
-      retryLater();
-      return;
-    }
+  private void finishDelta(ChangeCursor nextCursor, boolean isFinal) {
     cursor = nextCursor;
     // A source that lacks outcomes refuses a delta once it has them, which restarts this copy.
     if (!isFinal || nextCursor.hasMissing()) {

@@ -1,9 +1,8 @@
 package org.quorate.node.shard.handoff;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
@@ -36,6 +35,12 @@ public final class HandoffDriver implements StagingRound.Listener {
    */
   private static final int MOVING_RANK_COUNT = 3;
 
+  /**
+   * A repair that has copied for this long also stages other substitutes. That can double its
+   * traffic, so each spare owner multiplies the delay by 4.
+   */
+  private static final long HEDGE_DELAY_MILLIS = 30_000;
+
   private static final long RETRY_MILLIS = 2_000;
   private static final long LOOKUP_INTERVAL_MILLIS = 600_000;
 
@@ -56,7 +61,6 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   private boolean isRunning;
   private boolean isRefreshing;
-  private boolean isStaging;
   private boolean hasCancelledRepair;
   private boolean isClosed;
   private boolean isAtTarget;
@@ -69,8 +73,12 @@ public final class HandoffDriver implements StagingRound.Listener {
   private long nextRefreshMillis = Long.MIN_VALUE;
   private long candidatesExpiryMillis = Long.MIN_VALUE;
   private long nextWatermarkMillis;
-  private HandoffPlanner.@Nullable Plan plan;
-  private Runnable stopPhase = () -> {};
+  private long stagingStartMillis;
+
+  /** The rounds that are staging: that of the plan, and at most one with other substitutes. */
+  private final List<StagingRound> rounds = new ArrayList<>();
+
+  private Runnable stopElection = () -> {};
 
   public HandoffDriver(
       ShardContext context, Role role, RetentionClock retention, HandoffPlanner planner) {
@@ -103,7 +111,8 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   public void close() {
     isClosed = true;
-    stopPhase.run();
+    stopStaging();
+    stopElection.run();
     sweep.close();
   }
 
@@ -117,6 +126,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     long nowMillis = context.getMonotonicMillis();
     isAtTarget &= planner.hasFinalOwners();
     cancelNeedlessRepair();
+    hedgeSlowRepair();
     if (isRunning || nowMillis < nextPlanMillis) {
       return;
     }
@@ -173,16 +183,40 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   /** Keeps an owner that returns during its substitute's copy; once, in case it is flapping. */
   private void cancelNeedlessRepair() {
-    if (!isStaging) {
+    if (rounds.isEmpty()) {
       return;
     }
-    boolean hasReturned = !hasCancelledRepair && planner.hasReturnedOwner(requireNonNull(plan));
+    boolean hasReturned = !hasCancelledRepair && planner.hasReturnedOwner(rounds.get(0).getPlan());
     // Without a quorum, the copy would end just as the missing owners return.
     if (hasReturned || FailureDetector.countSpareOwners(role) < 0) {
       context.peer().countEvent("stagings_cancelled");
       hasCancelledRepair |= hasReturned;
-      stopPhase.run();
       retryLater();
+    }
+  }
+
+  /** The first copy continues, because its sources may be what is slow. The faster plan wins. */
+  private void hedgeSlowRepair() {
+    if (rounds.size() != 1
+        || context.getMonotonicMillis() - stagingStartMillis
+            < HEDGE_DELAY_MILLIS << (2 * FailureDetector.countSpareOwners(role))
+        || context.peer().environment().load().isOverloaded()) {
+      return;
+    }
+    StagingRound first = rounds.get(0);
+    List<PeerInfo> candidates =
+        new ArrayList<>(
+            context
+                .directory()
+                .getClosestEligiblePeers(planner.getPoint(), PeerDirectory.LOOKUP_SIZE));
+    candidates.removeIf(info -> first.isWaitingFor(Peer.decode(info.getPeer())));
+    HandoffPlanner.Plan hedge = planner.createPlan(candidates, /* isForced= */ false);
+    if (hedge != null
+        && hedge.isRepair()
+        && planner.isFeasible(hedge)
+        && !first.getPlan().newOwners().containsAll(hedge.newOwners())) {
+      context.peer().countEvent("stagings_hedged");
+      startStaging(hedge);
     }
   }
 
@@ -244,45 +278,54 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private void startStaging(HandoffPlanner.Plan confirmed) {
-    plan = confirmed;
-    isStaging = true;
+    stagingStartMillis = context.getMonotonicMillis();
     StagingRound staging = new StagingRound(context, role, confirmed, this);
-    stopPhase = staging::close;
+    rounds.add(staging);
     staging.start();
   }
 
+  private void stopStaging() {
+    rounds.forEach(StagingRound::close);
+    rounds.clear();
+  }
+
   @Override
-  public void handleStagingFailure(Peer peer) {
+  public void handleStagingFailure(StagingRound round, Peer peer) {
     context.peer().countEvent("stagings_failed");
     int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), peer);
     // The failure of an owner's named incarnation says nothing about its next one.
     if (ownerIndex < 0
-        || !requireNonNull(plan)
+        || !round
+            .getPlan()
             .successors()
             .getConfigurations(0)
             .getIncarnationsList()
             .contains(role.getConfiguration().getIncarnations(ownerIndex))) {
       planner.excludePeer(peer);
     }
-    retryLater();
+    rounds.remove(round);
+    if (rounds.isEmpty()) {
+      retryLater();
+    }
   }
 
   @Override
-  public void handleStaged() {
-    isStaging = false;
+  public void handleStaged(StagingRound round) {
+    stopStaging();
     SuccessorElection election =
-        new SuccessorElection(context, role, this::createProposal, this::retryLater);
-    stopPhase = election::close;
+        new SuccessorElection(
+            context, role, elapsed -> createProposal(round.getPlan(), elapsed), this::retryLater);
+    stopElection = election::close;
     election.start();
   }
 
   /** Adds the watermarks that {@code elapsed}, as a majority has measured it, allows (R10). */
-  private @Nullable Successors createProposal(ClockInterval elapsed) {
+  private @Nullable Successors createProposal(HandoffPlanner.Plan plan, ClockInterval elapsed) {
     ClockHistory history = extendHistory(elapsed);
     nextWatermarkMillis = context.getMonotonicMillis() + getWatermarkRetryMillis();
     Configuration current = role.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
-    for (Configuration planned : requireNonNull(plan).successors().getConfigurationsList()) {
+    for (Configuration planned : plan.successors().getConfigurationsList()) {
       Configuration.Builder successor = planned.toBuilder();
       if (isLockWatermarkBehind(history)) {
         successor.setLockWatermarkMillis(history.computeWatermarkMillis());
@@ -323,7 +366,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private void retryLater() {
-    isStaging = false;
+    stopStaging();
     isRunning = false;
     nextPlanMillis =
         context.getMonotonicMillis()

@@ -333,9 +333,10 @@ public final class HandoffPlanner {
         : role.views.get(index).incarnation;
   }
 
+  /** A draining owner rejoins too, because it stays an owner while no peer can replace it. */
   private boolean isRenamed(Candidate peer) {
     return peer.isOwner()
-        && peer.isLive()
+        && (peer.isLive() || (peer.health() == Health.DRAINING && !isExcluded(peer.peer())))
         && isRenamed(Configurations.findOwnerIndex(role.getOwners(), peer.peer()));
   }
 

@@ -104,7 +104,11 @@ final class OwnerSelection {
   List<Candidate> selectOwners(long failedMillis) {
     int ownerCount = owners.size();
     if (isShrinkDue(failedMillis)) {
-      return completeOwners(ownerCount - 2);
+      List<Candidate> shrunk = completeOwners(ownerCount - 2);
+      // Leaving owners stay while the remaining ones would have no running majority.
+      if (countOwners(shrunk, Health.FAILED) <= shrunk.size() / 2) {
+        return shrunk;
+      }
     }
     if (liveOwners.size() < ownerCount) {
       return completeOwners(ownerCount);
@@ -120,9 +124,9 @@ final class OwnerSelection {
 
   /** R4: only for departed owners with no replacement, and below 3 only for one that is leaving. */
   private boolean isShrinkDue(long failedMillis) {
-    int runningCount = live.size() + countOwners(Health.DRAINING);
+    int runningCount = live.size() + countOwners(owners, Health.DRAINING);
     int vacantCount = owners.size() - runningCount;
-    if (vacantCount > countOwners(Health.FAILED)) {
+    if (vacantCount > countOwners(owners, Health.FAILED)) {
       return owners.size() > 1;
     }
     return owners.size() > 3
@@ -189,8 +193,8 @@ final class OwnerSelection {
     return selected;
   }
 
-  private int countOwners(Health health) {
-    return Collections.frequency(Lists.transform(owners, Candidate::health), health);
+  private static int countOwners(List<Candidate> peers, Health health) {
+    return Collections.frequency(Lists.transform(peers, Candidate::health), health);
   }
 
   private int countNewcomers(List<Candidate> peers) {

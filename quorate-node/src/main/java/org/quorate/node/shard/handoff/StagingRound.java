@@ -34,17 +34,16 @@ final class StagingRound {
 
   /** Receives the result. */
   interface Listener {
-    void handleStaged();
+    void handleStaged(StagingRound round);
 
     /** The plan cannot go ahead because {@code peer} is silent, restarted or unwilling. */
-    void handleStagingFailure(Peer peer);
+    void handleStagingFailure(StagingRound round, Peer peer);
   }
 
   private final ShardContext context;
   private final Role role;
+  private final HandoffPlanner.Plan plan;
   private final Listener listener;
-  private final boolean expectsRoom;
-  private final boolean isRepair;
   private final boolean isMove;
   private final List<Copy> copies = new ArrayList<>();
   private Timer stragglerTimer = Timer.NONE;
@@ -52,9 +51,8 @@ final class StagingRound {
   StagingRound(ShardContext context, Role role, HandoffPlanner.Plan plan, Listener listener) {
     this.context = context;
     this.role = role;
+    this.plan = plan;
     this.listener = listener;
-    this.expectsRoom = plan.expectsRoom();
-    this.isRepair = plan.isRepair();
     this.isMove = !plan.isRepair() && !plan.newOwners().isEmpty();
     for (Configuration successor : plan.successors().getConfigurationsList()) {
       List<Peer> owners = Configurations.decodeOwners(successor);
@@ -65,6 +63,16 @@ final class StagingRound {
         }
       }
     }
+  }
+
+  HandoffPlanner.Plan getPlan() {
+    return plan;
+  }
+
+  /** Returns whether {@code peer} has been asked for a copy that is not ready. */
+  boolean isWaitingFor(Peer peer) {
+    return Iterables.any(
+        copies, copy -> !copy.isReady && copy.peer.publicKey().equals(peer.publicKey()));
   }
 
   void start() {
@@ -84,7 +92,7 @@ final class StagingRound {
       if ((copy.isEssential && copy.hasFailed)
           || countCopies(copy.successor, other -> !other.hasFailed) < quorumSize) {
         close();
-        listener.handleStagingFailure(latest.peer);
+        listener.handleStagingFailure(this, latest.peer);
         return;
       }
       isAnyPending |= !copy.isReady && !copy.hasFailed && !isDoubted(copy.peer);
@@ -114,7 +122,7 @@ final class StagingRound {
               ? 1
               : 0;
     }
-    if (!isRepair || unreliableCount < 2 || unreliableCount >= role.getQuorumSize()) {
+    if (!plan.isRepair() || unreliableCount < 2 || unreliableCount >= role.getQuorumSize()) {
       return false;
     }
     Region shard = Region.coverShard(role.getShard());
@@ -147,7 +155,7 @@ final class StagingRound {
 
   private void finish() {
     close();
-    listener.handleStaged();
+    listener.handleStaged(this);
   }
 
   private final class Copy {
@@ -172,7 +180,7 @@ final class StagingRound {
       StageRequest.Builder request =
           StageRequest.newBuilder()
               .setSource(role.getConfiguration())
-              .setExpectsRoom(expectsRoom)
+              .setExpectsRoom(plan.expectsRoom())
               .setRequiresOutcomes(requiresOutcomes)
               .setShard(successor.getRoute().getShard())
               .setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
