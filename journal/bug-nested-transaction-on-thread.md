@@ -8,7 +8,7 @@ client. Each nested commit reran the function, so the `add` was applied 21 times
 **Cause.** The check for nested transactions is a `ThreadLocal`.
 
 **Fix.** The client cannot tell such a call from a concurrent one on a shared client, so it cannot reject it. It
-breaks the loop in place of that. If a transaction of the same client, on a key that the function has read, both starts
+breaks the loop in place of that. If a transaction of the same client, starts after the function has read one of its keys,
 and commits while the function runs its own code, the function is not rerun. The call is refused with `CONFLICT`, and
 the nested transaction is applied once, as often as the program's one call ran it. The TypeScript client does the same
 in a browser.

@@ -9,7 +9,7 @@ threw on an interrupted thread.
 interruptible channels on the caller's thread.
 
 **Fix.** All of the outbox's disk work runs in order on a worker, and a caller waits for at most what remains of its
-timeout. A transaction whose ID was not stored in time throws, having sent nothing, and the entry is removed once the
+timeout, or 2 s if that is longer. A transaction whose ID was not stored in time throws, having sent nothing, and the entry is removed once the
 disk answers. Queued work counts towards the limit of 4,096 entries.
 
 **Cost.** One more thread switch for each removal. It was not measured.

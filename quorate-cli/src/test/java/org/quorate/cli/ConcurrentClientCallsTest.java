@@ -1,10 +1,12 @@
 package org.quorate.cli;
 
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
@@ -65,6 +69,76 @@ class ConcurrentClientCallsTest {
         .isInstanceOfSatisfying(
             TransactionResult.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.CONFLICT));
+  }
+
+  @Test
+  void appliesNestedTransactionThatSpansSecondReadOnce() {
+    client.runTransaction(
+        transaction -> {
+          transaction.get("fee");
+          CountDownLatch hasStarted = new CountDownLatch(1);
+          CompletableFuture<?> charge =
+              CompletableFuture.runAsync(
+                  () ->
+                      client.runTransaction(
+                          nested -> {
+                            hasStarted.countDown();
+                            nested.add("fee", -1, -99, 0);
+                          }));
+          awaitUninterruptibly(hasStarted);
+          transaction.get("ban");
+          charge.join();
+        });
+
+    assertThat(client.getRecord("fee").getString()).isEqualTo("-1");
+  }
+
+  @Test
+  void commitsFunctionDuringWhichEarlierCommitIsRepeated() {
+    TransactionId id = client.createTransactionId();
+    TransactionRequest request = TransactionRequest.newBuilder().put("ladder", "free").build();
+    client.commit(id, request);
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              transaction.get("ladder");
+              CompletableFuture.runAsync(() -> client.commit(id, request)).join();
+              transaction.put("ladder", "ada");
+            });
+
+    assertThat(result.isCommitted()).isTrue();
+  }
+
+  @Test
+  void refusesFunctionThatUsesUpItsTimeoutBeforeOutboxStoresId() throws IOException {
+    try (QuorateClient phone = connectWithOutbox()) {
+      TransactionResult result =
+          phone
+              .withTimeout(Duration.ofMillis(50))
+              .runTransaction(
+                  transaction -> {
+                    sleepUninterruptibly(Duration.ofMillis(100));
+                    transaction.put("late", "ada");
+                  });
+
+      assertThat(result).isInstanceOf(TransactionResult.Refused.class);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void connectsWhileReadOfRouteCacheHangs() throws Exception {
+    Path file = directory.resolve("routes-" + cluster.getInvite().getNetworkId());
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    ClientOptions options = ClientOptions.DEFAULT.withStateDirectory(directory).withOutbox(false);
+
+    try (QuorateClient phone =
+        QuorateClient.connect(cluster.getInvite(), options.withTimeout(Duration.ofSeconds(1)))) {
+      // This ends the read.
+      Files.newOutputStream(file).close();
+      assertThat(phone.withTimeout(client.getTimeout()).getRecord("absent").isPresent()).isFalse();
+    }
   }
 
   @Test

@@ -93,7 +93,10 @@ final class ClientConnection {
     this.invite = invite;
     Path stateDirectory = options.stateDirectory();
     routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);
-    List<Route> savedRoutes = routeFile == null ? ImmutableList.of() : routeFile.readRoutes();
+    List<Route> savedRoutes =
+        routeFile == null
+            ? ImmutableList.of()
+            : readRoutes(routeFile, options.timeout().toMillis());
     retentionMillis = invite.getGenesis().getRetentionMillis();
     if (invite.getBootstrapAddresses().isEmpty() && savedRoutes.isEmpty()) {
       throw new UnknownHostException("the invite has no bootstrap address, and no route is cached");
@@ -364,7 +367,7 @@ final class ClientConnection {
     return isClosed;
   }
 
-  synchronized void close() {
+  synchronized void close(long timeoutMillis) {
     if (isClosed) {
       return;
     }
@@ -380,9 +383,18 @@ final class ClientConnection {
                   return session.getRouteCache().getRoutes();
                 }));
     loop.close();
-    if (routeFile != null) {
-      routeFile.writeRoutes(routes);
+    RouteFile file = routeFile;
+    if (file != null) {
+      file.waitForTask(
+          CompletableFuture.runAsync(() -> file.writeRoutes(routes), AsyncCalls::runInBackground),
+          timeoutMillis);
     }
+  }
+
+  private static List<Route> readRoutes(RouteFile file, long timeoutMillis) {
+    CompletableFuture<List<Route>> read = AsyncCalls.supplyInBackground(file::readRoutes);
+    file.waitForTask(read, timeoutMillis);
+    return read.getNow(ImmutableList.of());
   }
 
   private void submitTask(Runnable task, Runnable taskIfClosed) {

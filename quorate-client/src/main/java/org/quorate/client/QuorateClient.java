@@ -335,8 +335,8 @@ public final class QuorateClient implements AutoCloseable {
    * <p>A transaction that {@code function} starts on a key which it has read throws {@link
    * IllegalStateException}, because each of its commits would rerun {@code function}. One that it
    * starts on another thread cannot be told from a concurrent one. So if a transaction of this
-   * client on such a key both starts and commits while {@code function} is running its own code,
-   * there is no rerun, and the result is {@code Refused} with {@code CONFLICT}.
+   * client on such a key starts after the read, and commits while {@code function} is running its
+   * own code, there is no rerun, and the result is {@code Refused} with {@code CONFLICT}.
    *
    * @throws IllegalArgumentException if {@code id} is dated more than the retention period ahead
    * @throws TransactionIdReusedException if {@link #commit} has committed {@code id}, unless {@code
@@ -654,9 +654,10 @@ public final class QuorateClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    connection.close();
+    LongSupplier remainingMillis = calls.startTimeout();
+    connection.close(remainingMillis.getAsLong());
     if (outbox != null) {
-      outbox.close(getTimeoutMillis());
+      outbox.close(remainingMillis.getAsLong());
     }
   }
 

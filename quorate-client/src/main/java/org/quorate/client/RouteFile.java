@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.quorate.api.Invite;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Route;
@@ -41,6 +42,15 @@ final class RouteFile {
     } catch (IOException | IllegalArgumentException exception) {
       LOGGER.warn("Ignored the route cache {}: {}", path, exception.toString());
       return ImmutableList.of();
+    }
+  }
+
+  /** Waits for a read or write of this file on another thread, unless the disk hangs. */
+  void waitForTask(CompletableFuture<?> task, long timeoutMillis) {
+    try {
+      DiskWait.waitForDisk(task, timeoutMillis, path);
+    } catch (IOException exception) {
+      LOGGER.warn("Continuing without the route cache: {}", exception.getMessage());
     }
   }
 

@@ -3,12 +3,9 @@ package org.quorate.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -20,10 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
@@ -101,7 +95,7 @@ final class TransactionOutbox {
             },
             workers);
     try {
-      waitForDisk(opening, timeoutMillis, stateDirectory);
+      DiskWait.waitForDisk(opening, timeoutMillis, stateDirectory);
       return opening.join();
     } catch (IOException exception) {
       var unused = opening.thenAccept(outbox -> outbox.close(0));
@@ -141,7 +135,7 @@ final class TransactionOutbox {
   void storeId(TransactionId id, @Nullable String label, long timeoutMillis) {
     Entry entry = addEntry(id, label);
     try {
-      waitForDisk(entry.write(), timeoutMillis, directory);
+      DiskWait.waitForDisk(entry.write(), timeoutMillis, directory);
     } catch (IOException exception) {
       abandonEntry(id, entry);
       throw new UncheckedIOException(
@@ -199,7 +193,7 @@ final class TransactionOutbox {
   /** Does not sync: an entry that comes back is only reported once more. */
   void removeId(TransactionId id, long timeoutMillis) {
     try {
-      waitForDisk(startRemoval(id), timeoutMillis, directory);
+      DiskWait.waitForDisk(startRemoval(id), timeoutMillis, directory);
     } catch (IOException exception) {
       LOGGER.warn("Could not remove transaction {} from the outbox: {}", id, exception.toString());
     }
@@ -246,7 +240,7 @@ final class TransactionOutbox {
    */
   void close(long timeoutMillis) {
     try {
-      waitForDisk(
+      DiskWait.waitForDisk(
           CompletableFuture.runAsync(() -> runDiskTask(lock::close), diskTasks),
           timeoutMillis,
           directory);
@@ -270,22 +264,6 @@ final class TransactionOutbox {
       task.run();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  private static void waitForDisk(CompletableFuture<?> task, long timeoutMillis, Path path)
-      throws IOException {
-    try {
-      Uninterruptibles.getUninterruptibly(task, timeoutMillis, TimeUnit.MILLISECONDS);
-    } catch (TimeoutException exception) {
-      throw new IOException(
-          "the disk of " + path + " did not answer within " + timeoutMillis + " ms", exception);
-    } catch (ExecutionException exception) {
-      if (exception.getCause() instanceof UncheckedIOException failure) {
-        throw requireNonNull(failure.getCause());
-      }
-      Throwables.throwIfUnchecked(requireNonNull(exception.getCause()));
-      throw new IOException(exception.getCause());
     }
   }
 

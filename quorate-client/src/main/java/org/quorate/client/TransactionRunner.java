@@ -2,11 +2,11 @@ package org.quorate.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +56,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
   /** The keys of all executions. */
   private final Set<String> touchedKeys = new HashSet<>();
 
-  /** The keys that the current execution has read. */
-  private Set<String> readKeys = ImmutableSet.of();
+  /**
+   * The keys that the current execution has read, each with its {@link WaitingFunctions} sequence.
+   */
+  private final Map<String, Long> readSequences = new HashMap<>();
 
   private WaitingFunctions.@Nullable Interval interval;
   private boolean hasEnclosedCommit;
@@ -149,7 +151,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
   private @Nullable TransactionRequest runFunction() {
     FunctionExecution execution = new FunctionExecution(this);
     TransactionRequest request = null;
-    readKeys = ImmutableSet.of();
+    readSequences.clear();
     try {
       request = scope.runFunction(execution, function);
       if (request != null) {
@@ -204,8 +206,9 @@ final class TransactionRunner implements FunctionExecution.Reader {
               current.read(keys, callback, () -> callback.accept(null));
             });
     Map<String, VersionedValue> records = ClientConnection.waitForResult(read).orElse(null);
-    readKeys = ImmutableSet.copyOf(Iterables.concat(readKeys, keys));
-    interval = connection.getWaitingFunctions().startInterval(readKeys);
+    WaitingFunctions functions = connection.getWaitingFunctions();
+    keys.forEach(key -> readSequences.putIfAbsent(key, functions.drawSequence()));
+    interval = functions.startInterval(readSequences);
     return records;
   }
 

@@ -1,7 +1,9 @@
 package org.quorate.client;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,20 +12,22 @@ import org.quorate.api.TransactionResult;
 /**
  * The transaction functions of one client that have read a record and are running their own code. A
  * transaction that such a function starts on another thread looks like any concurrent one, so this
- * class notes every transaction that starts and commits meanwhile. Thread-safe.
+ * class notes every transaction that has started since the read of one of its keys, and commits
+ * meanwhile. Thread-safe.
  */
 final class WaitingFunctions {
   /** The time from the end of a function's read until its next read or its return. */
   final class Interval {
-    private final long startSequence = drawSequence();
-    private final Set<String> readKeys;
+    /** For each key that the function has read, the sequence number of that read's end. */
+    private final Map<String, Long> readSequences;
+
     private volatile boolean hasEnclosedCommit;
 
-    private Interval(Set<String> readKeys) {
-      this.readKeys = readKeys;
+    private Interval(Map<String, Long> readSequences) {
+      this.readSequences = ImmutableMap.copyOf(readSequences);
     }
 
-    /** Returns whether a transaction on a read key has started and committed in this interval. */
+    /** Returns whether a transaction that started after the read of a key has committed on it. */
     boolean endInterval() {
       intervals.remove(this);
       return hasEnclosedCommit;
@@ -33,25 +37,27 @@ final class WaitingFunctions {
   private final AtomicLong sequence = new AtomicLong();
   private final Set<Interval> intervals = ConcurrentHashMap.newKeySet();
 
-  /** Returns a number above that of every earlier start of an interval or a transaction. */
+  /** Returns a number above that of every earlier read and start of a transaction. */
   long drawSequence() {
     return sequence.incrementAndGet();
   }
 
-  Interval startInterval(Set<String> readKeys) {
-    Interval interval = new Interval(readKeys);
+  Interval startInterval(Map<String, Long> readSequences) {
+    Interval interval = new Interval(readSequences);
     intervals.add(interval);
     return interval;
   }
 
   /** Notes the {@code result} of a transaction on {@code keys}. */
   void recordResult(long startSequence, Collection<String> keys, TransactionResult result) {
-    if (!result.isCommitted() && !(result instanceof TransactionResult.Unknown)) {
+    boolean isNewCommit =
+        result instanceof TransactionResult.Committed committed && !committed.byEarlierCall();
+    if (!isNewCommit && !(result instanceof TransactionResult.Unknown)) {
       return;
     }
     for (Interval interval : intervals) {
-      if (interval.startSequence < startSequence
-          && !Collections.disjoint(interval.readKeys, keys)) {
+      if (Iterables.any(
+          keys, key -> interval.readSequences.getOrDefault(key, Long.MAX_VALUE) < startSequence)) {
         interval.hasEnclosedCommit = true;
       }
     }

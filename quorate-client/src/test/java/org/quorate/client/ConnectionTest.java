@@ -32,7 +32,7 @@ class ConnectionTest {
 
         assertThat(result).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("unknown");
       } finally {
-        connection.close();
+        connection.close(/* timeoutMillis= */ 0);
       }
     }
   }

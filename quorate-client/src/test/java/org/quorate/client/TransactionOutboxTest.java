@@ -95,7 +95,7 @@ class TransactionOutboxTest {
 
     assertThatThrownBy(() -> outbox.storeId(TransactionId.create(2, random), "book the drill", 10))
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("did not answer within 10 ms");
+        .hasMessageContaining("did not answer within 2000 ms");
     outbox.storeId(storedId, null, 10);
     outbox.close(10);
     heldTasks.forEach(Runnable::run);
