@@ -8,6 +8,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import type { QuorateClient } from "../src/index.js";
+import { readEvents } from "../src/wire.js";
 import { stopService, TestNetwork } from "./network.js";
 
 const LOCATION_FILE = new URL("../../../../release/nginx-location.conf", import.meta.url);
@@ -42,6 +43,13 @@ function startNginx({ directory, url }: TestNetwork, port: number): ChildProcess
     }`,
   );
   return spawn("nginx", ["-p", directory, "-c", "nginx.conf"], { stdio: "inherit" });
+}
+
+async function receivesSnapshot(stream: Response): Promise<boolean> {
+  for await (const data of readEvents(stream, () => {})) {
+    return JSON.parse(data).records.length === LARGE_KEYS.length;
+  }
+  return false;
 }
 
 describe("a gateway with 512 MiB behind nginx", { timeout: 600_000 }, () => {
@@ -103,7 +111,7 @@ describe("a gateway with 512 MiB behind nginx", { timeout: 600_000 }, () => {
     );
   });
 
-  test("refuses and logs the watches of 1 MB that exceed its memory", async () => {
+  test("serves watches of 1 MB whose values together exceed its memory", async () => {
     const controller = new AbortController();
     const target = `${url}v1/watch?key=${LARGE_KEYS.join("&key=")}`;
     const init = {
@@ -113,11 +121,12 @@ describe("a gateway with 512 MiB behind nginx", { timeout: 600_000 }, () => {
     const responses = await Promise.all(Array.from({ length: 200 }, () => fetch(target, init)));
     const result = await client.commit(await client.createTransactionId(), LARGE_REQUEST);
     const snapshot = await client.getSnapshot(LARGE_KEYS);
+    const deliveries = await Promise.all(responses.map(receivesSnapshot));
     controller.abort();
 
-    assert.deepEqual(new Set(responses.map((response) => response.status)), new Set([200, 429]));
+    assert.deepEqual(new Set(responses.map((response) => response.status)), new Set([200]));
+    assert.deepEqual(new Set(deliveries), new Set([true]));
     assert.deepEqual([result.outcome, snapshot.size], ["committed", 4]);
-    assert.match(network.gateway?.log ?? "", /Refusing requests: the values of open/);
   });
 
   test("answers every committed transaction when it gets SIGTERM", async () => {

@@ -42,9 +42,9 @@ public final class CallerClients {
   }
 
   /**
-   * Like {@link QuorateClient#watch}, but passes an empty map in place of downloading a value of
-   * more than {@code maxValueBytes}. A snapshot that the listener then reads has the change. The
-   * watch may report one such change twice.
+   * Like {@link QuorateClient#watch}, but passes an empty map in place of downloading more than
+   * {@code maxValueBytes} in all. A snapshot that the listener then reads has the change. The watch
+   * may report one such change twice.
    */
   public static Watch watchSmallSnapshots(
       QuorateClient client,

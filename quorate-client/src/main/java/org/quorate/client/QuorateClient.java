@@ -405,8 +405,8 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #getSnapshot(Collection)}, but returns null in place of downloading a value of more
-   * than {@code maxValueBytes}. Values of up to 1 KiB need no download.
+   * Like {@link #getSnapshot(Collection)}, but returns null in place of downloading more than
+   * {@code maxValueBytes} in all. Values of up to 1 KiB need no download.
    */
   public @Nullable Map<String, VersionedValue> findSmallSnapshot(
       Collection<String> keys, int maxValueBytes) {

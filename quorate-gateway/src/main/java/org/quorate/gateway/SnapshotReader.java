@@ -18,6 +18,9 @@ final class SnapshotReader {
   /** The limits on requests and watches bound the snapshots of up to this size. */
   static final int MAX_UNRESERVED_BYTES = 64 * 1024;
 
+  /** A snapshot's size is unknown beforehand, so a larger one first tries with this reservation. */
+  private static final int FIRST_RESERVATION_BYTES = 1024 * 1024;
+
   private final MemoryBudget budget;
 
   /** Creates a reader. A value exists about 3 times while it is reassembled and parsed. */
@@ -32,14 +35,22 @@ final class SnapshotReader {
   void readSnapshot(QuorateClient client, List<String> keys, SnapshotConsumer consumer)
       throws IOException {
     long startNanos = System.nanoTime();
-    Map<String, VersionedValue> records =
-        client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES / keys.size());
+    Map<String, VersionedValue> records = client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES);
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      if (records == null) {
-        reservation.setSize(
-            (long) keys.size() * Limits.MAX_VALUE_BYTES, getRemainingTimeout(client, startNanos));
-        records = client.withTimeout(getRemainingTimeout(client, startNanos)).getSnapshot(keys);
-        reservation.setSize(sumValueBytes(records), Duration.ZERO);
+      int maxBytes = keys.size() * Limits.MAX_VALUE_BYTES;
+      for (int limit = Math.min(FIRST_RESERVATION_BYTES, maxBytes);
+          records == null;
+          limit = maxBytes) {
+        // Half of the timeout is left for the read, whose failure would count as an outage.
+        reservation.setSize(0, Duration.ZERO);
+        reservation.setSize(limit, getRemainingTimeout(client, startNanos).dividedBy(2));
+        records =
+            client
+                .withTimeout(getRemainingTimeout(client, startNanos))
+                .findSmallSnapshot(keys, limit);
+        if (records != null) {
+          reservation.setSize(Math.min(sumValueBytes(records), limit), Duration.ZERO);
+        }
       }
       consumer.acceptSnapshot(records);
     }

@@ -44,7 +44,6 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
   public void handleRequest(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
     EventStream stream = new EventStream(exchange, client, keys, exchange.getFlag(STATES));
-    int maxValueBytes = SnapshotReader.MAX_UNRESERVED_BYTES / keys.size();
     try {
       // A caller without the right to read gets an error in place of a stream.
       client.withTimeout(Duration.ofMillis(KEEP_ALIVE_MILLIS)).findSmallSnapshot(keys, 0);
@@ -52,7 +51,8 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
       // A watch outlasts an outage.
     }
     try (Watch watch =
-        CallerClients.watchSmallSnapshots(client, keys, maxValueBytes, stream::handleSnapshot)) {
+        CallerClients.watchSmallSnapshots(
+            client, keys, SnapshotReader.MAX_UNRESERVED_BYTES, stream::handleSnapshot)) {
       watch.setStateListener(stream::sendState);
       watch.addFailureListener(stream::handleFailure);
       stream.sendComments();

@@ -131,6 +131,9 @@ class GatewayCredentialTest {
       assertThat(sendGet(createMember("member-" + index), SNAPSHOT).status()).isEqualTo(200);
     }
 
+    // The surplus client is closed after the response has been sent.
+    TestGateway.waitUntil(
+        () -> countClientThreads() - initialCount <= CallerPool.MAX_IDLE_CLIENT_COUNT);
     assertThat(countClientThreads() - initialCount).isEqualTo(CallerPool.MAX_IDLE_CLIENT_COUNT);
     gateway.close();
     assertThat(countClientThreads()).isLessThan(initialCount);

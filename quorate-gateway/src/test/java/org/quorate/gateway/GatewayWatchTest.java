@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -84,6 +87,24 @@ class GatewayWatchTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "200000, 1048576"})
+  void reservesLittleForOneLargeValueAmongManyKeys(int valueBytes, int freeBytes) throws Exception {
+    MemoryBudget budget = new MemoryBudget(/* heapDivisor= */ 16, "watches");
+    List<String> keys = IntStream.range(0, 64).mapToObj(index -> "key/" + index).toList();
+    List<Integer> sizes = new ArrayList<>();
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(100));
+        MemoryBudget.Reservation others = budget.createReservation()) {
+      gateway.client.runTransaction(transaction -> transaction.put("key/0", new byte[valueBytes]));
+      others.setSize(Runtime.getRuntime().maxMemory() / 16 - freeBytes, Duration.ZERO);
+
+      new SnapshotReader(budget)
+          .readSnapshot(gateway.client, keys, records -> sizes.add(records.get("key/0").getSize()));
+    }
+
+    assertThat(sizes).containsExactly(valueBytes);
   }
 
   private TestGateway startGateway(Duration clientTimeout) throws IOException {

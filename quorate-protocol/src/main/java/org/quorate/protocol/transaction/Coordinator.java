@@ -107,8 +107,9 @@ public final class Coordinator {
   }
 
   /**
-   * Like the other overload, but passes no records if a download exceeds {@code maxValueBytes}. At
-   * a timeout, {@code onTimeout} first gets the number of retries that concurrent commits caused.
+   * Like the other overload, but passes no records if its downloads exceed {@code maxValueBytes}.
+   * At a timeout, {@code onTimeout} first gets the number of retries that concurrent commits
+   * caused.
    */
   public void readSnapshot(
       List<String> keys,

@@ -84,6 +84,9 @@ public final class SnapshotRead {
   /** The keys whose latest result is newer than every owner's record. */
   private final Set<ByteString> foldedKeys = new HashSet<>();
 
+  /** The largest value of each key that a reply of the current round has left out. */
+  private final Map<ByteString, Integer> omittedBytesByKey = new HashMap<>();
+
   private Admission admission;
   private int maxValueBytes = Integer.MAX_VALUE;
 
@@ -103,7 +106,7 @@ public final class SnapshotRead {
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
   }
 
-  /** Makes the read end with no records in place of downloading a value over {@code byteCount}. */
+  /** Makes the read end with no records in place of downloading over {@code byteCount} in all. */
   void limitValueBytes(int byteCount) {
     maxValueBytes = byteCount;
   }
@@ -150,6 +153,7 @@ public final class SnapshotRead {
 
   /** Starts a read at {@code timestamp} or later, which may be stale. */
   public void startAt(long timestamp) {
+    omittedBytesByKey.clear();
     if (round != null) {
       round.close();
     }
@@ -261,11 +265,14 @@ public final class SnapshotRead {
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         addSeenVersion(entry.getRecord());
         hasBusyKey |= entry.getBusy();
-        if (entry.getOmittedValueBytes() > maxValueBytes) {
-          finish(ImmutableMap.of());
-          return;
-        }
         if (entry.getOmittedValueBytes() > 0) {
+          omittedBytesByKey.merge(
+              entry.getRecord().getKey(), entry.getOmittedValueBytes(), Math::max);
+          if (omittedBytesByKey.values().stream().mapToLong(Integer::longValue).sum()
+              > maxValueBytes) {
+            finish(ImmutableMap.of());
+            return;
+          }
           downloads.addSource(sender, entry);
         }
       }

@@ -133,7 +133,7 @@ public final class KeyWatch {
   }
 
   /**
-   * Makes the watch pass no records in place of downloading a value over {@code byteCount}. A read
+   * Makes the watch pass no records in place of downloading over {@code byteCount} in all. A read
    * that starts after that call of the listener has the change.
    */
   public void limitValueBytes(int byteCount) {
