@@ -7,7 +7,12 @@ later the shard still had 2 of 3 owners. Neither the log nor `status` gave a rea
 
 **Cause.** `CopyManager.reserveSpace` added a margin of 25% to every copy, and only counted its refusals.
 
-**Fix.** A repair needs no margin. A refusal is logged, and `status` warns of it.
+**Fix.** A repair needs no margin, and neither does a shard with fewer than 7 owners. A refusal is logged, and
+`status` warns of it.
+
+**Failed attempt.** Exempting only repairs left real processes failing: the first request, 2 s after the start,
+was not marked as a repair, and a refusal declines all shards for 10 minutes. With 7 owners that can still
+happen. No test forces this order.
 
 **Cost.** A repair can take a node above its limit, where it refuses new data and asks to be replaced.
 

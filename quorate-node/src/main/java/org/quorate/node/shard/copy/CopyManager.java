@@ -154,8 +154,11 @@ public final class CopyManager {
           Math.max(
               0, entry.getValue() - context.rows().getTable().sumRegion(region).getByteCount());
     }
-    // The margin covers partly filled pages and some growth. A repair may have no other candidate.
-    long requiredBytes = missingBytes + (request.getIsRepair() ? 0 : missingBytes / 4);
+    // The margin covers partly filled pages and some growth. A repair may have no other candidate,
+    // and a small network may offer a replaced disk its shard before it detects the failure.
+    boolean isNeeded =
+        request.getIsRepair() || request.getSource().getIncarnationsCount() < Shards.OWNER_COUNT;
+    long requiredBytes = missingBytes + (isNeeded ? 0 : missingBytes / 4);
     boolean fits = context.store().hasRoomFor(requiredBytes);
     if (!fits) {
       LOGGER.warn(
