@@ -114,9 +114,11 @@ public final class FaultTest implements Closeable {
       // No read of a record may prompt a recovery before the locks are counted.
       log.waitUntil("no lock on any node", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
       log.waitUntil("an outcome for every ID", SETTLEMENT_TIMEOUT, watcher::isIdle);
-      RunLog.sleepMillis(Math.max(quietEndMicros - log.getMicros(), 0) / 1_000);
       log.waitUntil(
           "no lock after the last outcome", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
+      RunLog.sleepMillis(Math.max(quietEndMicros - log.getMicros(), 0) / 1_000);
+      log.waitUntil(
+          "no lock after the quiet period", LOCK_TIMEOUT, () -> countLocks(cluster, probe) == 0);
       log.getRecorder().recordOperation(new Operation.LockCount(countLocks(cluster, probe)));
       bank.auditRecords(client);
     } catch (UnavailableException exception) {

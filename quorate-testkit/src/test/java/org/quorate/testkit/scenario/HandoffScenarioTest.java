@@ -180,6 +180,8 @@ class HandoffScenarioTest extends Scenario {
     startCluster(3);
     SimulatedClient client = addClient();
     dropMessages(RECOVERY);
+    // An owner that receives nodeA's vote starts a recovery, and then refuses the second grant.
+    dropMessages(VOTES.and(TO_NODE));
     Predicate<Envelope> locks = LOCK_REQUEST.and(matchSenders(client));
     MessageRule locksToB = dropMessages(locks.and(matchRecipients(nodeB)));
     dropMessages(locks.and(matchRecipients(nodeC)));
