@@ -31,6 +31,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
 @Tag("slow")
 class SettlementBoundScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
+  private static final int LOAD_COUNT = 5_000;
 
   /** Lets 3 nodes serve 200 declines a second, but not their aborts. */
   private static final double CPU_SLOWDOWN = 30;
@@ -92,6 +93,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   /** The IDs of the load count too, because a client can vanish before it reports its result. */
   private long countLateOrphansAfterLoad(BiConsumer<TransactionContext, String> finish) {
     List<TransactionId> ids = new ArrayList<>(leaveOrphansAfterLoad(/* cpuSlowdown= */ 0, finish));
+    assertThat(loadIds).hasSize(LOAD_COUNT);
     ids.addAll(loadIds);
     return countLateIds(ids);
   }
@@ -107,7 +109,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     SimulatedClient vanishing = addClient();
     long shard = getRoute().getShard();
     cluster.setCpuSlowdowns(List.of(cpuSlowdown));
-    for (int index = 0; index < 5_000; index++) {
+    for (int index = 0; index < LOAD_COUNT; index++) {
       String key = "load/" + index;
       SimulatedClient client = clients.next();
       TransactionId id = createIdInShard(client, shard);
