@@ -1,16 +1,23 @@
 package org.quorate.testkit.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.CONFIRMATION;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -73,11 +80,57 @@ class AppendOrderScenarioTest extends ShardedScenario {
             createValue(3, "10ad")));
   }
 
+  /** The suffixes put a before b, so a read that starts after b has ended must include a. */
+  @ParameterizedTest
+  @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
+  void readAfterAppendIncludesOtherWriteOfEarlierAppend(
+      String operation, int pendingAddCount, int appendCount) {
+    startShardedCluster(createSettings());
+    SimulatedClient clientA = addClient();
+    SimulatedClient clientB = addClient();
+    SimulatedClient reader = addClient();
+    SimulatedClient adder = addClient();
+    String[] appendedKeys = Arrays.copyOf(new String[] {KEY, "second"}, appendCount);
+    TransactionId idA = createRemoteId(clientA);
+    // The version of KEY makes a confirm a timestamp that is above the reader's clock.
+    advanceNetworkTime(clientB, 10_000);
+    assertCommitted(startCommit(clientB, createAppend("-", KEY)));
+    MessageRule addVotes = holdMessages(VOTES.and(matchRecipients(adder)));
+    for (int index = 0; index < pendingAddCount; index++) {
+      startCommit(adder, TransactionRequest.newBuilder().add(otherKey, 0, 0, 100).build());
+    }
+    awaitLocks(otherKey, pendingAddCount, otherOwners.toArray(SimulatedNode[]::new));
+    MessageRule confirmations =
+        holdMessages(CONFIRMATION.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
+    TransactionRequest.Builder requestA = createAppendBuilder("a", appendedKeys);
+    if (operation.equals("add")) {
+      requestA.add(otherKey, 3, 0, 100);
+    } else {
+      requestA.expect(otherKey, 1).put(otherKey, "13");
+    }
+    Call callA = startCommit(clientA, idA, requestA.build());
+    awaitMatches(confirmations, 1);
+    addVotes.release();
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.getQueue().scheduleMillis(1_500, confirmations::release);
+
+    assertCommitted(startCommit(clientB, createAppend("b", appendedKeys)));
+    VersionedValue otherRecord = reader.readSnapshot(List.of(otherKey)).get(otherKey);
+
+    assertCommitted(callA);
+    assertThat(reader.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(4, "10-ab"));
+    assertThat(parseNumber(otherRecord)).isEqualTo(13);
+  }
+
   private static TransactionRequest createAppend(String suffix, String... keys) {
+    return createAppendBuilder(suffix, keys).build();
+  }
+
+  private static TransactionRequest.Builder createAppendBuilder(String suffix, String... keys) {
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     for (String key : keys) {
       request.append(key, suffix.getBytes(UTF_8));
     }
-    return request.build();
+    return request;
   }
 }

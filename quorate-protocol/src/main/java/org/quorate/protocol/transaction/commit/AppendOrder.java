@@ -24,20 +24,39 @@ final class AppendOrder {
   /** The unordered keys on which this attempt has an earlier append to wait for. */
   private final Set<ByteString> blockedKeys;
 
+  /** Whether the attempt has both an append and a change of another kind. */
+  private final boolean hasOtherChanges;
+
+  /** Whether a quorum of every key's owners has permitted the current timestamp. */
+  private boolean isTimestampGranted;
+
   AppendOrder(Map<ByteString, Change> changes) {
     appendedKeys = ImmutableSet.copyOf(Maps.filterValues(changes, Change::hasAppend).keySet());
     unorderedKeys = new HashSet<>(appendedKeys);
     blockedKeys = new HashSet<>(appendedKeys);
+    hasOtherChanges = !appendedKeys.isEmpty() && changes.size() > appendedKeys.size();
   }
 
-  /** Notes what a quorum of {@code grants} reports of the earlier appends on {@code key}. */
+  /**
+   * Notes what a quorum of {@code grants} reports of the earlier appends on {@code key}. Their
+   * round must have a quorum that permits its timestamp on every key of the attempt.
+   */
   void addGrants(ByteString key, List<Vote> grants) {
+    isTimestampGranted = true;
     if (!Iterables.any(grants, Vote::getUnordered)) {
       unorderedKeys.remove(key);
     }
     if (!Iterables.any(grants, Vote::getFollowsUnreadyAppend)) {
       blockedKeys.remove(key);
     }
+  }
+
+  /**
+   * Returns whether the owners of a key with no append may not have the current timestamp yet. A
+   * read of that key could then still be ordered before this attempt, so no append may pass it.
+   */
+  boolean needsOtherGrants() {
+    return hasOtherChanges && !isTimestampGranted;
   }
 
   /** See {@code LockRequest.append_positions}. */
@@ -47,10 +66,10 @@ final class AppendOrder {
 
   /** See {@code LockRequest.unordered_positions}. */
   List<Long> listUnorderedPositions() {
-    return listPositions(unorderedKeys);
+    return needsOtherGrants() ? ImmutableList.of() : listPositions(unorderedKeys);
   }
 
-  /** A sole append is ready in its first confirmation, and needs no positions. */
+  /** A sole append has no other append to wait for, and needs no positions. */
   private List<Long> listPositions(Set<ByteString> keys) {
     return appendedKeys.size() <= 1
         ? ImmutableList.of()
@@ -68,16 +87,22 @@ final class AppendOrder {
   /** Returns whether no record other than {@code key} has an earlier append to wait for. */
   boolean isReady(ByteString key) {
     return appendedKeys.contains(key)
+        && !needsOtherGrants()
         && unorderedKeys.size() == (unorderedKeys.contains(key) ? 1 : 0);
   }
 
-  /** A higher timestamp could follow new appends, and others may rely on one being ready. */
+  /**
+   * A higher timestamp could follow new appends or reads, and others may rely on one being ready.
+   */
   boolean permitsHigherTimestamp() {
-    return appendedKeys.size() <= 1 || unorderedKeys.size() == appendedKeys.size();
+    return hasOtherChanges
+        ? !isTimestampGranted
+        : appendedKeys.size() <= 1 || unorderedKeys.size() == appendedKeys.size();
   }
 
   /** Forgets what the confirmation rounds at a lower timestamp have shown. */
   void resetOrder() {
+    isTimestampGranted = false;
     unorderedKeys.addAll(appendedKeys);
     blockedKeys.addAll(appendedKeys);
   }

@@ -229,6 +229,7 @@ final class WritePhase {
     }
 
     private void evaluateGuards() {
+      boolean hasReportedOrder = isConfirmation() && !appends.needsOtherGrants();
       boolean waitsForYounger = false;
       for (ByteString key : getUpdatedKeys()) {
         List<Vote> grants = getTarget(key).getTally().getReplies(this::isUsable);
@@ -258,7 +259,7 @@ final class WritePhase {
       if (waitsForSharedLock) {
         // A confirmation tells later appends how far this one is ordered, so news does not wait.
         boolean isRepetition =
-            isConfirmation()
+            hasReportedOrder
                 && appends.listUnorderedPositions().equals(header.getUnorderedPositionsList());
         roundTimer =
             context.schedule(
