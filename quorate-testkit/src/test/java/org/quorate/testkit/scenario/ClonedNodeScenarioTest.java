@@ -5,7 +5,11 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 
@@ -32,12 +36,16 @@ class ClonedNodeScenarioTest extends Scenario {
     assertThat(countCommits(commitOnBothSides(stopClusterAndCloneNodeB()))).isOne();
   }
 
-  @Test
-  void cloneLeavesResumptionToOriginal() {
+  /** After a delay of 5 s, no co-owner has heard both copies when the other owners resume. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void cloneLeavesResumptionToOriginal(int originalDelaySeconds) {
     SimulatedNode clone = stopClusterAndCloneNodeB();
     clone.changeLocation();
 
-    cluster.getNodes().forEach(SimulatedNode::start);
+    List.of(clone, nodeA, nodeC).forEach(SimulatedNode::start);
+    runSeconds(originalDelaySeconds);
+    nodeB.start();
     runSeconds(30);
 
     assertThat(getCount(clone, "roles_resumed")).isZero();
@@ -77,6 +85,28 @@ class ClonedNodeScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2, 1", "5, 2, 1", "5, 3, 2", "7, 3, 2", "7, 5, 1", "7, 4, 3"})
+  void relocatedNodesResumeWithoutLostOwners(int ownerCount, int relocatedCount, int lostCount) {
+    restartWithRelocatedOwners(ownerCount, relocatedCount, lostCount);
+
+    verifyRecord(1, "10");
+  }
+
+  /** The two owners see what the clone and C see in {@link #cloneInPartitionDoesNotResume}. */
+  @Test
+  @ExpectedToFail(
+      value = "one-lost-owner-stops-recreated-containers",
+      withExceptions = AssertionError.class)
+  void relocatedNodeResumesWithOneUnmovedOwner() {
+    SimulatedNode relocated =
+        restartWithRelocatedOwners(
+            /* ownerCount= */ 3, /* relocatedCount= */ 1, /* lostCount= */ 1);
+
+    assertThat(relocated.getStatus().getRolesList())
+        .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
+  }
+
   @Test
   void adoptedRelocatedNodeResumesWithoutSilentOwner() {
     SimulatedNode clone = stopClusterAndCloneNodeB();
@@ -88,6 +118,24 @@ class ClonedNodeScenarioTest extends Scenario {
 
     waitUntil(() -> cluster.getOwners(KEY).size() == 2);
     verifyRecord(1, "10");
+  }
+
+  /** Restarts all owners but the last {@code lostCount}, and returns a relocated one. */
+  private SimulatedNode restartWithRelocatedOwners(
+      int ownerCount, int relocatedCount, int lostCount) {
+    startCluster(ownerCount);
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    assertThat(owners).hasSize(ownerCount);
+    owners.forEach(SimulatedNode::crash);
+    for (SimulatedNode node : owners.subList(0, relocatedCount)) {
+      node.changeAddress();
+      node.changeLocation();
+    }
+    List<SimulatedNode> survivors = owners.subList(0, ownerCount - lostCount);
+    cluster.setBootstrapNodes(survivors);
+    survivors.forEach(SimulatedNode::start);
+    runSeconds(40);
+    return owners.get(0);
   }
 
   /** Returns a stopped node with the identity and the disk of B, at another address. */

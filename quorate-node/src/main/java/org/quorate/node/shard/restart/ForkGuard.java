@@ -103,12 +103,13 @@ public final class ForkGuard {
 
   /**
    * Returns whether the rows of {@code role} may have commits that the chain of {@code later} never
-   * made. A resumed role cannot rule that out until a successor has named this node.
+   * made. A resumed role rules that out only if that chain lists its resumption, or a successor has
+   * named this node.
    */
   public boolean mayHaveDiverged(Role role, Route later) {
     List<Resumption> resumptions = role.route.wire().getResumptionsList();
     return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.id.getEpoch())
-        && (role.state.getResumed()
+        && ((role.state.getResumed() && !listsResumption(later, role))
             || (!resumptions.isEmpty()
                 && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
         && !hasChosenRoleAfter(role.getShard(), role.id.getEpoch());
@@ -145,6 +146,20 @@ public final class ForkGuard {
     if (discardedShards.removeIf(isEmpty)) {
       writeShards();
     }
+  }
+
+  /**
+   * Returns whether {@code later} lists a resumption of the epoch of {@code role} from after the
+   * start that resumed it here. An earlier one shows that this store was rolled back.
+   */
+  private static boolean listsResumption(Route later, Role role) {
+    long startMillis = role.state.getResumedStartMillis();
+    return startMillis != 0
+        && Iterables.any(
+            later.getResumptionsList(),
+            resumption ->
+                resumption.getEpoch() == role.id.getEpoch()
+                    && resumption.getClockMillis() > startMillis);
   }
 
   private boolean hasChosenRoleAfter(long shard, long epoch) {

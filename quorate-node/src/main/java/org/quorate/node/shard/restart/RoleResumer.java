@@ -2,7 +2,9 @@ package org.quorate.node.shard.restart;
 
 import com.google.common.collect.Iterables;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
@@ -37,6 +39,9 @@ public final class RoleResumer {
 
   private final ShardContext context;
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
+
+  /** The roles in {@link #attempts} whose deferral by a report has been logged. */
+  private final Set<RoleId> deferredRoles = new HashSet<>();
 
   /** When a co-owner last reported a second process with this identity. */
   private long duplicateMillis = Long.MIN_VALUE / 2;
@@ -110,9 +115,9 @@ public final class RoleResumer {
   }
 
   /**
-   * Returns whether this node may be a clone, and another copy of it is running, or the originals
-   * of the owners that have moved could form a second majority with the owners that do not answer.
-   * At most a minority counts as cloned.
+   * Returns whether this node may be a clone, and another copy of it is running, or its original
+   * could form a second majority with the owners that do not answer. If a majority has moved, the
+   * owners count as recreated, not as cloned.
    */
   public boolean mayHaveRivalQuorum(Role role) {
     if (!mayBeClone(role)) {
@@ -130,7 +135,7 @@ public final class RoleResumer {
         movedCount++;
       }
     }
-    return silentCount + Math.min(movedCount, role.getQuorumSize() - 1) >= role.getQuorumSize();
+    return silentCount + 1 >= role.getQuorumSize() && movedCount < role.getQuorumSize();
   }
 
   /**
@@ -184,6 +189,11 @@ public final class RoleResumer {
     }
     if (isReportedOutlived(role)) {
       context.peer().countEvent("resumptions_deferred");
+      if (deferredRoles.add(role.id)) {
+        LOGGER.warn(
+            "Not resuming {}, because a client or node reports a later epoch. If the whole network was restored, restart its clients without their routes-* files",
+            role);
+      }
       return;
     }
     if (lacksChosenSuccessor(role)) {
@@ -200,7 +210,12 @@ public final class RoleResumer {
     context.readMarks().restoreMarks();
     context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
     if (!role.state.hasSuccessors()) {
-      context.roles().updateState(role, role.state.toBuilder().setResumed(true));
+      long loadedMillis =
+          context.peer().clock().getMillis() - (context.getMonotonicMillis() - role.createdMillis);
+      context
+          .roles()
+          .updateState(
+              role, role.state.toBuilder().setResumed(true).setResumedStartMillis(loadedMillis));
     }
     context.roles().setActing(role, true);
   }
@@ -225,8 +240,7 @@ public final class RoleResumer {
 
   /** Returns how long peers that have not answered get to contradict {@code role}. */
   private long computeWaitMillis(Role role) {
-    boolean isComplete = 1 + countReplies(role, view -> true) == role.views.size();
-
+    boolean isComplete = hasAllReplies(role);
     boolean needsProbe =
         Configurations.isSmall(role.route.wire())
             && !role.state.hasSuccessors()
@@ -251,6 +265,7 @@ public final class RoleResumer {
   }
 
   private void endAttempt(RoleId id) {
+    deferredRoles.remove(id);
     Attempt attempt = attempts.remove(id);
     if (attempt != null) {
       attempt.merge().close();
@@ -260,6 +275,10 @@ public final class RoleResumer {
   private int countReplies(Role role, Predicate<Role.OwnerView> predicate) {
     return Iterables.size(
         Iterables.filter(role.views, view -> hasReplied(view) && predicate.test(view)));
+  }
+
+  private boolean hasAllReplies(Role role) {
+    return 1 + countReplies(role, view -> true) == role.views.size();
   }
 
   private boolean hasReplied(Role.OwnerView view) {
@@ -287,6 +306,8 @@ public final class RoleResumer {
 
   /**
    * A sealed role only serves copies, and an adopted store is expected to be behind its clients.
+   * They can stay ahead in later epochs too, where a report therefore counts only if an owner is
+   * silent.
    */
   private boolean isReportedOutlived(Role role) {
     long reportedMillis =
@@ -295,7 +316,8 @@ public final class RoleResumer {
             : Math.max(role.reportedOutlivedMillis, role.reportedSuccessorMillis);
     return context.getMonotonicMillis() - reportedMillis <= REPORT_VALIDITY_MILLIS
         && !role.state.hasSuccessors()
-        && !context.lineage().isAdopted(getNamedIncarnation(role));
+        && !context.lineage().isAdopted(getNamedIncarnation(role))
+        && !(context.lineage().hasAdoptedStart() && hasAllReplies(role));
   }
 
   /**

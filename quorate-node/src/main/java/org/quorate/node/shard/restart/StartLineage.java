@@ -122,6 +122,11 @@ public final class StartLineage {
     return start != null && start.getAdopted();
   }
 
+  /** Returns whether an operator has adopted this store, and no rollback check has failed since. */
+  boolean hasAdoptedStart() {
+    return Iterables.any(starts, Lineage.Start::getAdopted);
+  }
+
   /**
    * Returns whether a co-owner has seen a write that this store lacks.
    *

@@ -1,0 +1,126 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** A restart that follows a resumption or an adoption (R7). */
+class RepeatedRestartScenarioTest extends Scenario {
+  @Test
+  void ownerThatFailsAfterResumptionSetsNothingAside() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    MessageRule elections = dropMessages(ELECTION);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    runSeconds(1);
+
+    nodeC.crash();
+    elections.remove();
+    runSeconds(25);
+    assertThat(getRoute().getEpoch()).isGreaterThan(epoch);
+    nodeC.start();
+    runSeconds(30);
+    cluster.waitUntilSettled();
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeC);
+    assertThat(nodeC.getArchivedRecords()).isEmpty();
+    verifyRecord(1, "10");
+  }
+
+  /** The chosen route lists a resumption of the fork's epoch, but not that of the fork. */
+  @Test
+  void forkOfEpochThatNetworkHasResumedSetsItsCommitsAside() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    DiskImage imageA = nodeA.captureDisk();
+    DiskImage imageB = nodeB.captureDisk();
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(20);
+    cluster.addNodes(4);
+    cluster.waitUntilSettled();
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    runSeconds(2);
+    nodeA.rollBackDisk(imageA);
+    nodeB.rollBackDisk(imageB);
+    SimulatedClient forkClient = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)));
+    nodeA.start();
+    nodeB.start();
+    runSeconds(20);
+    assertCommitted(startCommit(forkClient, createCheckedPut("bob")));
+
+    removeNetworkFaults();
+    runSeconds(60);
+    cluster.waitUntilSettled();
+
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      assertThat(node.getArchivedRecords())
+          .extracting(record -> record.getValue().toStringUtf8())
+          .contains("bob");
+    }
+    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  @Test
+  void adoptedNetworkResumesAgainAlthoughClientReportsLaterEpoch() {
+    SimulatedClient staleClient = restoreNetworkAndCrashIt();
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertResumesDuringReads(staleClient);
+  }
+
+  /** The two owners see what they would if they were rolled back, and the client were right. */
+  @Test
+  @ExpectedToFail(value = "stale-client-blocks-resumption", withExceptions = AssertionError.class)
+  void adoptedNetworkResumesWithoutOneOwnerAlthoughClientReportsLaterEpoch() {
+    SimulatedClient staleClient = restoreNetworkAndCrashIt();
+
+    nodeA.start();
+    nodeB.start();
+
+    assertResumesDuringReads(staleClient);
+  }
+
+  private void assertResumesDuringReads(SimulatedClient staleClient) {
+    for (int second = 0; second < 30; second++) {
+      staleClient.startSnapshot(List.of(KEY));
+      runSeconds(1);
+    }
+    assertThat(nodeA.getStatus().getRolesList())
+        .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
+    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+  }
+
+  /** Returns a client that knows a later epoch than the restored network has reached. */
+  private SimulatedClient restoreNetworkAndCrashIt() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> nodes = cluster.getNodes();
+    List<DiskImage> backups = nodes.stream().map(SimulatedNode::captureDisk).toList();
+    for (int handoffCount = 0; handoffCount < 5; handoffCount++) {
+      restartThroughHandoff(nodeB);
+    }
+    SimulatedClient staleClient = addClient();
+    staleClient.readSnapshot(List.of(KEY));
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).restoreFiles(backups.get(index));
+      nodes.get(index).adoptStore();
+    }
+    nodes.forEach(SimulatedNode::start);
+    runSeconds(20);
+    cluster.waitUntilSettled();
+    nodes.forEach(SimulatedNode::crash);
+    return staleClient;
+  }
+}
