@@ -9,15 +9,15 @@ that left each copy one co-owner, and two rival bookings both committed.
 
 **Fix.** Each start records a hash of the directory's device and inode and of the machine's hardware addresses. A node
 whose address and hash both differ from those of its named incarnation may be a clone. It resumes only if the silent
-owners, with the originals of the moved ones, are no majority (`RoleResumer.mayHaveRivalQuorum`). It also waits 3.5 s longer, so
+owners and its original are no majority, or if most owners have moved (`RoleResumer.mayHaveRivalQuorum`). It also waits 3.5 s longer, so
 an original that is reachable goes first. `status` names the command that overrides this.
 
 That still let two clones resume if their original was gone and all owners answered. Co-owners now report incarnations that
 alternate (`DuplicateDetector`), and neither clone resumes until one is stopped.
 
 **Cost.** A node that restarts with a new address and new hardware addresses, as a recreated container may, resumes 3.5 s later.
-If it is needed while too many owners are away (1 of 3, or 3 of 7; fewer if others have moved too), the shard
-waits for them or for an operator.
+If it is needed while too many owners are away (1 of 3, or 3 of 7), the shard
+waits for them or for an operator. See [the narrowing of this rule](bug-one-lost-owner-stops-recreated-containers.md).
 
 **Rejected.** The address alone as evidence. Devices change their addresses daily, and a power cut that also
 took one of three owners would have needed an operator.
