@@ -11,7 +11,7 @@ processes, with delays of at most 300 ms and no other fault.
 owners, they knew only the first round's timestamp, and a read between the two timestamps was ordered before A.
 A provisional lock always raises the timestamp, but is not needed: the simulator shows the same cycle with an
 ordinary `add` or a `put`, and with several appends, whose confirmation named their unordered records.
-`Ordering.tla` missed it, because it had no reads.
+`Ordering.tla` missed it, because it has no reads; its invariant `ReadsIncludePassedAttempts` now covers them.
 
 **Fix.** An attempt that has other changes besides its appends lets later appends pass only after a round in which
 quorums of all its records have permitted its timestamp. Those locks are not provisional, and make every later
@@ -25,4 +25,6 @@ Not measured.
 |---|---|
 | No provisional locks for a transaction that appends | The test cases without pending adds fail too. |
 
-**Test.** `AppendOrderScenarioTest#readAfterAppendIncludesOtherWriteOfEarlierAppend`; all 5 cases failed before the fix.
+**Tests.** `AppendOrderScenarioTest#readAfterAppendIncludesOtherWriteOfEarlierAppend`; all 5 cases failed before the fix.
+`#attemptWithOtherWriteKeepsTimestampOfItsReadyAppend` checks that the timestamp stays. With the fix, 0 of 10 trials on
+node processes showed the cycle.

@@ -39,6 +39,8 @@ NoLock == [minTimestamp |-> 0, maxTimestamp |-> 0, grantTimestamp |-> 0, ordered
 Committed == {a \in Attempts : phase[a] = "committed"}
 GetHolders(k) == {a \in Attempts : k \in KeysOf[a] /\ locks[a][k] # NoLock}
 GetAppendKeys(a) == IF Appends THEN KeysOf[a] \cap SharedKeys ELSE {}
+GetOtherKeys(a) == IF GetAppendKeys(a) = {} THEN {} ELSE KeysOf[a] \ GetAppendKeys(a)
+NeedsOtherGrants(a) == ~(GetOtherKeys(a) \subseteq ordered[a]) /\ Weakening # "ReadyBeforeOtherGrants"
 HasAllLocks(a) == phase[a] \in {"locking", "confirming"} /\ \A k \in KeysOf[a] : a \in GetHolders(k)
 
 Precedes(a, aTimestamp, b, bTimestamp) == aTimestamp < bTimestamp \/ (aTimestamp = bTimestamp /\ Rank[a] < Rank[b])
@@ -95,6 +97,7 @@ Confirm(a, t) ==
      IN t = lowest \/ (t > lowest /\ a \in Raisers)
   /\ \/ Cardinality(GetAppendKeys(a)) <= 1 \/ ordered[a] \cap GetAppendKeys(a) = {}
      \/ Weakening = "RaiseTimestampAfterReady"
+  /\ GetOtherKeys(a) = {} \/ NeedsOtherGrants(a) \/ Weakening \in {"ReadyBeforeOtherGrants", "RaiseTimestampAfterReady"}
   /\ phase' = [phase EXCEPT ![a] = "confirming"]
   /\ timestamp' = [timestamp EXCEPT ![a] = t]
   /\ ordered' = [ordered EXCEPT ![a] = {k \in KeysOf[a] : t = t0[a] /\ locks[a][k].ordered}]
@@ -108,16 +111,18 @@ RuleOutFirstRound(a) ==
   /\ UNCHANGED <<phase, timestamp, locks, ordered, unblocked, realTime>>
 
 IsReady(a, k) ==
-  /\ k \in GetAppendKeys(a)
+  /\ k \in GetAppendKeys(a) /\ ~NeedsOtherGrants(a)
   /\ GetAppendKeys(a) \ {k} \subseteq ordered[a] \/ Weakening = "ReadyIgnoresOtherKeys"
 
-(* A confirmation request arrives. Its vote may be lost, which matters only with several appends. *)
+(* A confirmation request arrives. Its vote may be lost, which matters only with an append and another key. *)
 Vote(a, k) ==
   /\ phase[a] = "confirming"
   /\ locks' = [locks EXCEPT ![a][k].maxTimestamp = timestamp[a], ![a][k].ready = @ \/ IsReady(a, k),
                             ![a][k].minTimestamp = IF t0[a] = 0 THEN timestamp[a] ELSE @,
-                            ![a][k].unorderedKeys = IF IsReady(a, k) THEN {} ELSE GetAppendKeys(a) \ ordered[a]]
-  /\ \/ (Cardinality(GetAppendKeys(a)) > 1 \/ IsBlocked(a, k, timestamp[a])) /\ UNCHANGED <<ordered, unblocked>>
+                            ![a][k].unorderedKeys = IF IsReady(a, k) \/ NeedsOtherGrants(a) THEN {}
+                                                     ELSE GetAppendKeys(a) \ ordered[a]]
+  /\ \/ /\ Cardinality(GetAppendKeys(a)) > 1 \/ k \in GetOtherKeys(a) \/ IsBlocked(a, k, timestamp[a])
+        /\ UNCHANGED <<ordered, unblocked>>
      \/ /\ ~IsBlocked(a, k, timestamp[a])
         /\ unblocked' = [unblocked EXCEPT ![a] = @ \cup {k}]
         /\ ordered' = [ordered EXCEPT ![a] = IF FollowsUnreadyAppend(a, k, timestamp[a]) THEN @ ELSE @ \cup {k}]
@@ -157,6 +162,13 @@ IsAcyclic(edges) ==
   \A subset \in SUBSET Committed \ {{}} : \E a \in subset : \A b \in subset : <<b, a>> \notin edges
 
 StrictlySerializable == IsAcyclic(VersionOrder \cup realTime)
+
+(* A read starts at the highest maxTimestamp of its key, and must include an attempt that a commit has passed. *)
+ReadsIncludePassedAttempts ==
+  \A a \in Attempts \ Committed, b \in Committed :
+    (/\ phase[a] = "confirming" /\ GetAppendKeys(a) \cap KeysOf[b] # {}
+     /\ Precedes(a, timestamp[a], b, timestamp[b]))
+    => \A k \in GetOtherKeys(a) : locks[a][k].maxTimestamp = timestamp[a]
 
 (* Two transactions with a key in common are never ordered against real time. *)
 CommonKeyFollowsRealTime == \A pair \in realTime : <<pair[2], pair[1]>> \notin VersionOrder

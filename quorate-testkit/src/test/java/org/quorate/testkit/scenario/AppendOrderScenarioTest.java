@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CONFIRMATION;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
@@ -18,8 +20,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The order of concurrent appends to records with different owners. */
@@ -120,6 +126,54 @@ class AppendOrderScenarioTest extends ShardedScenario {
     assertCommitted(callA);
     assertThat(reader.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(4, "10-ab"));
     assertThat(parseNumber(otherRecord)).isEqualTo(13);
+  }
+
+  /** Reads of the other record start only at the timestamp with which the append became ready. */
+  @Test
+  void attemptWithOtherWriteKeepsTimestampOfItsReadyAppend() {
+    startShardedCluster(createSettings());
+    SimulatedClient predecessor = addClient();
+    SimulatedClient rival = addClient();
+    SimulatedClient client = addClient();
+    TransactionId id = createRemoteId(client);
+    int quorumSize = Shards.getQuorumSize(otherOwners.size());
+    List<SimulatedNode> majority = otherOwners.subList(0, quorumSize);
+    SimulatedNode[] minority = otherOwners.stream().skip(quorumSize).toArray(SimulatedNode[]::new);
+    dropMessages(RECOVERY);
+    // The predecessor's append stays unready, so the client repeats its confirmation.
+    dropMessages(VOTES.and(matchRecipients(predecessor)));
+    startCommit(predecessor, createAppend("p", KEY));
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    // The rival's lock makes the minority permit only a higher timestamp.
+    dropMessages(matchSenders(rival).and(matchRecipients(majority)));
+    advanceNetworkTime(rival, 10_000);
+    startCommit(rival, TransactionRequest.newBuilder().add(otherKey, 0, 0, 100).build());
+    awaitLocks(otherKey, 1, minority);
+    rival.crash();
+    MessageRule minorityVotes = dropMessages(VOTES.and(matchSenders(minority)));
+    List<Envelope> confirmations = watchMessages(CONFIRMATION.and(matchSenders(client)));
+    Call call =
+        startCommit(client, id, createAppendBuilder("a", KEY).add(otherKey, 3, 0, 100).build());
+    LockRequest readyRequest =
+        awaitMessage(matchSenders(client).and(matchMessage(AppendOrderScenarioTest::hasReadyEntry)))
+            .message()
+            .getLockRequest();
+
+    dropMessages(VOTES.and(matchSenders(majority.get(0))));
+    minorityVotes.remove();
+    runSeconds(2);
+    removeNetworkFaults();
+
+    assertCommitted(call);
+    assertThat(confirmations)
+        .extracting(envelope -> envelope.message().getLockRequest())
+        .filteredOn(request -> request.getAttemptId() == readyRequest.getAttemptId())
+        .extracting(LockRequest::getCommitTimestamp)
+        .containsOnly(readyRequest.getCommitTimestamp());
+  }
+
+  private static boolean hasReadyEntry(Message message) {
+    return message.getLockRequest().getEntriesList().stream().anyMatch(LockRequest.Entry::getReady);
   }
 
   private static TransactionRequest createAppend(String suffix, String... keys) {
