@@ -191,7 +191,8 @@ class BenchmarkRunTest {
 
   @Test
   void reportsBothOutagesOfTheRegionalProfile() throws IOException {
-    JsonNode report = runProfile("regional", 0.0002, false, 200);
+    // A retention sweep starts 60 s into an epoch, and the last outage ends at 160 s.
+    JsonNode report = runProfile("regional", 0.0002, false, 240);
 
     assertPassed(report);
     assertThat(report.path("aged_outcomes_per_node").asDouble()).isCloseTo(126_720, within(1e3));
