@@ -66,17 +66,32 @@ class RepairDelayScenarioTest extends Scenario {
 
   @Test
   void refillsReplacedDiskIfShardTakesMostOfDiskLimit() {
-    replaceDiskOfNodeC(470_000);
+    replaceDiskOfNodeC(3, 470_000);
 
     assertThat(cluster.getOwners(KEY)).contains(nodeC);
   }
 
   @Test
   void warnsIfShardExceedsDiskLimitOfReplacedDisk() {
-    replaceDiskOfNodeC(390_000);
+    replaceDiskOfNodeC(3, 390_000);
 
     assertThat(cluster.getOwners(KEY)).doesNotContain(nodeC);
     assertThat(nodeC.getStatus().getWarningsList()).anyMatch(text -> text.contains("--disk-limit"));
+  }
+
+  @Test
+  void rejoinsAfterRestartWhileOtherOwnerRefusesShard() {
+    replaceDiskOfNodeC(5, 390_000);
+
+    nodeB.restart();
+    runSeconds(30);
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeB).doesNotContain(nodeC).hasSize(4);
+
+    nodeC.getStorage().setDiskLimitBytes(100_000_000);
+    runSeconds(30);
+
+    assertThat(cluster.getOwners(KEY)).hasSize(5);
   }
 
   @Test
@@ -172,8 +187,8 @@ class RepairDelayScenarioTest extends Scenario {
   }
 
   /** Starts {@code nodeC} on an empty disk beside a shard of 400 kB, and runs for 60 s. */
-  private void replaceDiskOfNodeC(long diskLimitBytes) {
-    startCluster(3);
+  private void replaceDiskOfNodeC(int nodeCount, long diskLimitBytes) {
+    startCluster(nodeCount);
     installLargeRecords(50);
     nodeC.wipeDisk();
     nodeC.start();

@@ -289,7 +289,8 @@ public final class HandoffPlanner {
       Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
       Health health = classifyOwner(index);
       // A silent owner keeps its name: the last process heard may have been a copy of it.
-      boolean keepsName = health == Health.FAILED || view.isFailed();
+      // So does one that failed to copy, because a new incarnation's copy is required for the plan.
+      boolean keepsName = health == Health.FAILED || view.isFailed() || hasFailedToRejoin(index);
       owners.add(
           new Candidate(
               keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
@@ -315,10 +316,14 @@ public final class HandoffPlanner {
     if (detector.hasFailed(role, index)) {
       return Health.FAILED;
     }
-    boolean cannotRejoin = isExcluded(role.getOwners().get(index)) && isRenamed(index);
-    return cannotRejoin || (isSelf ? context.availability().isDraining() : health.isDraining())
+    return hasFailedToRejoin(index)
+            || (isSelf ? context.availability().isDraining() : health.isDraining())
         ? Health.DRAINING
         : Health.LIVE;
+  }
+
+  private boolean hasFailedToRejoin(int index) {
+    return isExcluded(role.getOwners().get(index)) && isRenamed(index);
   }
 
   private boolean isSurplus(int index) {
