@@ -40,6 +40,19 @@ class LeaveScenarioTest extends Scenario {
   }
 
   @Test
+  @ExpectedToFail(value = "leave-retires-refilled-successor", withExceptions = AssertionError.class)
+  void commitsAfterWipedOwnerIsAskedToLeaveDuringItsElection() {
+    assertThat(runSteps(() -> commitAfterWipedOwnerIsStaged(/* successorLeaves= */ true)))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
+  void commitsAfterWipedOwnerSucceedsTwoLeavingOwners() {
+    assertThat(commitAfterWipedOwnerIsStaged(/* successorLeaves= */ false))
+        .isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  @Test
   void commitsAfterSoleOwnerHasLeft() {
     assertThat(commitAfterSoleOwnerLeaves(/* successorLeaves= */ false, /* delaySeconds= */ 1))
         .isInstanceOf(TransactionResult.Committed.class);
@@ -61,6 +74,24 @@ class LeaveScenarioTest extends Scenario {
     SimulatedNode owner = Iterables.getOnlyElement(cluster.getOwners(KEY));
     SimulatedNode successor = Iterables.find(cluster.getNodes(), node -> !node.equals(owner));
     owner.drain(/* leaving= */ true);
+    return commitAfterElection(successor, successorLeaves, delaySeconds);
+  }
+
+  /** Stages {@code nodeC}, on an empty disk, as the only successor of the two other owners. */
+  private TransactionResult commitAfterWipedOwnerIsStaged(boolean successorLeaves) {
+    startCluster(3);
+    MessageRule staging = dropMessages(matchMessage(Message::hasStageRequest));
+    nodeC.wipeDisk();
+    nodeA.drain(/* leaving= */ true);
+    nodeB.drain(/* leaving= */ true);
+    runSeconds(30);
+    staging.remove();
+    nodeC.start();
+    return commitAfterElection(nodeC, successorLeaves, /* delaySeconds= */ 1);
+  }
+
+  private TransactionResult commitAfterElection(
+      SimulatedNode successor, boolean successorLeaves, int delaySeconds) {
     awaitMessage(matchMessage(message -> message.getStageReply().getReady()));
     // The owner chooses the successor, which hears of that only after the delay.
     MessageRule delay = holdMessages(matchRecipients(successor));

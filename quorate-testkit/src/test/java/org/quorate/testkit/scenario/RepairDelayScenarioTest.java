@@ -1,6 +1,7 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
 import static org.quorate.testkit.scenario.Messages.RANGE_REPLY;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.Message;
@@ -52,6 +54,18 @@ class RepairDelayScenarioTest extends Scenario {
   @Test
   void replacesFailedOwnerIfOtherSpareNodeIsSlow() {
     assertThat(listOwnersAfterRepair(/* isFirstSlow= */ false)).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-refill-blocks-repair", withExceptions = AssertionError.class)
+  void rejoinsAfterRestartDuringSlowRefillOfOtherOwner() {
+    assertThat(runSteps(() -> listOwnersAfterRestartBesideSlowOwner(/* isWiped= */ true)))
+        .contains(nodeB);
+  }
+
+  @Test
+  void rejoinsAfterRestartBesideSlowOwnerThatKeptItsDisk() {
+    assertThat(listOwnersAfterRestartBesideSlowOwner(/* isWiped= */ false)).contains(nodeB);
   }
 
   @Test
@@ -170,6 +184,29 @@ class RepairDelayScenarioTest extends Scenario {
     for (int step = 0; step < 9; step++) {
       runSeconds(10);
       pages.deliverHeldMessages();
+    }
+    return cluster.getOwners(KEY);
+  }
+
+  /**
+   * Returns the active owners 60 s after {@code nodeB} has restarted. {@code nodeC} restarted 10 s
+   * before it, and gets its pages every 10 s.
+   */
+  private List<SimulatedNode> listOwnersAfterRestartBesideSlowOwner(boolean isWiped) {
+    startCluster(5);
+    installLargeRecords(4_000);
+    MessageRule pages = holdMessages(FULL_PAGE.and(matchRecipients(nodeC)));
+    if (isWiped) {
+      nodeC.wipeDisk();
+      nodeC.start();
+    } else {
+      nodeC.restart();
+    }
+    runSeconds(10);
+    nodeB.restart();
+    for (int step = 0; step < 6; step++) {
+      pages.deliverHeldMessages();
+      runSeconds(10);
     }
     return cluster.getOwners(KEY);
   }
