@@ -100,7 +100,7 @@ public final class NodeStateMachine implements MessageHandler {
             clock,
             this::ownsPosition);
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
-    roles = new RoleTable(peer, store, lineage, settings.self());
+    roles = new RoleTable(peer, store, lineage, settings.self(), settings.networkId());
     roles.recordLostRegions(damage.lostRegions());
     rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);

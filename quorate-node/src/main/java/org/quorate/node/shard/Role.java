@@ -11,6 +11,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleId;
@@ -59,6 +60,7 @@ public final class Role {
   public final ShardRoute route;
   public final List<OwnerView> views = new ArrayList<>();
   public final long createdMillis;
+  private final ForeignIds foreignIds;
   private Voter voter;
 
   /** The latest state written; it may not be durable yet. */
@@ -104,7 +106,13 @@ public final class Role {
 
   private long requestCount;
 
-  Role(RoleState state, WitnessedMarks witnessed, int ownerIndex, long nowMillis) {
+  Role(
+      RoleState state,
+      WitnessedMarks witnessed,
+      int ownerIndex,
+      long nowMillis,
+      ForeignIds foreignIds) {
+    this.foreignIds = foreignIds;
     this.state = state;
     this.route = ShardRoute.decode(state.getConfiguration().getRoute());
     this.id = Configurations.getRoleId(state.getConfiguration());
@@ -213,10 +221,14 @@ public final class Role {
     return missingOutcomes != null && missingOutcomes.hasPeriodOf(key);
   }
 
-  /** Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). */
+  /**
+   * Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). After an
+   * import, every foreign ID counts as too old.
+   */
   public boolean isBelowLockWatermark(ByteString transactionId) {
     return Keys.getCreationMillis(transactionId)
-        < Math.max(getConfiguration().getLockWatermarkMillis(), getImportWatermarkMillis());
+            < Math.max(getConfiguration().getLockWatermarkMillis(), getImportWatermarkMillis())
+        || (getImportWatermarkMillis() > 0 && foreignIds.containsId(transactionId));
   }
 
   /** Returns the start of the latest import of an export, or 0. */

@@ -22,6 +22,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Handoff;
@@ -55,6 +56,7 @@ public final class RoleTable {
   private Peer self;
   private final RevivalFences fences;
   private final ForkGuard forks;
+  private final ForeignIds foreignIds;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
 
   private final List<Consumer<Role>> listeners = new ArrayList<>();
@@ -63,7 +65,9 @@ public final class RoleTable {
   private ImmutableList<Role> roles = ImmutableList.of();
 
   /** Loads the stored roles, all of them suspended. */
-  public RoleTable(PeerContext context, NodeStore store, StartLineage lineage, Peer self) {
+  public RoleTable(
+      PeerContext context, NodeStore store, StartLineage lineage, Peer self, String networkId) {
+    this.foreignIds = new ForeignIds(networkId);
     this.context = context;
     this.store = store;
     this.lineage = lineage;
@@ -405,7 +409,7 @@ public final class RoleTable {
         store.getMessage(
             createKey(NodeStore.Table.WITNESSES, Configurations.getRoleId(configuration)),
             WitnessedMarks.parser());
-    Role role = new Role(state, witnessed, index, context.getMonotonicMillis());
+    Role role = new Role(state, witnessed, index, context.getMonotonicMillis(), foreignIds);
     role.isActing = configuration.getIncarnations(index) == lineage.getIncarnation();
     roles =
         ImmutableList.sortedCopyOf(

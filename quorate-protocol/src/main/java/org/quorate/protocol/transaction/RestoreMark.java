@@ -12,6 +12,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.read.CommittedRead;
+import org.quorate.protocol.transaction.read.SnapshotRead;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -23,7 +24,7 @@ import org.quorate.protocol.wire.Record;
  * checked against it only if the route of the ID's own shard does not tell.
  */
 final class RestoreMark {
-  private static final TransactionId MARK_ID =
+  static final TransactionId MARK_ID =
       new TransactionId(new UUID(0x0fff_ffff_ffff_7000L, Long.MIN_VALUE | 1));
 
   private final PeerContext context;
@@ -67,9 +68,10 @@ final class RestoreMark {
             this.<Boolean>runRead(
                 callback ->
                     CommittedRead.verifyApplied(
-                        context,
-                        ImmutableMap.of(getReceiptKey(MARK_ID), 1L),
-                        isApplied -> callback.accept(isApplied ? true : null)),
+                            context,
+                            ImmutableMap.of(getReceiptKey(MARK_ID), 1L),
+                            isApplied -> callback.accept(isApplied ? true : null))
+                        ::close,
                 unused -> onApplied.run()));
   }
 
@@ -91,22 +93,35 @@ final class RestoreMark {
           if (receipt.getVersion() > 0) {
             callback.accept(false);
           } else if (route != null && route.wire().hasImportWatermarkMillis()) {
-            callback.accept(route.wire().getImportWatermarkMillis() > 0);
+            boolean isImported = route.wire().getImportWatermarkMillis() > 0;
+            // A member may read a snapshot only of its own receipts.
+            if (isImported && !context.environment().network().getLocalPrincipal().isMember()) {
+              checkFinalReceiptAbsent(id, callback);
+            } else {
+              callback.accept(isImported);
+            }
           } else {
             checkRestored(callback);
           }
         });
   }
 
-  private void readReceipt(TransactionId id, Consumer<Record> onReceipt) {
+  /** The snapshot waits for the attempts that locked the receipt before the watermark rose. */
+  private void checkFinalReceiptAbsent(TransactionId id, Consumer<Boolean> onResult) {
     this.<Record>runRead(
-        callback -> CommittedRead.fetchRecord(context, getReceiptKey(id), callback), onReceipt);
+        callback -> SnapshotRead.fetchRecord(context, getReceiptKey(id), callback)::cancel,
+        receipt -> onResult.accept(receipt.getVersion() == 0));
   }
 
-  private <T> void runRead(
-      Function<Consumer<@Nullable T>, CommittedRead> starter, Consumer<T> onResult) {
+  private void readReceipt(TransactionId id, Consumer<Record> onReceipt) {
+    this.<Record>runRead(
+        callback -> CommittedRead.fetchRecord(context, getReceiptKey(id), callback)::close,
+        onReceipt);
+  }
+
+  private <T> void runRead(Function<Consumer<@Nullable T>, Timer> starter, Consumer<T> onResult) {
     Timer[] deadline = {Timer.NONE};
-    CommittedRead read =
+    Timer read =
         starter.apply(
             result -> {
               deadline[0].cancel();
@@ -120,7 +135,7 @@ final class RestoreMark {
         context.schedule(
             getRemainingMillis(),
             () -> {
-              read.close();
+              read.cancel();
               onUnavailable.run();
             });
   }

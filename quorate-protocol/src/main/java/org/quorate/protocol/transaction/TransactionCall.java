@@ -72,7 +72,6 @@ final class TransactionCall implements Attempt.Listener {
   private final IdRenewal renewal;
   private final Consumer<TransactionResult> callback;
   private final long deadlineMillis;
-  private final Map<ByteString, Long> firstEpochs = new HashMap<>();
 
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
@@ -98,13 +97,12 @@ final class TransactionCall implements Attempt.Listener {
   /** True while the keys read that way are committed as voted keys, with no read lock at all. */
   private boolean isOptimistic;
 
-  private boolean spannedEpochs;
   private boolean hasUploaded;
   private boolean isOutOfTime;
   private boolean isFinished;
 
-  /** Set once the call only seeks an aborted receipt. */
-  private TransactionResult.@Nullable Refused refusal;
+  /** Set once the call only seeks an aborted receipt. It is refused or expired. */
+  private @Nullable TransactionResult refusal;
 
   private @Nullable BodyExecution execution;
   private @Nullable Attempt attempt;
@@ -129,7 +127,7 @@ final class TransactionCall implements Attempt.Listener {
     this.body = body;
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
-    this.context = context.withEpochObserver(this::observeEpoch);
+    this.context = context.withEpochObserver(new EpochSpanObserver(body)::observeEpoch);
     this.principal = context.environment().network().getLocalPrincipal();
     this.delegation = new Delegation(context, id, body);
     this.renewal = new IdRenewal(context, this::lockReceipt);
@@ -299,10 +297,10 @@ final class TransactionCall implements Attempt.Listener {
       } else if (hasStaleRead) {
         conflictCount++;
         executeBody();
-      } else if (result instanceof TransactionResult.Refused refused) {
-        refuse(refused);
-      } else {
+      } else if (result instanceof TransactionResult.Committed) {
         finish(result);
+      } else {
+        refuse(result);
       }
     }
 
@@ -584,12 +582,16 @@ final class TransactionCall implements Attempt.Listener {
     } else if (outcome.hasReceiptAborted()) {
       body.observeCommitTimestamp(outcome.getReceiptTimestamp());
       finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
-    } else if (outcome.getExpired() || failure.kind() == Kind.EXPIRED) {
-      // The ID may be new, and dated by a network time that the nodes have since corrected.
-      context.resolver().invalidateClock();
+    } else if (outcome.getExpired()) {
       finish(new TransactionResult.Expired(id));
-    } else {
+    } else if (failure.kind() != Kind.EXPIRED) {
       retryAfterFailure(failure);
+    } else if (refusal == null) {
+      // The vote may be from a record's owner, which does not know whether the ID has committed.
+      refuse(new TransactionResult.Expired(id));
+    } else {
+      operation =
+          FinalReceiptRead.startRead(context, id, body, this::finishWithReceipt, this::finish);
     }
   }
 
@@ -716,8 +718,8 @@ final class TransactionCall implements Attempt.Listener {
     refuse(new TransactionResult.Refused(id, reason, detail));
   }
 
-  /** Ends the call as refused, after committing an aborted receipt if R9 requires one. */
-  private void refuse(TransactionResult.Refused refused) {
+  /** Ends the call as refused or expired, after seeking an aborted receipt if R9 requires one. */
+  private void refuse(TransactionResult refused) {
     releaseAttempt(/* isDeclined= */ false);
     if (isOnlyUse && !delegation.hasUnansweredRequest()) {
       finish(refused);
@@ -762,7 +764,7 @@ final class TransactionCall implements Attempt.Listener {
     } else if (!aborted) {
       body.observeEarlierCommit(fingerprint);
       finish(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
-    } else if (refusal != null) {
+    } else if (refusal instanceof TransactionResult.Refused) {
       finish(refusal);
     } else {
       finish(
@@ -776,6 +778,10 @@ final class TransactionCall implements Attempt.Listener {
       return;
     }
     isFinished = true;
+    if (result instanceof TransactionResult.Expired) {
+      // The ID may be new, and dated by a network time that the nodes have since corrected.
+      context.resolver().invalidateClock();
+    }
     admission.close();
     deadlineTimer.cancel();
     renewal.cancelTimer();
@@ -784,13 +790,5 @@ final class TransactionCall implements Attempt.Listener {
     }
     discardExecution();
     callback.accept(result);
-  }
-
-  private void observeEpoch(ByteString key, long epoch) {
-    Long firstEpoch = firstEpochs.putIfAbsent(key, epoch);
-    if (firstEpoch != null && firstEpoch != epoch && !spannedEpochs) {
-      spannedEpochs = true;
-      body.observeStep(CommitStep.SPANNED_EPOCHS);
-    }
   }
 }

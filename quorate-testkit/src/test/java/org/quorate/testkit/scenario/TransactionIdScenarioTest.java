@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
@@ -19,8 +22,11 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Who may commit an ID, and where its decision record lies. */
 class TransactionIdScenarioTest extends ShardedScenario {
@@ -108,6 +114,9 @@ class TransactionIdScenarioTest extends ShardedScenario {
       assertThat(startCommit(client, id, createDecrement()).awaitResult())
           .isEqualTo(new TransactionResult.Expired(id));
     }
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada"));
+    assertThat(member.startResolveOutcome(TransactionId.create(importMillis, random)).awaitResult())
+        .isEqualTo(Outcome.EXPIRED);
     assertThat(resolveOutcome(committedId)).isEqualTo(Outcome.COMMITTED);
     verifyRecord(2, "9");
   }
@@ -135,6 +144,103 @@ class TransactionIdScenarioTest extends ShardedScenario {
     assertCommitted(startCommit(client, committed.id(), createDecrement()));
     assertCommitted(startCommit(client, createDecrement()));
     verifyRecord(3, "8");
+  }
+
+  @Test
+  void committedIdIsNotExpiredByOwnersOfItsRecord() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    TransactionId id =
+        Stream.generate(client::createPortableTransactionId)
+            .filter(other -> cluster.getDecisionOwners(other).equals(decisionOwners))
+            .findFirst()
+            .orElseThrow();
+    assertCommitted(startCommit(client, id, createBlindPut("9")));
+    runSeconds(1);
+    markImport(cluster.addClient());
+    SimulatedClient repeater = addClient();
+    cluster.blockLinks(List.of(repeater), cluster.getDecisionOwners(id));
+
+    assertUnknown(startCommit(repeater, id, createBlindPut("9")));
+    Call repeat = startCommit(repeater, id, createBlindPut("9"));
+    runSeconds(1);
+    removeNetworkFaults();
+
+    assertThat(repeat.awaitResult())
+        .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void delegatedIdKeepsItsOutcomeAfterImport() {
+    startCluster(3);
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada", "append:" + KEY));
+    TransactionRequest request = TransactionRequest.newBuilder().append(KEY, "x").build();
+    TransactionId unusedId = member.createTransactionId();
+    TransactionId id = member.createPortableTransactionId();
+    assertCommitted(startCommit(member, id, request));
+    runSeconds(1);
+
+    markImport(addClient());
+
+    assertThat(startCommit(member, id, request).awaitResult())
+        .isEqualTo(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
+    assertThat(startCommit(member, unusedId, request).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(unusedId));
+    verifyRecord(2, "10x");
+  }
+
+  @Test
+  void runningIdWithoutNetworkTagDoesNotCommitAfterItIsExpired() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    TransactionId id =
+        TransactionId.create(
+            getCreationMillis(client.createTransactionId()) + 5_000, new Random(1));
+    List<TransactionContext> executions = new ArrayList<>();
+    Call call = startTransaction(client, id, executions::add);
+    waitUntil(() -> !executions.isEmpty());
+    markImport(addClient());
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+
+    client.execute(() -> executions.get(0).commit(createDecrement()));
+
+    assertThat(call.awaitResult()).isEqualTo(new TransactionResult.Expired(id));
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    verifyRecord(1, "10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resolutionAfterImportWaitsForCommitThatIsNotApplied(boolean hasNetworkTag) {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    long nowMillis = getCreationMillis(client.createTransactionId());
+    TransactionId id =
+        hasNetworkTag
+            ? client.createPortableTransactionId()
+            : TransactionId.create(nowMillis, new Random(1));
+    ByteString idBytes = ByteString.copyFrom(id.toByteArray());
+    MessageRule decisions =
+        dropMessages(
+            envelope ->
+                !envelope.recipient().equals(client.getHost())
+                    && List.of(
+                            envelope.message().getRegisterReply().getTransactionId(),
+                            envelope.message().getRegisterCopy().getTransactionId(),
+                            envelope.message().getOutcomeReply().getTransactionId(),
+                            envelope.message().getOutcomeAnnouncement().getTransactionId())
+                        .contains(idBytes));
+    assertCommitted(startCommit(client, id, createCheckedPut("9")));
+    runSeconds(1);
+    markImport(addClient());
+
+    PendingResult<Outcome> outcome = addClient().startResolveOutcome(id);
+    runSeconds(1);
+    decisions.remove();
+
+    assertThat(outcome.awaitResult()).isEqualTo(Outcome.COMMITTED);
+    verifyRecord(2, "9");
   }
 
   @Test

@@ -106,6 +106,18 @@ public final class SnapshotRead {
     this.downloads = new ValueDownloads(context, () -> requireNonNull(round).finishIfDownloaded());
   }
 
+  /** Starts a read that passes the record of {@code key}, or null if a quorum is unavailable. */
+  public static SnapshotRead fetchRecord(
+      PeerContext context, ByteString key, Consumer<@Nullable Record> callback) {
+    SnapshotRead read =
+        new SnapshotRead(
+            context,
+            ImmutableList.of(key),
+            records -> callback.accept(records == null ? null : records.get(key)));
+    read.start();
+    return read;
+  }
+
   /** Makes the read end with no records in place of downloading over {@code byteCount} in all. */
   void limitValueBytes(int byteCount) {
     maxValueBytes = byteCount;

@@ -1,0 +1,17 @@
+# A resolution expired an ID whose commit was not yet applied
+
+Found by an independent, model-run test of the fixes to IDs and import.
+
+**Symptom.** An ID that was resolved during an import's handoff was expired, and its writes were applied.
+
+**Cause.** Neither the `EXPIRED` vote nor the client's check of an ID without the network's tag waited
+for a lock on the receipt whose commit was chosen.
+
+**Fix.** Both read the receipt in a snapshot, which waits for that lock.
+
+**Cost.** One snapshot for each expired result. The time was not measured.
+
+**Limit.** A member may not read a snapshot of another principal's receipt. Its resolution of an ID
+without the network's tag therefore still does not wait. This follows from the code and has no test.
+
+**Test.** `TransactionIdScenarioTest#resolutionAfterImportWaitsForCommitThatIsNotApplied`.
