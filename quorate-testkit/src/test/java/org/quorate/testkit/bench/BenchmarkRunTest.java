@@ -192,7 +192,7 @@ class BenchmarkRunTest {
   @Test
   void reportsBothOutagesOfTheRegionalProfile() throws IOException {
     // A retention sweep starts 60 s into an epoch, and the last outage ends at 160 s.
-    JsonNode report = runProfile("regional", 0.0002, false, 240);
+    JsonNode report = runProfile("regional", 0.0002, false, 260);
 
     assertPassed(report);
     assertThat(report.path("aged_outcomes_per_node").asDouble()).isCloseTo(126_720, within(1e3));
