@@ -7,7 +7,8 @@
 **Cause.** The fix of [outbox-blocks-calls](bug-outbox-blocks-calls.md) missed the route cache, which `connect` read and
 `close` wrote on the caller's thread.
 
-**Fix.** Both run on a worker, and the client goes on without the cache after its timeout. There is no other cost.
+**Fix.** Both run on a worker, and the client goes on without the cache after its timeout. In the case that
+showed it, `close` now takes 5.0 s: the timeout, and then the outbox's [least wait](bug-outbox-throws-on-healthy-disk.md) of 2 s.
 
 **Test.** `ConcurrentClientCallsTest.connectsWhileReadOfRouteCacheHangs` covers the read, through the same wait. No test
 in the project can make the write hang.

@@ -203,7 +203,7 @@ This is a model-compiled list of what the brief and the documents promise; a `.j
 - N25 (M2) The `available` metric means only a quorum, with no word on disks. (docs/monitoring.md)
 - N26 (I5) For expired, docs/command-line.md says to retry or resolve; docs/guarantees.md says to read the records.
 
-# Promises added or changed since da1d1ec (at 3d07617)
+# Promises added or changed since da1d1ec
 
 Where an entry below names an earlier label, it replaces that entry.
 
