@@ -1,7 +1,6 @@
 # A random run can destroy a majority of a shard's next owners
 
-**Found by** the simulator's random runs: seed 101813 at ead7aac0 (`not_resumed`). **Open.** The defect is in the
-simulator.
+**Found by** the simulator's random runs: seed 101813 at ead7aac0 (`not_resumed`). The defect was in the simulator.
 
 **How it showed.** Shard `1` never resumed. In epoch 7, node-2 had lost its state and node-0 was draining. Node-8
 reported that it had begun to copy the shard at 23.42 s, and the election began at 23.52 s. At 23.65 s the run
@@ -12,8 +11,10 @@ destroyed node-3, node-7 and node-8. The proposal, sent at 23.71 s, replaced nod
 (`StagingRound.isUrgent`) also proposes one that has only reported `is_copying`. Until that proposal is sent, the
 budget permits the newcomer's loss.
 
-**Fix to try.** Count `is_copying` in `LossBudget.recordStageReply` when the repair can be urgent. Counting it always
-is simpler, but stops the runs from destroying a copying node at the limit of the budget. Both change the faults
-that existing seeds inject.
+**Fix.** The budget counts a copying newcomer while two owners are faulty, the node about to be lost included, which is
+when a repair can be urgent. Beside fewer faults the runs still destroy copying nodes.
 
-**Test.** `FalseFailureTest.countsCopyingNodeThatUrgentRepairProposes` is expected to fail.
+**Cost.** The runs no longer destroy a copying node together with the largest minority of its shard's owners. That case
+is outside the guarantees. Existing seeds inject different faults.
+
+**Test.** `FalseFailureTest.countsCopyingNodeThatUrgentRepairProposes`.

@@ -1,7 +1,6 @@
 # The settlement check ignores a coordinator's release
 
-**Found by** the simulator's random runs: seed 103016 at ead7aac0 (`late_settlement`). **Open.** The defect is in the
-simulator.
+**Found by** the simulator's random runs: seed 103016 at ead7aac0 (`late_settlement`). The defect was in the simulator.
 
 **How it showed.** A client sent lock requests until 12.0 s, and none was delivered. The first message of that ID
 to reach a node was the client's release, at 43.0 s. That node was cut off from the owners until 46.9 s. It began
@@ -11,7 +10,7 @@ coordinator's last message and 0.7 s after the ID's first lock. The run ends the
 **Cause.** `SettlementMonitor.getTransactionId` omits `OUTCOME_ANNOUNCEMENT`, so the 30 s ran from 12.0 s. The
 abort's own receipt lock then made the ID due at once.
 
-**Fix to try.** Count a client's announcement as a message of its coordinator, but only while no quorum has locked
+**Fix.** The check counts a client's announcement as a message of its coordinator, but only while no quorum has locked
 the receipt. The bound for an ID that holds that lock then stays as it is.
 
-**Test.** `FalseFailureTest.measuresSettlementFromReleaseThatIsFirstDeliveredMessage` is expected to fail.
+**Test.** `FalseFailureTest.measuresSettlementFromReleaseThatIsFirstDeliveredMessage`.

@@ -43,8 +43,9 @@ final class LossBudget implements MessageObserver {
    * A configuration and the candidates for its successors.
    *
    * @param members the owners, and those of every proposed successor
-   * @param readyMillis when each incarnation last reported a finished copy of the shard. No other
-   *     incarnation can be new in a proposal, so one that is lost while it copies is not counted.
+   * @param readyMillis when each incarnation last reported a finished copy of the shard
+   * @param copyingMillis when each incarnation last reported a running copy. Only an urgent repair
+   *     proposes such a one, so its loss is counted only beside two faulty owners.
    * @param suspectedMillis when each owner was last reported to be of no use
    * @param proposedOwnerCounts the sizes of the proposed successors
    */
@@ -52,6 +53,7 @@ final class LossBudget implements MessageObserver {
       Configuration configuration,
       Set<Member> members,
       Map<Member, Long> readyMillis,
+      Map<Member, Long> copyingMillis,
       Map<Member, Long> suspectedMillis,
       Set<Integer> proposedOwnerCounts) {}
 
@@ -110,7 +112,7 @@ final class LossBudget implements MessageObserver {
         && neededGroups.values().stream()
             .filter(
                 group ->
-                    listCandidates(group).stream()
+                    listCandidates(group, node).stream()
                         .anyMatch(member -> member.publicKey().equals(publicKey)))
             .allMatch(group -> keepsMajority(group, node, leaveCount));
   }
@@ -222,7 +224,7 @@ final class LossBudget implements MessageObserver {
     int ownerCount = computeLowestOwnerCount(group, shrinkCount);
     Set<ByteString> lostKeys = new HashSet<>();
     // A clone that has staged may replace the owner with its key, although that owner is intact.
-    for (Member member : listCandidates(group)) {
+    for (Member member : listCandidates(group, victim)) {
       if (!hasIntactState(member, victim)) {
         lostKeys.add(member.publicKey());
       }
@@ -240,7 +242,7 @@ final class LossBudget implements MessageObserver {
                 .anyMatch(
                     entry ->
                         entry.getValue() >= oldestMillis && hasIntactState(entry.getKey(), null))
-            && hasFaultyOwner(group);
+            && countFaultyOwners(group, null) > 0;
     return group.proposedOwnerCounts().stream()
         .reduce(Math.max(1, ownerCount - 2 * shrinkCount - (mayShrink ? 2 : 0)), Math::min);
   }
@@ -265,11 +267,17 @@ final class LossBudget implements MessageObserver {
     }
   }
 
-  private Set<Member> listCandidates(Group group) {
+  private Set<Member> listCandidates(Group group, @Nullable SimulatedNode victim) {
+    Set<Member> candidates = Sets.union(group.members(), listRecentMembers(group.readyMillis()));
+    Set<Member> copying = listRecentMembers(group.copyingMillis());
+    return !candidates.containsAll(copying) && countFaultyOwners(group, victim) >= 2
+        ? Sets.union(candidates, copying)
+        : candidates;
+  }
+
+  private Set<Member> listRecentMembers(Map<Member, Long> reportMillis) {
     long oldestMillis = cluster.getQueue().getMillis() - PLAN_LIFETIME_MILLIS;
-    return Sets.union(
-        group.members(),
-        Maps.filterValues(group.readyMillis(), millis -> millis >= oldestMillis).keySet());
+    return Maps.filterValues(reportMillis, millis -> millis >= oldestMillis).keySet();
   }
 
   private boolean hasIntactState(Member member, @Nullable SimulatedNode victim) {
@@ -290,14 +298,14 @@ final class LossBudget implements MessageObserver {
                 new HashSet<>(listOwners(configuration)),
                 new HashMap<>(),
                 new HashMap<>(),
+                new HashMap<>(),
                 new HashSet<>()));
   }
 
   private void recordStageReply(SimulatedHost sender, StageReply reply) {
     Group group = neededGroups.get(reply.getSource());
-    if (group != null && reply.getReady()) {
-      group
-          .readyMillis()
+    if (group != null && (reply.getReady() || reply.getIsCopying())) {
+      (reply.getReady() ? group.readyMillis() : group.copyingMillis())
           .put(
               new Member(sender.getPublicKey(), reply.getIncarnation()),
               cluster.getQueue().getMillis());
@@ -318,7 +326,7 @@ final class LossBudget implements MessageObserver {
   private void checkShrink(Group group, int successorOwnerCount) {
     Route route = group.configuration().getRoute();
     if (successorOwnerCount < route.getOwnersCount()
-        && (!hasFaultyOwner(group) || (successorOwnerCount < 3 && !hasSeenLeave))) {
+        && (countFaultyOwners(group, null) == 0 || (successorOwnerCount < 3 && !hasSeenLeave))) {
       throw new SimulationFailure(
           "unjustified_shrink",
           "shard '%s' epoch %d is to shrink from %d to %d owners, which no fault explains"
@@ -330,15 +338,17 @@ final class LossBudget implements MessageObserver {
     }
   }
 
-  private boolean hasFaultyOwner(Group group) {
+  private long countFaultyOwners(Group group, @Nullable SimulatedNode victim) {
     return group.configuration().getIncarnationsList().stream()
-        .anyMatch(
+        .filter(
             incarnation ->
                 cluster.getNodes().stream()
                     .noneMatch(
                         node ->
                             node.hasIntactState(incarnation)
-                                && !health.hasRecentFault(node, PLAN_LIFETIME_MILLIS)));
+                                && !node.equals(victim)
+                                && !health.hasRecentFault(node, PLAN_LIFETIME_MILLIS)))
+        .count();
   }
 
   private static List<Member> listOwners(Configuration configuration) {

@@ -92,12 +92,17 @@ final class SettlementMonitor implements MessageObserver {
     }
   }
 
-  private static ByteString getTransactionId(Message message) {
+  private ByteString getTransactionId(Message message) {
     return switch (message.getBodyCase()) {
       case LOCK_REQUEST -> message.getLockRequest().getTransactionId();
       case PROGRESS -> message.getProgress().getTransactionId();
       case REGISTER_REQUEST -> message.getRegisterRequest().getTransactionId();
       case DELEGATION_REQUEST -> message.getDelegationRequest().getTransactionId();
+      case OUTCOME_ANNOUNCEMENT -> {
+        // A release may be the first message that a node receives. It postpones no running bound.
+        ByteString id = message.getOutcomeAnnouncement().getTransactionId();
+        yield lockGrants.hasReceiptLock(id) ? ByteString.EMPTY : id;
+      }
       default -> ByteString.EMPTY;
     };
   }

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
@@ -21,13 +20,12 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** Situations in which a random run fails although the cluster keeps its guarantees. */
+/** Situations that must not fail a random run, because the cluster keeps its guarantees. */
 class FalseFailureTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String KEY = "key";
 
   @Test
-  @ExpectedToFail(value = "settlement-check-ignores-release", withExceptions = AssertionError.class)
   void measuresSettlementFromReleaseThatIsFirstDeliveredMessage() {
     SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
     ClusterHealth health = new ClusterHealth(cluster);
@@ -59,7 +57,6 @@ class FalseFailureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "loss-budget-omits-copying-owner", withExceptions = AssertionError.class)
   void countsCopyingNodeThatUrgentRepairProposes() {
     SimulatedCluster cluster = SimulatedCluster.startNodes(6, 1);
     cluster.writeRecords(Map.of(KEY, "1"));
