@@ -31,7 +31,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 - In one run, `leave` took 123 s beside a slow refill, although a fast spare was free.
 - An export's pinned rows may make a newcomer refuse a shard that fits.
 - Requests of members alone do not speed up a node's agreement on the time.
-- `ReleaseReporter` and `LockHolders` drop IDs above 16,384. They count that, and do not log it.
 - After `pause`, `resume` and `pause` in quick succession, the node may stop before the second handoff has ended.
 
 ## Tests

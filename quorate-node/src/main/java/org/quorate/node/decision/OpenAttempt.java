@@ -372,6 +372,10 @@ final class OpenAttempt {
 
   private void suspectCoordinator(boolean hasAcceptedValue) {
     state = State.SUSPECTED;
+    // A backlog that other nodes report, as after an outage, says nothing about the admitted rate.
+    if (coordinator != null) {
+      peer.environment().load().addOrphan();
+    }
     owesAnnouncement |= isLearner();
     if (hasAcceptedValue || (isKnownOnlyByLock && coordinator == null)) {
       scheduleTimeout(computeRankDelayMillis());

@@ -86,6 +86,11 @@ final class AdmissionRate {
     return limit;
   }
 
+  double computeCapacityPerMilli() {
+    return Math.max(
+        admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
+  }
+
   /** Recomputes the limit, if its interval has ended. */
   void updateLimit(long nowMillis, long delayMillis, long totalBusyMillis) {
     long elapsedMillis = nowMillis - intervalStartMillis;
@@ -158,10 +163,8 @@ final class AdmissionRate {
 
   /** Work follows its admission by a round trip, so a steeper slope near the target oscillates. */
   private double computeLimitPerMilli(long nowMillis, long delayMillis) {
-    double capacityPerMilli = admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION);
     double delayRatio = (double) delayMillis / LoadMonitor.MAX_DELAY_MILLIS;
     double growthRatio = (nowMillis - lastLateMillis) / GROWTH_MILLIS;
-    return Math.max(capacityPerMilli, MIN_CAPACITY_PER_MILLI)
-        * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
+    return computeCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
   }
 }

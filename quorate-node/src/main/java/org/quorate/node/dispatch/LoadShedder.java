@@ -59,6 +59,7 @@ public final class LoadShedder {
     if (limit == null || rank <= limit.getMaxRank()) {
       nodeRate.addAdmission(keyCount);
       senderRate.addAdmission(keyCount);
+      environment.load().setCapacity(nodeRate.computeCapacityPerMilli());
       return false;
     }
     environment.counters().increment("requests_shed");

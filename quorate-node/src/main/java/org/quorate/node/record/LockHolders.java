@@ -34,6 +34,7 @@ import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Votes;
 import org.quorate.protocol.wire.WaitNotice;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a record owner keeps in memory about the attempts that hold its locks. It asks the decision
@@ -59,6 +60,7 @@ final class LockHolders {
 
   private final OwnerContext context;
   private final UnreportedIds unreportedIds;
+  private final DroppedIdLog droppedIds;
   private final JobWindow queries;
   private final Multiset<ByteString> chargedSenders = HashMultiset.create();
   private final Consumer<AttemptOutcome> onOutcome;
@@ -68,6 +70,9 @@ final class LockHolders {
     this.context = context;
     this.queries = new JobWindow(context.peer(), MAX_QUERY_COUNT, QUERY_SLICE_MILLIS);
     this.onOutcome = onOutcome;
+    this.droppedIds =
+        new DroppedIdLog(
+            LoggerFactory.getLogger(LockHolders.class), context.peer().environment().counters());
     this.unreportedIds = new UnreportedIds(context.store());
     context.rows().setLockRemovalListener(this::storeUndecidedId);
   }
@@ -340,7 +345,7 @@ final class LockHolders {
       }
       releaseCharge();
       if (holdersByAttempt.size() > MAX_ATTEMPT_COUNT) {
-        context.peer().countEvent("overdue_attempts_dropped");
+        droppedIds.recordDrop(transactionId, context.peer().getMonotonicMillis());
         // The next activation watches its locks anew.
         removeAttempt(attemptId);
       }

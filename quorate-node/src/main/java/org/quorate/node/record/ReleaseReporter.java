@@ -14,6 +14,7 @@ import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Record;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the decision owners of an ID that only record owners may know, because its coordinator has
@@ -30,12 +31,16 @@ final class ReleaseReporter {
 
   private final PeerContext peer;
   private final UnreportedIds unreportedIds;
+  private final DroppedIdLog droppedIds;
   private final JobWindow jobs;
   private final Map<ByteString, Report> reportsByTransactionId = new HashMap<>();
 
   ReleaseReporter(PeerContext peer, NodeStore store) {
     this.unreportedIds = new UnreportedIds(store);
     this.peer = peer;
+    this.droppedIds =
+        new DroppedIdLog(
+            LoggerFactory.getLogger(ReleaseReporter.class), peer.environment().counters());
     this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
   }
 
@@ -60,7 +65,7 @@ final class ReleaseReporter {
       return false;
     }
     if (reportsByTransactionId.size() >= MAX_REPORT_COUNT) {
-      peer.countEvent("overdue_attempts_dropped");
+      droppedIds.recordDrop(transactionId, peer.getMonotonicMillis());
       return false;
     }
     reportsByTransactionId.put(transactionId, new Report(transactionId, attemptId, delayMillis));

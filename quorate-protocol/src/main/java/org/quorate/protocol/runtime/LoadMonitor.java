@@ -1,5 +1,6 @@
 package org.quorate.protocol.runtime;
 
+import com.google.common.primitives.Longs;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,15 @@ public final class LoadMonitor {
 
   /** A node whose settlement jobs wait this long admits no new call either. */
   private static final long MAX_JOB_WAIT_MILLIS = 2_000;
+
+  /** The recovery and the abort of an orphan cost about as much as this many first-round keys. */
+  private static final int ORPHAN_COST_KEY_COUNT = 5;
+
+  /** The predicted work for orphans counts as a wait of jobs once it exceeds this time. */
+  private static final long TOLERATED_ORPHAN_BACKLOG_MILLIS = 4_000;
+
+  /** Bounds how long a wrong prediction limits admission. */
+  private static final long MAX_ORPHAN_BACKLOG_MILLIS = 15_000;
 
   private static final long INTERVAL_MILLIS = 100;
 
@@ -45,6 +55,8 @@ public final class LoadMonitor {
   private long recentDelayMillis;
   private long jobDelayMillis;
   private long jobSampleMillis;
+  private double capacityPerMilli = Double.POSITIVE_INFINITY;
+  private double orphanBacklogEndMillis = Double.NEGATIVE_INFINITY;
   private long intervalStartBusyMillis;
   private @Nullable Peer mostDelayedSender;
 
@@ -76,10 +88,25 @@ public final class LoadMonitor {
 
   /** Records that a job which settles an admitted call has waited for {@code waitMillis}. */
   public void addJobWait(long waitMillis) {
-    long sampleMillis =
-        Math.min(waitMillis * MAX_DELAY_MILLIS / MAX_JOB_WAIT_MILLIS, MAX_DELAY_MILLIS);
-    jobDelayMillis = Math.max(sampleMillis, getJobDelayMillis());
+    jobDelayMillis = Math.max(convertJobWait(waitMillis), getJobDelayMillis());
     jobSampleMillis = scheduler.getMonotonicMillis();
+  }
+
+  /** Sets how many keys of new calls this node can admit in a millisecond. */
+  public void setCapacity(double keysPerMilli) {
+    capacityPerMilli = keysPerMilli;
+  }
+
+  /**
+   * Records that the coordinator of an attempt has gone silent. Its recovery and its abort start
+   * seconds later, too late for their wait to limit a surge, so their work is predicted now.
+   */
+  public void addOrphan() {
+    double nowMillis = (double) scheduler.getMonotonicMillis();
+    orphanBacklogEndMillis =
+        Math.min(
+            Math.max(orphanBacklogEndMillis, nowMillis) + ORPHAN_COST_KEY_COUNT / capacityPerMilli,
+            nowMillis + MAX_ORPHAN_BACKLOG_MILLIS);
   }
 
   /**
@@ -87,7 +114,14 @@ public final class LoadMonitor {
    * no budget, so that those jobs get the capacity that is freed (promise 4).
    */
   public long getAdmissionDelayMillis() {
-    return Math.max(getDelayMillis(), getJobDelayMillis());
+    double excessMillis =
+        orphanBacklogEndMillis - scheduler.getMonotonicMillis() - TOLERATED_ORPHAN_BACKLOG_MILLIS;
+    return Longs.max(
+        getDelayMillis(), getJobDelayMillis(), convertJobWait((long) Math.max(excessMillis, 0)));
+  }
+
+  private static long convertJobWait(long waitMillis) {
+    return Math.min(waitMillis * MAX_DELAY_MILLIS / MAX_JOB_WAIT_MILLIS, MAX_DELAY_MILLIS);
   }
 
   private long getJobDelayMillis() {

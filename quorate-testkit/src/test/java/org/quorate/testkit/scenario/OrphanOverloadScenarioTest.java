@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 
 import java.time.Duration;
 import java.util.HashSet;
@@ -9,7 +8,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
@@ -31,13 +31,11 @@ class OrphanOverloadScenarioTest extends Scenario {
     assertThat(countLateOrphans(Duration.ofMillis(12), /* needsRecovery= */ true)).isZero();
   }
 
-  /** The first work that these orphans cause is their abort, 15 s after their admission. */
-  @Test
-  @ExpectedToFail(
-      value = "orphans-exceed-settlement-capacity",
-      withExceptions = AssertionError.class)
-  void admitsNoMoreOrphansThanItCanAbort() {
-    assertThat(runSteps(() -> countLateOrphans(Duration.ofMillis(5), /* needsRecovery= */ false)))
+  /** No job of these orphans waits until seconds after their admission. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void admitsNoMoreOrphansThanItCanAbort(int intervalMillis) {
+    assertThat(countLateOrphans(Duration.ofMillis(intervalMillis), /* needsRecovery= */ false))
         .isZero();
   }
 
