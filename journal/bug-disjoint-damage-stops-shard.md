@@ -13,14 +13,22 @@ commit.
 CRC-32 locates the byte. About one in 4,000 other errors, a reverted page too, has the CRC-32 of some single byte,
 so each block now ends in a 64-bit fingerprint that has to confirm the result.
 
-**Rejected.** A checksum for each record. It proves neither that no record is missing nor that the page is the
-latest one.
+Two damaged bytes are corrected too, by a search of a million steps, in the first 16 damaged pages of a table. Each
+checkpoint rewrites up to 256 blocks of format 2, which gives them a fingerprint.
 
-**Cost.** 8 bytes and one hash for each written block; the time was not measured.
+| Option | Why not (on paper) |
+|---|---|
+| Correct a block without a fingerprint | Even for one bit, one in 130,000 pages with other damage would be accepted with wrong content. |
+| A checksum for each record | Alone it proves neither that no record is missing nor that the page is the latest one. With a list of them under the page's checksum it would, but keys could no longer share prefixes, and every store would need a migration. |
+| Encode the third owner's rows as the lost block, and compare its checksum | It would cover any damage if the owners had equal rows. The rebuild would have to keep the checksum and the header of each lost block, and the merge would need the store's encoding. Not built. |
 
-**Limits.** Two damaged bytes in one block, damage to SQLite's header of that page, and any damage to a block that
-format 2 wrote still cost the whole block. At a majority of the owners, that stops the shard until
+**Cost.** 8 bytes and one hash for each written block, and one hash for each block at a start; the time was not measured. An upgraded store
+is rewritten once, at 1 MiB for each checkpoint.
+
+**Limits.** Three damaged bytes in one block, damage to SQLite's header of that page, and any damage to a block of
+format 2 that no checkpoint has reached still cost the whole block. At a majority of the owners, that stops the shard until
 `quorate recover`, as the loss of one record at a majority does.
 
-**Tests.** `DamageExtentTest`: `keepsIntactRecordOfDamagedPage`, `correctsEveryByteOfBlock` and
-`refusesCorrectionThatOnlyChecksumConfirms`. `keepsIntactRecordBesideRecordWithTwoDamagedBytes` is expected to fail.
+**Tests.** `DamageExtentTest`: `keepsIntactRecordOfDamagedPage`, `correctsEveryByteOfBlock`, `correctsTwoBytesOfBlock`,
+`checkpointAddsFingerprintToUnchangedBlockOfFormatTwo` and `refusesCorrectionThatOnlyChecksumConfirms`.
+`keepsIntactRecordBesideRecordWithThreeDamagedBytes` is expected to fail.

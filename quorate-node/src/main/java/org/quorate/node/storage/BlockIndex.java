@@ -16,9 +16,10 @@ final class BlockIndex {
    *
    * @param freeBytes the space that repacking would recover
    * @param generation the {@link BlockIndex#generation} that wrote the page
+   * @param hasFingerprint false if format 2 wrote the page, so that its damage cannot be corrected
    */
   @SuppressWarnings("ArrayRecordComponent") // A ByteString would add half to the index's size.
-  record Block(byte[] lowKey, int pageId, int freeBytes, int generation) {}
+  record Block(byte[] lowKey, int pageId, int freeBytes, int generation, boolean hasFingerprint) {}
 
   static final BlockIndex EMPTY = new BlockIndex(List.of(), new int[0], 0);
 

@@ -95,7 +95,7 @@ final class BlockPacker {
     List<Cell> leadingCells = cells.subList(0, cellCount);
     int pageId =
         allocator.writePage(BlockPage.encodeBlock(lowKey, highKey, leadingCells, freeBytes));
-    output.add(new Block(lowKey, pageId, freeBytes, generation));
+    output.add(new Block(lowKey, pageId, freeBytes, generation, /* hasFingerprint= */ true));
     leadingCells.clear();
     lowKey = highKey;
     cellBytes = 0;

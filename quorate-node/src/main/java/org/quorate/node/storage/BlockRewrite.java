@@ -24,7 +24,7 @@ final class BlockRewrite {
   /** The most blocks that are rewritten to free one page. */
   private static final int REPACK_WINDOW_COUNT = 64;
 
-  /** The most blocks that one checkpoint repacks. */
+  /** The most blocks that one checkpoint repacks for space, and the most for a fingerprint. */
   private static final int MAX_REPACKED_COUNT = 256;
 
   private final PageAllocator allocator;
@@ -43,6 +43,7 @@ final class BlockRewrite {
   BlockIndex rewriteBlocks() throws IOException {
     int generation = previous.generation + 1;
     BitSet repackedIndexes = selectSparseBlocks();
+    repackedIndexes.or(selectBlocksWithoutFingerprint());
     for (KeyRange range : replacedRanges.listRanges()) {
       repackedIndexes.set(
           Math.max(0, previous.findBlockIndex(range.start().toByteArray())),
@@ -133,6 +134,20 @@ final class BlockRewrite {
     for (int offset = 0; offset < cell.valueLength(); offset += BlockPage.OVERFLOW_PAYLOAD_BYTES) {
       pageId = ByteBuffer.wrap(allocator.takePage(pageId)).getInt(1);
     }
+  }
+
+  private BitSet selectBlocksWithoutFingerprint() {
+    BitSet selected = new BitSet();
+    int selectedCount = 0;
+    for (int index = 0;
+        index < previous.blocks.size() && selectedCount < MAX_REPACKED_COUNT;
+        index++) {
+      if (!previous.blocks.get(index).hasFingerprint()) {
+        selected.set(index);
+        selectedCount++;
+      }
+    }
+    return selected;
   }
 
   /** Returns the indexes of runs of cold blocks, each of which has a page of free space. */

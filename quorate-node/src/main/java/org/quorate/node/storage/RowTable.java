@@ -2,6 +2,7 @@ package org.quorate.node.storage;
 
 import static org.quorate.node.storage.Database.checkIntegrity;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class RowTable implements Closeable {
 
   /** A store of this version is also one of the current version, which only adds kinds of entry. */
   static final long COMPATIBLE_FORMAT_VERSION = 2;
+
+  /** Bounds the time that a start spends on a table with many damaged pages. */
+  private static final int MAX_TWO_BYTE_SEARCH_COUNT = 16;
 
   private final Connection connection;
   private final Path file;
@@ -77,7 +81,13 @@ final class RowTable implements Closeable {
       }
       if (content != null && content[0] == BlockPage.BLOCK_KIND) {
         BlockPage page = new BlockPage(content);
-        blocks.add(new Block(page.lowKey, pageId, page.freeBytes, /* generation= */ 0));
+        blocks.add(
+            new Block(
+                page.lowKey,
+                pageId,
+                page.freeBytes,
+                /* generation= */ 0,
+                BlockPage.hasValidFingerprint(content)));
       }
     }
     blocks.sort(Comparator.comparing(Block::lowKey, BlockPage.KEY_ORDER));
@@ -186,7 +196,13 @@ final class RowTable implements Closeable {
   }
 
   private byte @Nullable [] correctBlock(int pageId, int[] checksums) throws IOException {
-    return BlockCorrector.correctBlock(pageId, pages.readPage(pageId), checksums[pageId]);
+    byte[] page = pages.readPage(pageId);
+    byte[] corrected = BlockCorrector.correctBlock(pageId, page, checksums[pageId]);
+    return corrected == null
+            && Iterables.contains(
+                Iterables.limit(damagedPageIds, MAX_TWO_BYTE_SEARCH_COUNT), pageId)
+        ? BlockCorrector.correctTwoBytes(pageId, page, checksums[pageId])
+        : corrected;
   }
 
   private void writeCheckpoint(long sequence, BlockIndex written) throws IOException {

@@ -9,11 +9,14 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.runtime.Storage;
 
@@ -41,11 +44,21 @@ class DamageExtentTest {
   }
 
   @Test
-  @ExpectedToFail(value = "disjoint-damage-stops-shard", withExceptions = AssertionError.class)
   void keepsIntactRecordBesideRecordWithTwoDamagedBytes() throws IOException {
     writeRecords(CHECKPOINT_ALWAYS_BYTES);
     damageValue("rows.db");
     TestFiles.flipBitsOfText(directory.resolve("rows.db"), "damaged value");
+
+    assertRecordsAreIntact();
+  }
+
+  @Test
+  @ExpectedToFail(value = "disjoint-damage-stops-shard", withExceptions = AssertionError.class)
+  void keepsIntactRecordBesideRecordWithThreeDamagedBytes() throws IOException {
+    writeRecords(CHECKPOINT_ALWAYS_BYTES);
+    damageValue("rows.db");
+    TestFiles.flipBitsOfText(directory.resolve("rows.db"), "damaged value");
+    TestFiles.flipBitsOfText(directory.resolve("rows.db"), "aged value");
 
     try (SqliteStorage storage = openStorage(CHECKPOINT_NEVER_BYTES)) {
       assertThat(storage.get(NEIGHBOR_KEY)).isEqualTo(NEIGHBOR_VALUE);
@@ -64,6 +77,32 @@ class DamageExtentTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 4055", "30, 2000", "4047, 4048", "4054, 4055"})
+  void correctsTwoBytesOfBlock(int firstOffset, int secondOffset) throws IOException {
+    byte[] block = encodeBlock();
+    byte[] damaged = block.clone();
+    damaged[firstOffset] ^= (byte) 0xa5;
+    damaged[secondOffset] ^= (byte) 0xff;
+    int checksum = PageTable.computeChecksum(PAGE_ID, block);
+
+    assertThat(BlockCorrector.correctTwoBytes(PAGE_ID, damaged, checksum)).isEqualTo(block);
+  }
+
+  @Test
+  void checkpointAddsFingerprintToUnchangedBlockOfFormatTwo() throws IOException {
+    writeRecords(CHECKPOINT_ALWAYS_BYTES);
+    removeFingerprints();
+    try (RowTable table = new RowTable(new JdbcSqliteEngine(), directory.resolve("rows.db"))) {
+      Checkpoint checkpoint = table.readCheckpoint();
+      assertThat(table.loadIndex(checkpoint)).isTrue();
+      table.writeEntries(new Overlay(), checkpoint.sequence());
+    }
+    damageValue("rows.db");
+
+    assertRecordsAreIntact();
+  }
+
   /** Other damage can have the CRC-32 of one wrong byte, and so can an earlier page. */
   @Test
   void refusesCorrectionThatOnlyChecksumConfirms() throws IOException {
@@ -78,10 +117,11 @@ class DamageExtentTest {
   }
 
   @Test
-  void reportsLossOfPageWithTwoDamagedBytes() throws IOException {
+  void reportsLossOfPageWithThreeDamagedBytes() throws IOException {
     writeRecords(CHECKPOINT_ALWAYS_BYTES);
     damageValue("rows.db");
     TestFiles.flipBitsOfText(directory.resolve("rows.db"), NEIGHBOR_VALUE.toStringUtf8());
+    TestFiles.flipBitsOfText(directory.resolve("rows.db"), "intact value");
 
     try (SqliteStorage storage = openStorage(CHECKPOINT_NEVER_BYTES)) {
       assertThat(storage.get(DAMAGED_KEY)).isNull();
@@ -132,6 +172,26 @@ class DamageExtentTest {
       storage.put(NEIGHBOR_KEY, NEIGHBOR_VALUE);
       storage.sync(() -> {});
       loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
+    }
+  }
+
+  /** Rewrites the blocks as format 2 has them. */
+  private void removeFingerprints() throws IOException {
+    Path file = directory.resolve("rows.db");
+    try (SqliteEngine.Connection connection = new JdbcSqliteEngine().openDatabase(file)) {
+      PageTable pages = new PageTable(connection);
+      int[] checksums = pages.readChecksums();
+      PageAllocator allocator = new PageAllocator(pages, file, checksums);
+      for (int pageId = 0; pageId < checksums.length; pageId++) {
+        if (checksums[pageId] != 0) {
+          byte[] page = allocator.takePage(pageId);
+          Arrays.fill(page, page.length - Long.BYTES, page.length, (byte) 0);
+          allocator.writePage(page);
+        }
+      }
+      long digest = PageTable.computeDigest(allocator.finishPages());
+      long sequence = Checkpoint.readRow(connection, file).sequence();
+      new Checkpoint(RowTable.COMPATIBLE_FORMAT_VERSION, sequence, digest).writeRow(connection);
     }
   }
 
