@@ -16,16 +16,20 @@ in a browser.
 An `InheritableThreadLocal` was rejected. It misses existing pool threads, and a pool thread that happens to be created
 inside a function would reject unrelated transactions.
 
-**What is left.** The nested call is not rejected, so it commits once while the function is refused. Its calls are
-exactly those of another thread's correct transaction, which a shared client must run, so it cannot throw. Through a
-second client it looks like a rival at every rerun, and a conflict is promised to rerun the function. Each result is true.
+Through a second Java client of the process, the `add` was still applied at every rerun, 16 times in 20 s. Such a commit now causes
+one rerun, because applications' tests provoke a conflict that way. The second execution with one is refused, so it is applied twice.
 
-No promise forbids making it wait until the function returns, so that both time out. That was not tried. It would stall
-every correct call behind a slow function of its client, let two functions wait for each other, and miss the second client.
+**What is left.** The nested call is not rejected, so it commits while the function is refused. Each result is true.
+
+**Failed attempt.** The nested call waited until the function had returned. Both then ended after the timeout of 20 s, and the
+nested one was not applied. But an independent transaction on the same key was refused too, after 20 s, while a function of its client was blocked
+for another reason. No rule can separate the two: in both runs a function reads a key and blocks, and another thread starts a transaction on that key.
+A shared client must commit the independent one, so it commits the nested one.
 
 **Cost.** A slow function with a real rival on its own client gets a retryable refusal in place of a rerun. A rival
 normally waits for the function's read lock, so that takes a function slower than 3 slow round trips, or a member's,
-which takes no lock.
+which takes no lock. With other clients of its process, that takes rivals in two executions.
 
-**Test.** `ConcurrentClientCallsTest.appliesTransactionThatFunctionStartsOnAnotherThreadOnce`, and the expected
-failure `rejectsTransactionThatFunctionStartsOnAnotherThread`.
+**Tests.** `ConcurrentClientCallsTest`: `appliesTransactionThatFunctionStartsOnAnotherThreadOnce`,
+`stopsRerunsOfFunctionThatUsesSecondClientOnAnotherThread`, and `commitsIndependentTransactionWhileFunctionOfSameClientIsBlocked`,
+which the attempt broke. `rejectsTransactionThatFunctionStartsOnAnotherThread` is expected to fail.

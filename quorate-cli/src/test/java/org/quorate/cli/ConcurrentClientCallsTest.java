@@ -72,6 +72,62 @@ class ConcurrentClientCallsTest {
   }
 
   @Test
+  void stopsRerunsOfFunctionThatUsesSecondClientOnAnotherThread() throws IOException {
+    QuorateClient other = cluster.connectClient().withTimeout(client.getTimeout());
+    Runnable chargeFee = () -> other.runTransaction(nested -> nested.add("wallet", -1, -999, 0));
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              transaction.get("wallet");
+              CompletableFuture.runAsync(chargeFee).join();
+              transaction.put("diary", "booked");
+            });
+
+    assertThat(client.getRecord("wallet").getString()).isEqualTo("-2");
+    assertThat(result.isCommitted()).isFalse();
+  }
+
+  @Test
+  void rerunsFunctionAfterOneConflictWithSecondClient() throws IOException {
+    QuorateClient other = cluster.connectClient().withTimeout(client.getTimeout());
+    Runnable book = () -> other.runTransaction(rival -> rival.put("tent", "ben"));
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              if (!transaction.get("tent").isPresent()) {
+                CompletableFuture.runAsync(book).join();
+              }
+              transaction.put("tent", "ada");
+            });
+
+    assertThat(result.isCommitted()).isTrue();
+    assertThat(client.getRecord("tent").getVersion()).isEqualTo(2);
+  }
+
+  /** The client sees the same calls as from a function that joins a nested transaction. */
+  @Test
+  void commitsIndependentTransactionWhileFunctionOfSameClientIsBlocked() {
+    CountDownLatch hasRead = new CountDownLatch(1);
+    CountDownLatch mayReturn = new CountDownLatch(1);
+    CompletableFuture<TransactionResult> blockedCall =
+        client.runTransactionAsync(
+            transaction -> {
+              transaction.get("pump");
+              hasRead.countDown();
+              awaitUninterruptibly(mayReturn);
+            });
+    awaitUninterruptibly(hasRead);
+
+    TransactionResult result = client.runTransaction(rival -> rival.put("pump", "ben"));
+    mayReturn.countDown();
+    blockedCall.join();
+
+    assertThat(result.isCommitted()).isTrue();
+  }
+
+  @Test
   void appliesNestedTransactionThatSpansSecondReadOnce() {
     client.runTransaction(
         transaction -> {

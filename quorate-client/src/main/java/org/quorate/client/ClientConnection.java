@@ -74,8 +74,6 @@ final class ClientConnection {
   private final IdentityHashMap<CompletableFuture<?>, Runnable> closeTasks =
       new IdentityHashMap<>();
 
-  private final WaitingFunctions waitingFunctions = new WaitingFunctions();
-
   /** Used on the loop. */
   private final Set<Watch> watches = new HashSet<>();
 
@@ -383,8 +381,8 @@ final class ClientConnection {
     return bootstrapAddresses.getPeers();
   }
 
-  WaitingFunctions getWaitingFunctions() {
-    return waitingFunctions;
+  boolean hasSameNetwork(ClientConnection other) {
+    return getInvite().getNetworkId().equals(other.getInvite().getNetworkId());
   }
 
   long getRetentionMillis() {

@@ -64,7 +64,7 @@ final class FunctionScope {
   }
 
   private Consumer<Collection<String>> createCheck(ClientConnection nested) {
-    if (!nested.getInvite().getNetworkId().equals(connection.getInvite().getNetworkId())) {
+    if (!nested.hasSameNetwork(connection)) {
       return keys -> {};
     }
     Set<String> capturedKeys = ImmutableSet.copyOf(readKeys);

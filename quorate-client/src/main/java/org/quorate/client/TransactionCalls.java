@@ -133,13 +133,13 @@ final class TransactionCalls {
   CompletableFuture<TransactionResult> startCommit(
       TransactionId id, TransactionRequest request, long remainingMillis) {
     RequestBody body = new RequestBody(request);
-    WaitingFunctions functions = connection.getWaitingFunctions();
+    WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
     return new TransactionStarter(connection, id, remainingMillis)
         .startCall(body)
         .thenApply(
             result -> {
-              functions.recordResult(startSequence, listKeys(request), result);
+              functions.recordResult(connection, startSequence, listKeys(request), result);
               return body.checkResult(result);
             });
   }

@@ -65,6 +65,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   private WaitingFunctions.@Nullable Interval interval;
   private boolean hasEnclosedCommit;
+  private int executionNumber;
+
+  /** The first execution that has enclosed a commit of another client, or 0. */
+  private int rivalExecutionNumber;
 
   private @Nullable Call call;
 
@@ -88,7 +92,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     this.function = Objects.requireNonNull(function, "function");
     this.idSource = idSource;
     scope = new FunctionScope(connection);
-    startSequence = connection.getWaitingFunctions().drawSequence();
+    startSequence = WaitingFunctions.INSTANCE.drawSequence();
     deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
   }
 
@@ -129,7 +133,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
       }
     }
     TransactionResult result = ClientConnection.waitForResult(call.result());
-    connection.getWaitingFunctions().recordResult(startSequence, touchedKeys, result);
+    WaitingFunctions.INSTANCE.recordResult(connection, startSequence, touchedKeys, result);
     return result;
   }
 
@@ -154,6 +158,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     FunctionExecution execution = new FunctionExecution(this);
     TransactionRequest request = null;
     readSequences.clear();
+    executionNumber++;
     try {
       request = scope.runFunction(execution, function);
       if (request != null) {
@@ -173,7 +178,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
           new TransactionResult.Refused(
               id,
               RefusalReason.CONFLICT,
-              "another transaction of this client started and committed on a key that the function"
+              "another transaction of this process started and committed on a key that the function"
                   + " had read, while it ran; it is not rerun, because it may have started that"
                   + " transaction itself");
     }
@@ -181,8 +186,20 @@ final class TransactionRunner implements FunctionExecution.Reader {
   }
 
   private void endInterval() {
-    hasEnclosedCommit |= interval != null && interval.endInterval();
+    WaitingFunctions.Interval ended = interval;
+    if (ended == null) {
+      return;
+    }
     interval = null;
+    ended.endInterval();
+    hasEnclosedCommit |= ended.hasOwnClientCommit();
+    if (ended.hasOtherClientCommit()) {
+      // An application's test causes one conflict through a second client, which is no loop yet.
+      if (rivalExecutionNumber == 0) {
+        rivalExecutionNumber = executionNumber;
+      }
+      hasEnclosedCommit |= rivalExecutionNumber != executionNumber;
+    }
   }
 
   private boolean isCancelled() {
@@ -208,9 +225,9 @@ final class TransactionRunner implements FunctionExecution.Reader {
               current.read(keys, callback, () -> callback.accept(null));
             });
     Map<String, VersionedValue> records = ClientConnection.waitForResult(read).orElse(null);
-    WaitingFunctions functions = connection.getWaitingFunctions();
+    WaitingFunctions functions = WaitingFunctions.INSTANCE;
     keys.forEach(key -> readSequences.putIfAbsent(key, functions.drawSequence()));
-    interval = functions.startInterval(readSequences);
+    interval = functions.startInterval(connection, readSequences);
     return records;
   }
 

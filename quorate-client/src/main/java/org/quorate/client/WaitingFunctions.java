@@ -10,55 +10,80 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.quorate.api.TransactionResult;
 
 /**
- * The transaction functions of one client that have read a record and are running their own code. A
- * transaction that such a function starts on another thread looks like any concurrent one, so this
- * class notes every transaction that has started since the read of one of its keys, and commits
- * meanwhile. Thread-safe.
+ * The transaction functions of this process that have read a record and are running their own code.
+ * A transaction that such a function starts on another thread looks like any concurrent one, so
+ * this class notes every transaction that has started since the read of one of its keys, and
+ * commits meanwhile. Thread-safe.
  */
 final class WaitingFunctions {
+  /** A function can start a transaction through any client of its process. */
+  static final WaitingFunctions INSTANCE = new WaitingFunctions();
+
   /** The time from the end of a function's read until its next read or its return. */
   final class Interval {
     /** For each key that the function has read, the sequence number of that read's end. */
     private final Map<String, Long> readSequences;
 
-    private volatile boolean hasEnclosedCommit;
+    private final ClientConnection connection;
+    private volatile boolean hasOwnClientCommit;
+    private volatile boolean hasOtherClientCommit;
 
-    private Interval(Map<String, Long> readSequences) {
+    private Interval(ClientConnection connection, Map<String, Long> readSequences) {
+      this.connection = connection;
       this.readSequences = ImmutableMap.copyOf(readSequences);
     }
 
-    /** Returns whether a transaction that started after the read of a key has committed on it. */
-    boolean endInterval() {
+    void endInterval() {
       intervals.remove(this);
-      return hasEnclosedCommit;
+    }
+
+    /** Returns whether the function's client has started and committed on a key since its read. */
+    boolean hasOwnClientCommit() {
+      return hasOwnClientCommit;
+    }
+
+    /** Like {@link #hasOwnClientCommit}, for the other clients of the same network. */
+    boolean hasOtherClientCommit() {
+      return hasOtherClientCommit;
     }
   }
 
   private final AtomicLong sequence = new AtomicLong();
   private final Set<Interval> intervals = ConcurrentHashMap.newKeySet();
 
+  private WaitingFunctions() {}
+
   /** Returns a number above that of every earlier read and start of a transaction. */
   long drawSequence() {
     return sequence.incrementAndGet();
   }
 
-  Interval startInterval(Map<String, Long> readSequences) {
-    Interval interval = new Interval(readSequences);
+  Interval startInterval(ClientConnection connection, Map<String, Long> readSequences) {
+    Interval interval = new Interval(connection, readSequences);
     intervals.add(interval);
     return interval;
   }
 
   /** Notes the {@code result} of a transaction on {@code keys}. */
-  void recordResult(long startSequence, Collection<String> keys, TransactionResult result) {
+  void recordResult(
+      ClientConnection connection,
+      long startSequence,
+      Collection<String> keys,
+      TransactionResult result) {
     boolean isNewCommit =
         result instanceof TransactionResult.Committed committed && !committed.byEarlierCall();
     if (!isNewCommit && !(result instanceof TransactionResult.Unknown)) {
       return;
     }
     for (Interval interval : intervals) {
-      if (Iterables.any(
+      if (!Iterables.any(
           keys, key -> interval.readSequences.getOrDefault(key, Long.MAX_VALUE) < startSequence)) {
-        interval.hasEnclosedCommit = true;
+        continue;
+      }
+      if (interval.connection.equals(connection)) {
+        interval.hasOwnClientCommit = true;
+      } else if (interval.connection.hasSameNetwork(connection)) {
+        interval.hasOtherClientCommit = true;
       }
     }
   }
