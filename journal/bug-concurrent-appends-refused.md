@@ -25,9 +25,10 @@ deadlock, and then rejoined it at its end.
 **Cost.** Up to 16 bytes for each appended record in a lock request, and 8 in each of its locks. A cycle that mixes appends with a wait for an exclusive lock may last until that
 wait's limit of 3 slow round trips. A floor round costs one request to each owner of each shard, and a sync there.
 
-**What is left.** There is no floor round while any owner is down and not yet replaced, for a member that coordinates its own
-transaction, or in a network with more shards than the transaction's keys times its confirmations. A chain that grows by more
-than a link for each round trip then reaches the timeout, and its calls are refused as `conflict`. Nothing is lost or reordered.
+**What is left.** There is no floor round while any owner is down and not yet replaced, or in a network with more shards
+than the transaction's keys times its confirmations. A member gets none while the timestamps are ahead of the network time. A chain that grows by more
+than a link for each round trip then reaches the timeout, and its calls are refused as `conflict`. Reads of those records
+can time out. With one of 3 nodes down, 286 of 540 simulated calls on 5 of 60 ledgers committed, at 12 a second. Nothing is lost or reordered.
 
 | Rejected on paper | Why |
 |---|---|
@@ -35,6 +36,6 @@ than a link for each round trip then reaches the timeout, and its calls are refu
 | One implicit record that all such transactions share | Its shard would limit and stop all others. |
 | Probe the other records of the chain | Needs a new kind of request, at shards and keys outside the transaction and its rights. |
 
-**Tests.** `ConcurrentAppendScenarioTest`, in which `appendsOfWritingMembersToChainOfLedgersAllCommit` is expected to fail,
+**Tests.** `ConcurrentAppendScenarioTest`, in which `appendsToChainOfLedgersAllCommitWhileOneOwnerIsDown` is expected to fail,
 `AppendFloorScenarioTest`, and
 `AppendOrderScenarioTest#appendWaitsForChainThroughRecordThatItDoesNotTouch`.

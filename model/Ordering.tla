@@ -10,6 +10,7 @@ CONSTANTS
   Appends,       \* whether the guarded updates are appends, which wait for earlier ones, or adds
   RisingClocks,  \* whether t0 is fixed to Rank, the order that a cycle through all attempts needs
   Raisers,       \* the attempts that may confirm above the lowest timestamp that their grants permit
+  FloorAttempts, \* the attempts that may start a floor round
   MaxTimestamp,
   Weakening      \* "None", or the name of the one rule to break
 
@@ -25,9 +26,10 @@ VARIABLES
   locks,      \* by attempt and key
   ordered,    \* by attempt: the keys that confirmed timestamp with no unready append before it
   unblocked,  \* by attempt: the keys that confirmed timestamp with no append to wait for
+  floors,     \* by key: its read mark, as floor rounds have raised it
   realTime    \* <<a, b>> if a committed before b started
 
-vars == <<phase, t0, timestamp, locks, ordered, unblocked, realTime>>
+vars == <<phase, t0, timestamp, locks, ordered, unblocked, floors, realTime>>
 
 Max(numbers) == CHOOSE n \in numbers : \A m \in numbers : n >= m
 
@@ -67,6 +69,7 @@ Init ==
   /\ locks = [a \in Attempts |-> [k \in KeysOf[a] |-> NoLock]]
   /\ ordered = [a \in Attempts |-> {}]
   /\ unblocked = ordered
+  /\ floors = [k \in UNION {KeysOf[a] : a \in Attempts} |-> 0]
   /\ realTime = {}
 
 Start(a) ==
@@ -81,7 +84,7 @@ Grant(a, k) ==
   /\ phase[a] = "locking" /\ a \notin GetHolders(k)
   /\ k \in SharedKeys \/ GetHolders(k) \subseteq Committed
   /\ LET others == IF Weakening = "GrantIgnoresOtherTimestamps" THEN {} ELSE GetHolders(k)
-         grantTimestamp == Max({t0[a]} \cup {1 + locks[b][k].maxTimestamp : b \in others})
+         grantTimestamp == Max({t0[a], floors[k] + 1} \cup {1 + locks[b][k].maxTimestamp : b \in others})
      IN locks' = [locks EXCEPT ![a][k] =
           [minTimestamp |-> t0[a], maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
            ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]),
@@ -148,11 +151,30 @@ CommitFirstRound(a) ==
        /\ locks[a][k].unblocked \/ ~IsBlocked(a, k, t0[a])
   /\ CommitAt(a, t0[a])
 
+MayStartFloorRound(a) ==
+  /\ a \in FloorAttempts /\ phase[a] = "confirming" /\ ~NeedsOtherGrants(a)
+  /\ \A k \in KeysOf[a] : locks[a][k].maxTimestamp = timestamp[a]
+
+(* The requests of a floor round arrive in any order, between any other steps. *)
+RaiseFloor(a, k) ==
+  /\ MayStartFloorRound(a) /\ floors[k] < timestamp[a]
+  /\ floors' = [floors EXCEPT ![k] = timestamp[a]]
+  /\ UNCHANGED <<phase, t0, timestamp, locks, ordered, unblocked, realTime>>
+
+CompleteFloorRound(a) ==
+  /\ MayStartFloorRound(a)
+  /\ \A k \in IF Weakening = "FloorOnOwnKeys" THEN KeysOf[a] ELSE DOMAIN floors : floors[k] >= timestamp[a]
+  /\ ordered' = [ordered EXCEPT ![a] = @ \cup GetAppendKeys(a)]
+  /\ unblocked' = [unblocked EXCEPT ![a] = @ \cup GetAppendKeys(a)]
+  /\ UNCHANGED <<phase, t0, timestamp, locks, realTime>>
+
 Next ==
   \E a \in Attempts :
-    \/ Start(a) \/ CommitConfirmed(a) \/ CommitFirstRound(a) \/ RuleOutFirstRound(a)
-    \/ \E t \in 1..MaxTimestamp : Confirm(a, t)
-    \/ \E k \in KeysOf[a] : Grant(a, k) \/ Vote(a, k)
+    \/ \E k \in DOMAIN floors : RaiseFloor(a, k)
+    \/ /\ UNCHANGED floors
+       /\ \/ Start(a) \/ CommitConfirmed(a) \/ CommitFirstRound(a) \/ RuleOutFirstRound(a) \/ CompleteFloorRound(a)
+          \/ \E t \in 1..MaxTimestamp : Confirm(a, t)
+          \/ \E k \in KeysOf[a] : Grant(a, k) \/ Vote(a, k)
 
 VersionOrder ==
   {pair \in Committed \X Committed :

@@ -31,6 +31,7 @@ import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.ReadRequest;
@@ -134,6 +135,11 @@ public final class AccessPolicy {
           checkReadable(member, key);
         }
       }
+      // ExportService limits its timestamp to the past.
+      case PIN_REQUEST ->
+          checkAllowed(
+              message.getPinRequest().getStep() == PinRequest.Step.FLOOR,
+              "a member may not send PIN_REQUEST for an export");
       case VALUE_OFFER -> {
         for (ValueOffer.Entry entry : message.getValueOffer().getEntriesList()) {
           checkLockable(member, entry.getKey());

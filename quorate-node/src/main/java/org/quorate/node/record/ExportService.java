@@ -35,6 +35,9 @@ final class ExportService {
   private static final int MAX_VALIDATION_COUNT = 64;
   private static final int MAX_PART_LOCK_BYTES = 192 * 1024;
 
+  /** A floor covers keys outside a member's rights, so it stays below the requests in flight. */
+  private static final long MIN_MEMBER_FLOOR_AGE_MICROS = 500_000;
+
   private final OwnerContext context;
   private final PinnedRows pins;
   private final WriteBarriers barriers;
@@ -137,8 +140,11 @@ final class ExportService {
     }
     long timestamp = request.getTimestamp();
     if (request.getStep() == PinRequest.Step.FLOOR) {
-      context.readMarks().raiseFloor(timestamp);
-      context.store().sync(() -> sendPinReply(sender, message, 0));
+      // The member repeats an unanswered request.
+      if (!sender.principal().isMember() || permitsMemberFloor(timestamp)) {
+        context.readMarks().raiseFloor(timestamp);
+        context.store().sync(() -> sendPinReply(sender, message, 0));
+      }
       return;
     }
     long barrierId = request.getBarrierId();
@@ -184,6 +190,11 @@ final class ExportService {
       default -> {}
     }
     sendPinReply(sender, message, 0);
+  }
+
+  private boolean permitsMemberFloor(long timestamp) {
+    return timestamp <= context.peer().clock().getTimestamp() - MIN_MEMBER_FLOOR_AGE_MICROS
+        && !context.store().isBacklogged();
   }
 
   /** Returns the highest timestamp at which a commit of any record here may be acknowledged. */

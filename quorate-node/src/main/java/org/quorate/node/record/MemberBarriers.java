@@ -1,6 +1,6 @@
 package org.quorate.node.record;
 
-import static org.quorate.protocol.transaction.read.OrderedRead.MAX_BARRIER_PERIOD_MILLIS;
+import static org.quorate.protocol.transaction.read.ReadBarrier.MAX_PERIOD_MILLIS;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableSet;
@@ -37,7 +37,7 @@ final class MemberBarriers {
   private static final int MAX_BARRIER_COUNT = 16;
   private static final int MAX_SUBJECT_COUNT = 4_096;
 
-  private static final long SHARED_INTERVAL_MILLIS = MAX_BARRIER_PERIOD_MILLIS / 2;
+  private static final long SHARED_INTERVAL_MILLIS = MAX_PERIOD_MILLIS / 2;
 
   /**
    * A barrier that the quota does not cover.
@@ -125,7 +125,7 @@ final class MemberBarriers {
     long endMillis =
         networkMillis
             + 1
-            + LongMath.mod(SHARED_INTERVAL_MILLIS - networkMillis - 1, MAX_BARRIER_PERIOD_MILLIS);
+            + LongMath.mod(SHARED_INTERVAL_MILLIS - networkMillis - 1, MAX_PERIOD_MILLIS);
     Set<ByteString> coveredKeys =
         previous != null && previous.endMillis() == endMillis ? previous.keys() : ImmutableSet.of();
     Set<ByteString> keys =

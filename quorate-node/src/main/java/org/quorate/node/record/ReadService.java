@@ -2,6 +2,7 @@ package org.quorate.node.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,6 +173,17 @@ final class ReadService {
         .build();
   }
 
+  /**
+   * Returns whether the updates of {@code row} are likely to overlap. An append that waits for an
+   * earlier one holds its lock for seconds, so a low rate of those suffices.
+   */
+  private static boolean needsBarrier(LiveRow row) {
+    return Claims.isBusy(row)
+        || Iterables.any(
+            row.getLocks(),
+            lock -> lock.getCommitTimestamp() == 0 && lock.getUnorderedPositionsCount() > 0);
+  }
+
   private static List<Lock> listHoldingLocks(LiveRow row, long timestamp) {
     List<Lock> locks = new ArrayList<>(row.getLocks());
     locks.removeIf(lock -> !holdsRead(row, lock, timestamp));
@@ -205,7 +217,7 @@ final class ReadService {
         ReadReply.Entry.newBuilder()
             .setVoter(role.getVoter())
             .setRecord(row.getRecord())
-            .setBusy(Claims.isBusy(row));
+            .setBusy(needsBarrier(row));
     long latest = findLatestTimestamp(row, /* ignoredAttemptId= */ 0);
     if (latest > timestamp) {
       answer.setLatestTimestamp(latest);
@@ -231,7 +243,7 @@ final class ReadService {
         .setVoter(role.getVoter())
         .setRecord(Record.newBuilder().setKey(row.getKey()))
         .setLatestTimestamp(latest)
-        .setBusy(Claims.isBusy(row))
+        .setBusy(needsBarrier(row))
         .setIncomplete(true)
         .build();
   }

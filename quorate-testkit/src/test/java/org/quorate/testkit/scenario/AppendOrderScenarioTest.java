@@ -36,7 +36,7 @@ class AppendOrderScenarioTest extends ShardedScenario {
    */
   @Test
   void appendWaitsForEarlierAppendThatStillCollectsLocks() {
-    startShardedCluster(createSettings());
+    startClusterWithoutFloorRounds();
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient clientC = addClient();
@@ -58,7 +58,7 @@ class AppendOrderScenarioTest extends ShardedScenario {
   /** As above, but c follows a only through b, which has all its locks. */
   @Test
   void appendWaitsForChainThroughRecordThatItDoesNotTouch() {
-    startShardedCluster(createSettings());
+    startClusterWithoutFloorRounds();
     List<SimulatedClient> clients = addClients(4);
     TransactionId idA = createRemoteId(clients.get(0));
     advanceNetworkTime(clients.get(0), 10_000);
@@ -91,7 +91,7 @@ class AppendOrderScenarioTest extends ShardedScenario {
   @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
   void readAfterAppendIncludesOtherWriteOfEarlierAppend(
       String operation, int pendingAddCount, int appendCount) {
-    startShardedCluster(createSettings());
+    startClusterWithoutFloorRounds();
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient reader = addClient();
@@ -173,6 +173,12 @@ class AppendOrderScenarioTest extends ShardedScenario {
         .filteredOn(request -> request.getAttemptId() == readyRequest.getAttemptId())
         .extracting(LockRequest::getCommitTimestamp)
         .containsOnly(readyRequest.getCommitTimestamp());
+  }
+
+  /** A floor round would end the wait, and move the earlier append behind the later one. */
+  private void startClusterWithoutFloorRounds() {
+    startShardedCluster(createSettings());
+    dropMessages(matchMessage(Message::hasPinRequest));
   }
 
   private static boolean hasReadyEntry(Message message) {

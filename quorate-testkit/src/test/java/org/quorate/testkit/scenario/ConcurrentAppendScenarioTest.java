@@ -35,7 +35,6 @@ class ConcurrentAppendScenarioTest extends Scenario {
         this::addClient, 100, Duration.ofMillis(100), index -> List.of("ledger/a", "ledger/b"));
   }
 
-  /** Such a member may not start a floor round, which would end a chain. */
   @Test
   void appendsOfWritingMembersToSameLedgersAllCommit() {
     verifyAllCommit(
@@ -60,12 +59,22 @@ class ConcurrentAppendScenarioTest extends Scenario {
     verifyChainCommits(this::addClient);
   }
 
-  /** A member that coordinates its own transaction may not start a floor round. */
   @Test
-  @ExpectedToFail(value = "concurrent-appends-refused", withExceptions = AssertionError.class)
   void appendsOfWritingMembersToChainOfLedgersAllCommit() {
     verifyChainCommits(
         () -> cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*")));
+  }
+
+  /** A floor round needs every owner, and a network of 3 nodes has no replacement. */
+  @Test
+  @ExpectedToFail(value = "concurrent-appends-refused", withExceptions = AssertionError.class)
+  void appendsToChainOfLedgersAllCommitWhileOneOwnerIsDown() {
+    verifyChainCommits(
+        () -> {
+          SimulatedClient client = addClient();
+          cluster.getNodes().get(2).crash();
+          return client;
+        });
   }
 
   @Test
@@ -114,9 +123,6 @@ class ConcurrentAppendScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ledger-read-times-out-beside-overlapping-appends",
-      withExceptions = AssertionError.class)
   void readsOneLedgerBesideAppendsToOverlappingGroups() {
     assertThat(countFailedReads(/* areGroupsDisjoint= */ false)).isZero();
   }

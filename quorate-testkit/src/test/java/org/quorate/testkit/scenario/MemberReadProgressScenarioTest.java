@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.transaction.read.ReadBarrier;
 import org.quorate.protocol.wire.BarrierRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.DishonestClient;
@@ -80,7 +80,7 @@ class MemberReadProgressScenarioTest extends MemberScenario {
     cluster
         .getNetwork()
         .setLinkModel(LinkModel.createUniform(Duration.ofMillis(20), Duration.ofMillis(30)));
-    long periodMillis = OrderedRead.MAX_BARRIER_PERIOD_MILLIS;
+    long periodMillis = ReadBarrier.MAX_PERIOD_MILLIS;
     List<Boolean> deferrals = new ArrayList<>();
 
     for (int index = 0; index < 600; index++) {

@@ -33,8 +33,11 @@ final class WritePhase {
    */
   private static final int MIN_ORDER_REPORT_COUNT = 2;
 
-  /** Most waits for an earlier append end sooner, and then involve no other shard. */
-  private static final long FLOOR_DELAY_MILLIS = 2_500;
+  /**
+   * A shorter wait for an earlier append involves no other shard. A reader needs the locks to end
+   * well within the 4 s for which its barrier defers new ones.
+   */
+  private static final long FLOOR_DELAY_MILLIS = 1_000;
 
   private static final int MAX_SPLIT_ROUND_COUNT = 4;
 
@@ -134,11 +137,10 @@ final class WritePhase {
 
   /**
    * Returns the time until a floor round is due, or {@code Long.MAX_VALUE} while the confirmations
-   * have cost fewer messages than one (R11). Owners deny it to members.
+   * have cost fewer messages than one (R11).
    */
   private long computeFloorDelayMillis() {
     return (long) orderReportCount * keys.size() < FloorRound.estimateShardCount(context)
-            || context.environment().network().getLocalPrincipal().isMember()
         ? Long.MAX_VALUE
         : startMillis + FLOOR_DELAY_MILLIS - context.getMonotonicMillis();
   }

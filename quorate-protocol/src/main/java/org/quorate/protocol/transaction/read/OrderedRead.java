@@ -6,13 +6,11 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +21,6 @@ import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
-import org.quorate.protocol.wire.BarrierRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
@@ -39,24 +36,16 @@ import org.quorate.protocol.wire.Record;
  * the read repeats if one has. No step depends on a clock. See journal/read-order.md.
  */
 public final class OrderedRead {
-  /** An attempt starts up to 2 round trips ahead, and the barrier takes half of one to arrive. */
-  private static final double BARRIER_LEAD_ROUND_TRIP_COUNT = 2.5;
-
   private static final int MAX_RETRIES_WITHOUT_BARRIER = 3;
 
   private static final int MAX_LATE_ROUNDS_WITHOUT_BARRIER = 3;
   private static final int BUSY_KEY_COMMIT_COUNT = 8;
-  private static final int BARRIER_LEASE_ROUND_TRIP_COUNT = 6;
-
-  private static final int BARRIER_PERIOD_ROUND_TRIP_COUNT = 16;
-
-  /** Twice the time for which owners defer a request. */
-  public static final long MAX_BARRIER_PERIOD_MILLIS = 8_192;
 
   private final PeerContext context;
   private final Set<ByteString> keys;
   private final Consumer<@Nullable Map<ByteString, Record>> callback;
   private final SnapshotRead read;
+  private final ReadBarrier barrier;
 
   /** The versions that this client has learned since the current read began. */
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
@@ -74,10 +63,6 @@ public final class OrderedRead {
 
   private int retryCount;
 
-  private BarrierRequest barrier = BarrierRequest.getDefaultInstance();
-  private long barrierExpiryMillis = Long.MIN_VALUE;
-  private long barrierPeriodMillis;
-
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
   public OrderedRead(
       PeerContext context,
@@ -86,6 +71,7 @@ public final class OrderedRead {
     this.context = context;
     this.keys = keys;
     this.callback = callback;
+    this.barrier = new ReadBarrier(context);
     this.read = new SnapshotRead(context, keys, this::handleRecords);
     read.setLateRoundListener(
         count -> {
@@ -99,7 +85,6 @@ public final class OrderedRead {
   public void start(Admission admission) {
     read.setAdmission(admission);
     read.resetLateRoundCount();
-    barrierPeriodMillis = 0;
     read.forgetBusyKey();
     retryCount = 0;
     baseRecords = previousRecords;
@@ -138,11 +123,9 @@ public final class OrderedRead {
     if (validation != null) {
       validation.close();
     }
-    if (context.getMonotonicMillis() < barrierExpiryMillis) {
-      barrierExpiryMillis = Long.MIN_VALUE;
-      // The other readers of a busy key wait for the same commits, and end within a round trip.
-      sendBarrier(read.hasBusyKey() ? (int) context.requester().getRoundTrip().getMeanMillis() : 0);
-    }
+    // The other readers of a busy key wait for the same commits, and end within a round trip.
+    barrier.releaseLease(
+        read.hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
   }
 
   private void startRead(long minTimestamp) {
@@ -235,61 +218,7 @@ public final class OrderedRead {
   private void requestBarrier() {
     // A lead would only make the attempts in flight take longer.
     read.resetLateRoundCount();
-    if (context.getMonotonicMillis() >= barrierExpiryMillis) {
-      createBarrier();
-    }
-    // A lease counts towards a member's quota, so it starts no sooner than it has to.
-    if (barrier.getTimestamp() / 1_000 - context.clock().getMillis()
-        <= getLeadMillis() + 2 * context.getSlowRoundTripMillis()) {
-      sendBarrier((int) (barrierExpiryMillis - context.getMonotonicMillis()));
-    }
-  }
-
-  /**
-   * The barrier lies above the timestamps of the attempts in flight, so that those can finish. The
-   * readers of a busy key share the first half of a period of the network time: if their barriers
-   * overlapped, the writers that one releases would defeat the next.
-   */
-  private void createBarrier() {
-    context.countEvent("read_barriers");
-    long networkMillis = context.clock().getMillis();
-    long startMillis = networkMillis + getLeadMillis();
-    long durationMillis = BARRIER_LEASE_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis();
-    if (read.hasBusyKey()) {
-      long roundTripMillis = context.requester().getRoundTrip().getMeanMillis() + 1;
-      barrierPeriodMillis =
-          Math.min(
-              Math.max(
-                  LongMath.ceilingPowerOfTwo(BARRIER_PERIOD_ROUND_TRIP_COUNT * roundTripMillis),
-                  2 * barrierPeriodMillis),
-              MAX_BARRIER_PERIOD_MILLIS);
-      startMillis += LongMath.mod(-startMillis, barrierPeriodMillis);
-      durationMillis = barrierPeriodMillis / 2;
-    }
-    barrier =
-        BarrierRequest.newBuilder()
-            .setBarrierId(context.environment().createId())
-            .setTimestamp(startMillis * 1_000)
-            .build();
-    barrierExpiryMillis =
-        context.getMonotonicMillis() + startMillis - networkMillis + durationMillis;
-  }
-
-  private long getLeadMillis() {
-    return Math.round(
-        BARRIER_LEAD_ROUND_TRIP_COUNT * (context.requester().getRoundTrip().getMeanMillis() + 1));
-  }
-
-  private void sendBarrier(int leaseMillis) {
-    BarrierRequest.Builder header = barrier.toBuilder().setLeaseMillis(leaseMillis);
-    Map<Peer, BarrierRequest.Builder> requestsByOwner = new LinkedHashMap<>();
-    for (ByteString key : keys) {
-      for (Peer owner : context.routes().findOwners(key)) {
-        requestsByOwner.computeIfAbsent(owner, unused -> header.clone()).addKeys(key);
-      }
-    }
-    requestsByOwner.forEach(
-        (owner, request) -> context.send(owner, Message.newBuilder().setBarrierRequest(request)));
+    barrier.requestLease(keys, /* isPeriodic= */ read.hasBusyKey());
   }
 
   private void finish(@Nullable Map<ByteString, Record> records) {
