@@ -9,9 +9,11 @@ there. When the first survivor returned too, the first revival's value was serve
 looked like one chain.
 
 **Fix.** A revived route lists an entry with the time of its revival (`Branches.addRevival`). The earlier of two revivals is a fork,
-so it stops on contact and sets its records aside, like any lost owner that returns. Its survivors drop their fences
-before a copy, so that their rows do not count as merged. If the operator's clock is wrong and the
+so it stops on contact and sets its records aside, like any lost owner that returns. The rows of its survivors
+[do not count as merged](bug-replaced-revival-deletes-sources.md). If the operator's clock is wrong and the
 network tells no time, the other one may be chosen.
+
+Two revivals now share a generation only [within one second, or after a wrong clock](bug-earlier-revival-replaces-later.md).
 
 **Cost.** 15 bytes in the route of a revived shard. Until they meet, both revivals serve.
 

@@ -150,9 +150,13 @@ record ShardRevival(
                 ? ": no node knows its owners"
                 : ": no quorum in epoch %s; %s of %s owners are missing"
                     .formatted(
-                        route.getEpoch(), plan.missingOwners().size(), route.owners().size())));
+                        route.toKeyLocation().epoch(),
+                        plan.missingOwners().size(),
+                        route.owners().size())));
     plan.missingOwners().forEach(owner -> output.println("  missing " + owner));
     plan.survivors().forEach(survivor -> output.println("  copy on " + survivor));
+    plan.divergedPeers()
+        .forEach(peer -> output.println("  fork on " + peer + ", which sets its records aside"));
     if (plan.survivors().isEmpty()) {
       output.println(
           createsEmpty
@@ -174,7 +178,8 @@ record ShardRevival(
       case DONE -> "";
       case HAS_QUORUM -> "one of its owners still reaches a majority";
       case OWNER_RUNNING ->
-          "a node reaches an owner that this machine does not; run this command where it reaches every running node";
+          "a node reaches an owner that has returned, or that this machine does not reach;"
+              + " if the shard stays without a quorum, run this command where it reaches every running node";
       case NETWORK_UNKNOWN ->
           "the nodes that answered know no shard, so they may not have found the network; use an invite that names another node."
               + " If every store is lost, create a network with 'quorate init' and import a backup";

@@ -90,7 +90,7 @@ final class TextForms {
                     shard.hasQuorum() ? "not at target" : "no quorum",
                     shard.activeOwnerCount(),
                     shard.route().owners().size(),
-                    shard.route().getEpoch()));
+                    shard.route().toKeyLocation().epoch()));
       }
     }
     for (NodeStatus node : status.nodes()) {

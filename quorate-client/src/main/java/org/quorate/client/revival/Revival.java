@@ -3,6 +3,7 @@ package org.quorate.client.revival;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
@@ -12,6 +13,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.protocol.wire.ReviveRequest.Step;
+import org.quorate.protocol.wire.Route;
 
 /**
  * Carries out a {@link RevivalPlan} on a client's event loop: check, fence, activate. It may stop
@@ -31,11 +33,14 @@ public final class Revival {
   private Revival(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
     this.context = context;
     this.plan = plan;
-    this.configuration =
-        plan.configuration().toBuilder()
-            .setRoute(
-                Branches.addRevival(plan.configuration().getRoute(), context.clock().getMillis()))
+    long nowMillis = context.clock().getMillis();
+    Route planned = plan.configuration().getRoute();
+    Route revived =
+        planned.toBuilder()
+            .setEpoch(Epochs.computeTimedRevivalEpoch(planned.getEpoch(), nowMillis))
             .build();
+    this.configuration =
+        plan.configuration().toBuilder().setRoute(Branches.addRevival(revived, nowMillis)).build();
     this.callback = callback;
   }
 
@@ -58,10 +63,12 @@ public final class Revival {
   }
 
   private void sendRequest(Step step, Peer recipient) {
+    // The planned epoch makes the check fail at any revival that has started since the plan.
     ReviveRequest.Builder request =
         ReviveRequest.newBuilder()
             .setStep(step)
-            .setConfiguration(configuration)
+            .setConfiguration(step == Step.CHECK ? plan.configuration() : configuration)
+            .addAllDivergedPeers(Lists.transform(plan.divergedPeers(), Peer::encode))
             .addAllSources(Lists.transform(plan.survivors(), Peer::encode));
     ShardRoute lostRoute = plan.lostRoute();
     if (lostRoute != null) {

@@ -27,10 +27,11 @@ import org.quorate.protocol.wire.StatusReply;
 /**
  * How one shard without a quorum would be revived.
  *
- * @param configuration the revived configuration, with one owner
+ * @param configuration the revived configuration, with one owner and the lowest possible epoch
  * @param lostRoute the shard's latest known route, or null if no node knows one
  * @param missingOwners the owners in {@code lostRoute} that have no copy or do not answer
  * @param survivors the nodes that have a copy, in any epoch or phase; empty if none is left
+ * @param divergedPeers the nodes whose copy belongs to a fork, and is not merged
  * @param hasOnlyFormerOwners true if every survivor had handed the shard off
  * @param isNetworkKnown false if the nodes that answered have no copy and know no route at all.
  *     They may be new nodes that have not found the network, so the revival is refused.
@@ -40,6 +41,7 @@ public record RevivalPlan(
     @Nullable ShardRoute lostRoute,
     List<Peer> missingOwners,
     List<Peer> survivors,
+    List<Peer> divergedPeers,
     boolean hasOnlyFormerOwners,
     boolean isNetworkKnown) {
 
@@ -94,23 +96,29 @@ public record RevivalPlan(
         nodes.stream().mapToLong(node -> findFormerGeneration(node, shard)).max().orElse(-1);
     long generation =
         usesOrphan ? 0 : roleGeneration >= 0 || createsEmpty ? roleGeneration : formerGeneration;
-    List<NodeStatus> holders =
-        usesOrphan
-            ? ImmutableList.of(orphan)
-            : nodes.stream()
-                .filter(
-                    node ->
-                        findGeneration(node, shard) == generation
-                            || (findGeneration(node, shard) < 0
-                                && findFormerGeneration(node, shard) == generation))
-                .collect(toImmutableList());
+    List<NodeStatus> holders = new ArrayList<>(nodes);
+    holders.removeIf(
+        node ->
+            findGeneration(node, shard) != generation
+                && (findGeneration(node, shard) >= 0
+                    || findFormerGeneration(node, shard) != generation));
+    if (usesOrphan) {
+      // After a revival, the generation of orphaned rows is unknown.
+      boolean wasRevived = lostRoute != null && Epochs.getGeneration(lostRoute.getEpoch()) > 0;
+      holders.removeIf(node -> wasRevived || node.equals(orphan));
+      holders.add(orphan);
+    }
+    List<NodeStatus> diverged = DivergedCopies.findDivergedHolders(holders, shard);
+    holders.removeAll(diverged);
     long point = Shards.computePoint(shard);
     NodeStatus owner =
-        Collections.min(
-            holders,
-            Comparator.comparing((NodeStatus node) -> findGeneration(node, shard) < 0)
-                .thenComparing(node -> !node.isEligible())
-                .thenComparingLong(node -> node.peer().computePosition() ^ point));
+        usesOrphan
+            ? orphan
+            : Collections.min(
+                holders,
+                Comparator.comparing((NodeStatus node) -> findGeneration(node, shard) < 0)
+                    .thenComparing(node -> !node.isEligible())
+                    .thenComparingLong(node -> node.peer().computePosition() ^ point));
     Configuration.Builder configuration =
         Configuration.newBuilder()
             .setRoute(
@@ -160,6 +168,7 @@ public record RevivalPlan(
         lostRoute,
         missingOwners,
         survivors,
+        ImmutableList.copyOf(Lists.transform(diverged, NodeStatus::peer)),
         roleGeneration < 0 && !usesOrphan && generation >= 0,
         generation >= 0 || !status.shards().isEmpty());
   }
@@ -193,11 +202,11 @@ public record RevivalPlan(
         .orElse(-1);
   }
 
-  private static List<StatusReply.Role> findRoles(NodeStatus node, long shard) {
+  static List<StatusReply.Role> findRoles(NodeStatus node, long shard) {
     return filterRoles(node.getRoles(), shard);
   }
 
-  private static List<StatusReply.Role> findFormerRoles(NodeStatus node, long shard) {
+  static List<StatusReply.Role> findFormerRoles(NodeStatus node, long shard) {
     return filterRoles(requireNonNull(node.reply()).getFormerRolesList(), shard);
   }
 

@@ -2,11 +2,9 @@ package org.quorate.node.shard;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.restart.EpochProber;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -14,7 +12,6 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
-import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
 
@@ -52,17 +49,6 @@ public final class Configurations {
               .addAllFormerOwners(EpochProber.listFormerOwners(predecessor, route)));
     }
     return successors.build();
-  }
-
-  /** Returns whether the rows of {@code state} in {@code shard} belong to {@code generation}. */
-  public static boolean includesGeneration(RoleState state, long generation, long shard) {
-    return Epochs.getGeneration(state.getConfiguration().getRoute().getEpoch()) == generation
-        || Iterables.any(
-            state.getFencesList(),
-            fence ->
-                fence.getMerged()
-                    && Epochs.getGeneration(fence.getRoute().getEpoch()) == generation
-                    && Shards.containsShard(fence.getRoute().getShard(), shard));
   }
 
   /** Returns the index of {@code peer}'s key among {@code owners}, or -1. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.health.PeerHealth;
 import org.quorate.node.state.Region;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -295,11 +296,6 @@ public final class Role {
     return state.getFencesCount() > 0 && !(state.getActivated() && state.hasSuccessors());
   }
 
-  /** Returns whether this role's rows of {@code shard} belong to {@code generation}. */
-  public boolean includesGeneration(long generation, long shard) {
-    return Configurations.includesGeneration(state, generation, shard);
-  }
-
   /** Returns the change that sealed this role, or null. */
   public @Nullable Handoff getSealingHandoff() {
     return state.hasSuccessors()
@@ -312,6 +308,9 @@ public final class Role {
 
   @Override
   public String toString() {
-    return "shard \"" + Shards.formatPrefix(getShard()) + "\" epoch " + id.getEpoch();
+    return "shard \""
+        + Shards.formatPrefix(getShard())
+        + "\" epoch "
+        + Epochs.computeDisplayedEpoch(id.getEpoch());
   }
 }

@@ -35,6 +35,8 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
           StatusReply.Role.newBuilder()
               .setConfiguration(role.getConfiguration())
               .setPhase(role.getPhase())
+              .setActivated(role.state.getActivated())
+              .setMayHaveDiverged(context.roles().getForks().mayHaveDivergedRows(role))
               .setUnwritable(!context.availability().isWritable())
               .setLacksOutcomes(role.missingOutcomes != null)
               .setReplaceable(isReplaceable(role))

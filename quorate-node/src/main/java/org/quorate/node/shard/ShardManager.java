@@ -69,8 +69,12 @@ public final class ShardManager {
     acceptor = new SuccessorAcceptor(context, retention);
     copyServer = new CopyServer(context);
     copies = new CopyManager(context, this::handleCopyDropped, this::handleCopyAbandoned);
-    collector = new RowCollector(context, copies::getShards, archive);
     revivals = new RevivalService(context, copies);
+    collector =
+        new RowCollector(
+            context,
+            () -> Iterables.concat(copies.getShards(), revivals.getMergingShards()),
+            archive);
     context.roles().addListener(this::handleRoleChange);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.KeyLocation;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
@@ -63,7 +64,7 @@ public final class ShardRoute {
   public KeyLocation toKeyLocation() {
     return new KeyLocation(
         Shards.formatPrefix(getShard()),
-        getEpoch(),
+        Epochs.computeDisplayedEpoch(getEpoch()),
         Lists.transform(owners(), Peer::toNodeAddress));
   }
 

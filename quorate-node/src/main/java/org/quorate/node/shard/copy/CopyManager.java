@@ -139,7 +139,6 @@ public final class CopyManager {
     }
     // Only a configuration with a quorum asks for copies.
     forks.deleteForks(source);
-    context.roles().getFences().removeForkedFences(source);
     closeForkedCopies();
     return !Iterables.any(
         context.roles().findOverlappingRoles(source.getShard()),
@@ -258,7 +257,9 @@ public final class CopyManager {
     closeEarlierCopies(source);
     long shard = request.getShard();
     List<Role> roles = context.roles().findOverlappingRoles(shard);
-    if (Iterables.any(roles, role -> role.includesGeneration(generation, shard))
+    if (Iterables.any(
+            roles,
+            role -> context.roles().getFences().includesGeneration(role.state, generation, shard))
         || Iterables.any(
             copies.keySet(),
             id ->

@@ -93,7 +93,7 @@ public final class ForkGuard {
         context.countEvent("forks_deleted");
         LOGGER.warn(
             "Deleting epoch {} of shard \"{}\", which restored nodes forked from the network. Its commits are not in the network, and its records are set aside",
-            route.getEpoch(),
+            Epochs.computeDisplayedEpoch(route.getEpoch()),
             Shards.formatPrefix(route.getShard()));
         discardRows(route);
         roles.deleteState(state);
@@ -113,6 +113,20 @@ public final class ForkGuard {
             || (!resumptions.isEmpty()
                 && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
         && !hasChosenRoleAfter(role.getShard(), role.id.getEpoch());
+  }
+
+  /**
+   * Returns whether {@code role} may have diverged from a later known route, or has yet to replace
+   * the rows of a fork.
+   */
+  public boolean mayHaveDivergedRows(Role role) {
+    if (!role.state.getActivated() && isDiscarded(role.getShard())) {
+      return true;
+    }
+    ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
+    return route != null
+        && route.getEpoch() > role.id.getEpoch()
+        && mayHaveDiverged(role, route.wire());
   }
 
   /** Discards the rows of {@code role}, which is about to retire, if they may have diverged. */

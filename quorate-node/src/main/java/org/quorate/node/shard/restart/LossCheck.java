@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.ShardContext;
@@ -20,17 +21,23 @@ import org.quorate.protocol.wire.StatusRequest;
 
 /**
  * Asks the owners that a revival counts as lost. The operator's machine may be the only one that
- * does not reach them.
+ * does not reach them, or they may have returned during the merge.
  */
 final class LossCheck {
   private static final long TIMEOUT_MILLIS = 4_000;
 
   private final long shard;
+  private final Consumer<Result> onEnd;
   private int pendingCount;
   private boolean hasFoundCopy;
 
-  /** Starts to ask the owners of the lost route of {@code request}, and of later known routes. */
-  LossCheck(ShardContext context, ReviveRequest request) {
+  /**
+   * Starts to ask the owners of the lost route of {@code request}, and of later known routes.
+   *
+   * @param onEnd runs in a later task, once every owner has answered or timed out
+   */
+  LossCheck(ShardContext context, ReviveRequest request, Consumer<Result> onEnd) {
+    this.onEnd = onEnd;
     shard = request.getConfiguration().getRoute().getShard();
     List<ShardRoute> routes = new ArrayList<>();
     if (request.hasLostRoute()) {
@@ -44,10 +51,11 @@ final class LossCheck {
         routes.add(known);
       }
     }
-    List<Peer> sources = Lists.transform(request.getSourcesList(), Peer::decode);
+    List<Peer> holders = new ArrayList<>(Lists.transform(request.getSourcesList(), Peer::decode));
+    holders.addAll(Lists.transform(request.getDivergedPeersList(), Peer::decode));
     for (ShardRoute route : routes) {
       for (Peer owner : route.owners()) {
-        if (!context.isSelf(owner) && Configurations.findOwnerIndex(sources, owner) < 0) {
+        if (!context.isSelf(owner) && Configurations.findOwnerIndex(holders, owner) < 0) {
           pendingCount++;
           context.call(
               owner,
@@ -56,6 +64,9 @@ final class LossCheck {
               reply -> handleReply(route, reply));
         }
       }
+    }
+    if (pendingCount == 0) {
+      context.peer().schedule(0, () -> onEnd.accept(Result.DONE));
     }
   }
 
@@ -71,6 +82,9 @@ final class LossCheck {
     hasFoundCopy |=
         reply != null
             && Iterables.any(reply.getStatusReply().getRolesList(), role -> isCopy(role, route));
+    if (pendingCount == 0) {
+      onEnd.accept(getResult());
+    }
   }
 
   private boolean isCopy(StatusReply.Role role, ShardRoute lostRoute) {

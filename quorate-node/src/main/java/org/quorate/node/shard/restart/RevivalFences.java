@@ -10,7 +10,6 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Fence;
@@ -79,16 +78,18 @@ public final class RevivalFences {
   }
 
   /**
-   * Removes the fences of the revivals that {@code chosen} has replaced within their generation.
-   * They would make the rows of their roles count as merged into it.
+   * Returns whether the rows of {@code state} in {@code shard} belong to {@code generation}. A
+   * merge does not count if another revival of that generation has replaced its own.
    */
-  public void removeForkedFences(Route chosen) {
-    for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
-      List<Fence> fences = new ArrayList<>(role.state.getFencesList());
-      if (fences.removeIf(fence -> Branches.isFork(fence.getRoute(), chosen))) {
-        roles.updateState(role, role.state.toBuilder().clearFences().addAllFences(fences));
-      }
-    }
+  public boolean includesGeneration(RoleState state, long generation, long shard) {
+    return Epochs.getGeneration(state.getConfiguration().getRoute().getEpoch()) == generation
+        || Iterables.any(
+            state.getFencesList(),
+            fence ->
+                fence.getMerged()
+                    && Epochs.getGeneration(fence.getRoute().getEpoch()) == generation
+                    && Shards.containsShard(fence.getRoute().getShard(), shard)
+                    && !context.routes().isFork(fence.getRoute()));
   }
 
   /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
@@ -106,13 +107,15 @@ public final class RevivalFences {
 
   /**
    * Returns whether a revival may still need the rows of {@code role}: it is unfinished, or has not
-   * yet been active at a majority of more owners than its first one.
+   * yet been active at a majority of more owners than its first one. A revival that another has
+   * replaced needs nothing.
    */
   public boolean isHeldForRevival(Role role, boolean isDraining) {
     for (Fence fence : role.state.getFencesList()) {
       Route revived = fence.getRoute();
       long knownEpoch = roles.getKnownEpoch(Shards.getStart(revived.getShard()));
-      if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)) {
+      if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)
+          && !context.routes().isFork(revived)) {
         return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
       }
     }

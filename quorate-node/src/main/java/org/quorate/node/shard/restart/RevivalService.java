@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,12 @@ public final class RevivalService {
     this.copies = copies;
   }
 
+  /** Returns the shards that this node is merging as their new owner, possibly without a role. */
+  public Iterable<Long> getMergingShards() {
+    return Iterables.transform(
+        Maps.filterValues(mergeResults, Result.PENDING::equals).keySet(), Route::getShard);
+  }
+
   public void handleRequest(Peer sender, Message message) {
     ReviveRequest request = message.getReviveRequest();
     Route route = request.getConfiguration().getRoute();
@@ -58,7 +65,7 @@ public final class RevivalService {
             : (Configurations.decodeOwners(request.getConfiguration()).size() == 1
                     || request.getStep() == ReviveRequest.Step.OPEN)
                 && Epochs.getGeneration(route.getEpoch()) > 0
-                && request.getSourcesCount() <= MAX_SOURCE_COUNT,
+                && request.getSourcesCount() + request.getDivergedPeersCount() <= MAX_SOURCE_COUNT,
         "invalid revival of shard %s",
         route.getShard());
     Result result =
@@ -115,7 +122,7 @@ public final class RevivalService {
     if (result == Result.DONE) {
       result =
           lossChecks
-              .computeIfAbsent(request, unused -> new LossCheck(context, request))
+              .computeIfAbsent(request, unused -> new LossCheck(context, request, ignored -> {}))
               .getResult();
     }
     if (result != Result.PENDING) {
@@ -185,7 +192,7 @@ public final class RevivalService {
     List<Peer> sources = new ArrayList<>(Lists.transform(request.getSourcesList(), Peer::decode));
     sources.removeIf(context::isSelf);
     mergeResults.put(route, Result.PENDING);
-    mergeSources(configuration, sources, 0);
+    mergeSources(request, sources, 0);
     return Result.PENDING;
   }
 
@@ -205,15 +212,18 @@ public final class RevivalService {
   }
 
   /** Merges one source after another, so that each sends only what the earlier ones lacked. */
-  private void mergeSources(Configuration configuration, List<Peer> sources, int sourceIndex) {
+  private void mergeSources(ReviveRequest request, List<Peer> sources, int sourceIndex) {
+    Configuration configuration = request.getConfiguration();
     if (sourceIndex == sources.size()) {
-      activateConfiguration(configuration, sources);
+      // The merge may have taken minutes, in which the lost owners may have returned and committed.
+      new LossCheck(
+          context, request, result -> activateConfiguration(configuration, sources, result));
       return;
     }
     Consumer<@Nullable RoleState> onEnd =
         state -> {
           if (state != null) {
-            mergeSources(configuration, sources, sourceIndex + 1);
+            mergeSources(request, sources, sourceIndex + 1);
           } else {
             mergeResults.put(configuration.getRoute(), Result.FAILED);
           }
@@ -223,9 +233,10 @@ public final class RevivalService {
         .start();
   }
 
-  private void activateConfiguration(Configuration configuration, List<Peer> sources) {
+  private void activateConfiguration(
+      Configuration configuration, List<Peer> sources, Result lossResult) {
     Route route = configuration.getRoute();
-    Result result = fenceRoles(route);
+    Result result = lossResult == Result.DONE ? fenceRoles(route) : lossResult;
     if (result != Result.DONE) {
       mergeResults.put(route, result);
       return;

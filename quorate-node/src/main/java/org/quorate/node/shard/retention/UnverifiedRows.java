@@ -186,8 +186,10 @@ final class UnverifiedRows {
 
   private boolean isOmittedByRevival(RoleState pointer, long position) {
     long generation = Epochs.getGeneration(context.roles().getKnownEpoch(position));
-    return !Configurations.includesGeneration(
-        pointer, generation, Shards.getShardAt(position, Shards.MAX_DEPTH));
+    return !context
+        .roles()
+        .getFences()
+        .includesGeneration(pointer, generation, Shards.getShardAt(position, Shards.MAX_DEPTH));
   }
 
   private boolean hasActivatedRole(long position) {
