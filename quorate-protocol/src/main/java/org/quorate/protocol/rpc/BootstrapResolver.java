@@ -186,7 +186,7 @@ public final class BootstrapResolver implements RouteResolver {
             }
             return unanswered.isEmpty();
           },
-          answered -> unanswered.forEach(this::finishLookup));
+          answered -> unanswered.forEach(this::removeLookup));
     }
     queuedPositions.clear();
   }
@@ -203,9 +203,15 @@ public final class BootstrapResolver implements RouteResolver {
   }
 
   private void finishLookup(long position) {
+    List<Runnable> callbacks = removeLookup(position);
+    environment.scheduler().schedule(0, () -> callbacks.forEach(Runnable::run));
+  }
+
+  /** Returns the callbacks of the lookup of {@code position}, without running them. */
+  private List<Runnable> removeLookup(long position) {
     List<Runnable> callbacks = requireNonNull(lookups.remove(position)).callbacks();
     waiterCount -= callbacks.size();
-    environment.scheduler().schedule(0, () -> callbacks.forEach(Runnable::run));
+    return callbacks;
   }
 
   private RouteRequest.Target.Builder createTarget(long position, long knownEpoch) {

@@ -39,10 +39,14 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   /** A call with no new reply for this long counts as unavailable. */
   private static final long STALL_MILLIS = 8_000;
 
-  /** The same for a shard on which an earlier call has stalled. See journal/recovery.md. */
+  /**
+   * The same for a shard on which an earlier call has stalled, once a lookup has confirmed its
+   * route. See journal/recovery.md.
+   */
   private static final long REPEATED_STALL_MILLIS = 1_500;
 
-  private static final int MIN_REPEATED_STALL_SEND_COUNT = 2;
+  /** After an outage, this transmission of a call starts a lookup. */
+  private static final int OUTAGE_LOOKUP_SEND_COUNT = 2;
 
   private static final long MAX_LATE_SAMPLE_MILLIS = 1_000;
 
@@ -52,6 +56,10 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     private final long position;
     private final QuorumTally<T> tally;
     private @Nullable ShardRoute route;
+
+    /** The route for which this call's latest answered lookup sought a replacement. */
+    private @Nullable ShardRoute checkedRoute;
+
     private long oldestReplyEpoch = Long.MAX_VALUE;
 
     /** True once a reply has been ignored, because it was from another configuration. */
@@ -235,7 +243,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       }
       isStalled |=
           silentMillis > REPEATED_STALL_MILLIS
-              && getSendCount() >= MIN_REPEATED_STALL_SEND_COUNT
+              && route.equals(target.checkedRoute)
               && context.routes().hasRecentOutage(route.getShard(), nowMillis);
     }
     return isStalled;
@@ -391,7 +399,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         getSendCount() > (target.hasReply() ? 2 : 1)
             && nowMillis - progressMillis >= minSilentMillis;
     boolean mayStallNext =
-        getSendCount() == MIN_REPEATED_STALL_SEND_COUNT
+        getSendCount() == OUTAGE_LOOKUP_SEND_COUNT
             && context.routes().hasRecentOutage(route.getShard(), nowMillis);
     return (isSilent || mayStallNext)
         && !target.tally.hasQuorum(reply -> true)
@@ -411,7 +419,15 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       ShardRoute route = context.routes().findRoute(target.position);
       if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
         long knownEpoch = route == null ? 0 : route.getEpoch();
-        context.resolver().resolveRoute(target.position, knownEpoch, this::sendRerouted);
+        context
+            .resolver()
+            .resolveRoute(
+                target.position,
+                knownEpoch,
+                () -> {
+                  target.checkedRoute = route;
+                  sendRerouted();
+                });
         if (route != null) {
           context.requester().getShardLatencies().removeShard(route.getShard());
         }

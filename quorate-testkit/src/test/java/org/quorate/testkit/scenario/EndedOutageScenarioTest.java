@@ -6,7 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -18,16 +19,17 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class EndedOutageScenarioTest extends Scenario {
   @Test
   void readsFromMovedOwnersAfterOutageRecordExpires() {
-    assertReadAfterRestart(/* delaySeconds= */ 65);
+    assertReadAfterRestart(/* delaySeconds= */ 65, /* lookupLossMillis= */ 2_000);
   }
 
-  @Test
-  @ExpectedToFail(value = "ended-outage-fails-first-call", withExceptions = AssertionError.class)
-  void readsFromMovedOwnersWhileOutageIsRecorded() {
-    assertReadAfterRestart(/* delaySeconds= */ 35);
+  /** After 5 s, the call's first lookup has timed out. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 5_000})
+  void readsFromMovedOwnersWhileOutageIsRecorded(long lookupLossMillis) {
+    assertReadAfterRestart(/* delaySeconds= */ 35, lookupLossMillis);
   }
 
-  private void assertReadAfterRestart(long delaySeconds) {
+  private void assertReadAfterRestart(long delaySeconds, long lookupLossMillis) {
     startCluster(
         3,
         createSettings()
@@ -43,7 +45,7 @@ class EndedOutageScenarioTest extends Scenario {
 
     // This equals a lookup whose first transmissions select only addresses that are gone.
     MessageRule lookups = dropMessages(MessageFilters.matchKind(Message.BodyCase.ROUTE_REQUEST));
-    cluster.getQueue().scheduleMillis(2_000, lookups::remove);
+    cluster.getQueue().scheduleMillis(lookupLossMillis, lookups::remove);
 
     assertThat(client.startSnapshot(List.of(KEY)).awaitResult())
         .as("the first read of the client that saw the outage")
