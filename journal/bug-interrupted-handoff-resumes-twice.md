@@ -1,12 +1,12 @@
 # After an interrupted handoff, a shard resumes twice
 
-**Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`). **Open.**
+**Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
 
 **How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
 learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of
 the last fault. Both runs had three active owners again about 30.5 s later. No data was lost.
 
-**Cause.** Two waits and two handoffs follow each other.
+**Cause.** Two waits and two handoffs followed each other.
 
 1. With a silent owner, `RoleResumer.computeWaitMillis` makes a small configuration wait 10.5 s before it resumes.
 2. The next election must adopt the accepted successor. That names incarnations that have ended, and the old
@@ -17,10 +17,12 @@ the last fault. Both runs had three active owners again about 30.5 s later. No d
 With links of 150 to 300 ms, the scenario's first commit takes 36.8 s, and 20.5 s without the interrupted handoff.
 With links of 10 to 20 ms it takes 28.8 s. Without the change of address it takes 11 to 13 s.
 
-**Fix to try.** Count the predecessor's wait toward that of a successor with the same owners, if the node has
-just resumed the predecessor and elected that successor. This needs a safety argument: the wait lets later epochs
-contradict a restored majority. The alternative is to give clients the current addresses of moved owners, so that
-they commit after the first wait.
+**Fix.** A successor counts the time since this process began to wait for its predecessor, if it has resumed that, and if each
+silent owner is a failed owner of the predecessor at the same address (`RoleResumer.findInheritedWaitStart`). It still
+merges from every owner that answers. The wait gives silent owners and the probes of later epochs time to contradict a
+restored majority. Both address the node and not the role, so they have had as long as if the store had held the successor from the start.
 
-**Test.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor` is expected to fail.
-`resumesWithinBoundWithoutPendingHandoff` is its control.
+The scenario's first commit now takes 28.0 to 29.3 s (four seeds). The two handoffs remain, so slower links can still exceed 30 s.
+
+**Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
+for the limit of the rule.

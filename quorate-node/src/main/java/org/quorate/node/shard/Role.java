@@ -95,6 +95,9 @@ public final class Role {
   /** When a peer last reported a route of the next epoch; negative infinity if never. */
   public long reportedSuccessorMillis = Long.MIN_VALUE / 2;
 
+  /** When this incarnation began the wait after which it resumed this role; infinity if never. */
+  public long resumptionWaitStartMillis = Long.MAX_VALUE;
+
   /** True once an operator has asked to open this configuration, which awaits an import. */
   public boolean isOpenRequested;
 

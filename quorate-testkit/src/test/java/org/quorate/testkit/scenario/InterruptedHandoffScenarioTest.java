@@ -6,8 +6,8 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -26,21 +26,43 @@ class InterruptedHandoffScenarioTest extends Scenario {
 
   /** The accepted successor names incarnations that have ended, so it has to resume too. */
   @Test
-  @ExpectedToFail(
-      value = "interrupted-handoff-resumes-twice",
-      withExceptions = AssertionError.class)
   void resumesWithinBoundWithAcceptedSuccessor() {
     startClusterWithSlowLinks();
-    MessageRule accepts =
-        dropMessages(
-            matchMessage(message -> message.getSuccessorReply().getIsAccept())
-                .and(envelope -> !envelope.sender().equals(envelope.recipient())));
+    MessageRule accepts = dropAccepts();
     nodeB.restart();
     awaitMatches(accepts, 2);
 
     restartWithoutNodeC();
 
     assertCommitWithinBound();
+  }
+
+  /** The wait for the predecessor has not asked that owner, which may contradict a rollback. */
+  @Test
+  void successorWaitsForItsSilentNewOwner() {
+    startCluster(4);
+    long successorEpoch = getRoute().getEpoch() + 1;
+    MessageRule accepts = dropAccepts();
+    nodeC.crash();
+    awaitMatches(accepts, 1);
+    cluster.getRunningNodes().forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    nodeA.start();
+    nodeB.start();
+    awaitPhase(successorEpoch, RolePhase.ROLE_SUSPENDED, nodeA, nodeB);
+
+    runSeconds(9);
+
+    assertThat(List.of(nodeA, nodeB))
+        .allMatch(node -> NodeState.getPhase(node, successorEpoch) == RolePhase.ROLE_SUSPENDED);
+    awaitPhase(successorEpoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    verifyRecord(1, "10");
+  }
+
+  private MessageRule dropAccepts() {
+    return dropMessages(
+        matchMessage(message -> message.getSuccessorReply().getIsAccept())
+            .and(envelope -> !envelope.sender().equals(envelope.recipient())));
   }
 
   private void startClusterWithSlowLinks() {

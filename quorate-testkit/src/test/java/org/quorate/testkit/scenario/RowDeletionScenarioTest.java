@@ -20,6 +20,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -229,9 +230,14 @@ class RowDeletionScenarioTest extends Scenario {
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     SimulatedClient operator = cluster.addClient();
     cluster.blockLinks(List.of(operator), owners);
+    var fences =
+        watchMessages(
+            envelope ->
+                envelope.message().getReviveRequest().getStep() == ReviveRequest.Step.FENCE);
 
     assertThat(reviveShard(operator)).isEqualTo(Result.OWNER_RUNNING);
 
+    assertThat(fences).isEmpty();
     runSeconds(30);
     verifyRecord(1, "10");
   }

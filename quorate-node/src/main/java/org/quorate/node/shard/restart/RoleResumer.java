@@ -184,9 +184,10 @@ public final class RoleResumer {
         isMerged &= attempt.merge().pollOwner(index);
       }
     }
+    long waitStartMillis = Math.min(attempt.startMillis(), findInheritedWaitStart(role));
     if (!isMerged
         || !attempt.merge().hasRepairedLostRegions()
-        || context.getMonotonicMillis() - attempt.startMillis()
+        || context.getMonotonicMillis() - waitStartMillis
             < computeWaitMillis(role) + (mayBeClone(role) ? GRACE_MILLIS : 0)
         || mayHaveRivalQuorum(role)) {
       return;
@@ -209,6 +210,7 @@ public final class RoleResumer {
     context.peer().countEvent("roles_resumed");
     LOGGER.info("Resuming {}, which has too few running owners", role);
     endAttempt(role.id);
+    role.resumptionWaitStartMillis = waitStartMillis;
     context.lineage().recordResumption();
     role.startTerm(context.peer().clock().getMillis());
     context.readMarks().restoreMarks();
@@ -260,6 +262,28 @@ public final class RoleResumer {
     }
     // A sealed role serves only copies.
     return isComplete && role.isRouteChecked && role.state.hasSuccessors() ? 0 : GRACE_MILLIS;
+  }
+
+  /**
+   * Returns when the wait for the resumption of the predecessor of {@code role} began, if that has
+   * covered every owner that is silent now, and otherwise infinity. Those owners, and the probes of
+   * later epochs, have then had as long as if the store had held {@code role} from its start.
+   */
+  private long findInheritedWaitStart(Role role) {
+    Role predecessor =
+        context.roles().findRole(Configurations.getRoleId(role.state.getOrigin().getPredecessor()));
+    if (predecessor == null) {
+      return Long.MAX_VALUE;
+    }
+    for (int index = 0; index < role.views.size(); index++) {
+      Role.OwnerView view = role.views.get(index);
+      if (index != role.getOwnerIndex()
+          && !hasReplied(view)
+          && !(view.isFailed() && predecessor.getOwners().contains(role.getOwners().get(index)))) {
+        return Long.MAX_VALUE;
+      }
+    }
+    return predecessor.resumptionWaitStartMillis;
   }
 
   private Attempt startAttempt(Role role) {
