@@ -93,7 +93,8 @@ That short timeout ended a call before its route was in doubt, so a client whose
 moved or left made no lookup for the whole minute. Three of 10,000 random seeds (2001245, 2001870,
 2002093) showed it as `unsettled_id`. The receipt timers were the wrong guess: the receipts existed, and
 the checking client could not reach them. During an outage, a call's first retransmission now starts a
-lookup. A lookup when the call stalls would cost the same, and help only the next call.
+lookup. A lookup when the call stalls would cost the same, and help only the next call. The short timeout
+[waits for the answer](bug-ended-outage-fails-first-call.md) to that lookup.
 
 `MassDepartureProcessTest`: 20 processes on loopback, 6 killed, one run on a loaded machine. Of 3
 shards, 1 lost its quorum and 2 were damaged; 3 handoffs restored those within 22 s. Each of 240

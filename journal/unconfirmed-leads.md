@@ -5,12 +5,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
-- A merge continues after `recover` is interrupted. If the lost majority returns and commits meanwhile, a long merge may
-  replace a quorum that it reaches.
-- `RevivalPlan` selects sources by generation alone, so it may merge the rows of a fork with the chosen ones. A node with
-  orphaned rows takes precedence over intact former copies.
-- `removeForkedFences` skips retired roles, so a retired survivor of a replaced revival may delete its rows without setting
-  them aside.
 - If both chains resumed the same epoch, the larger one wins. That can be the fork, if the real shard has shrunk.
 - `RouteCache.hasOverlappingRoute` tests only the two ends of a shard, so a chosen route in its interior may not reject a fork.
 - A plain `cp` over a store changes its modification times, which might reveal that kind of rollback.
