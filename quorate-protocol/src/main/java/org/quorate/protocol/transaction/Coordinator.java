@@ -438,7 +438,9 @@ public final class Coordinator {
               } else if (receipt.getVersion() == 0) {
                 callback.accept(Outcome.UNKNOWN);
               } else if (Records.parseReceipt(receipt).getAborted()) {
-                callback.accept(Outcome.ABORTED);
+                long fingerprint = Records.parseReceipt(receipt).getRequestFingerprint();
+                callback.accept(
+                    AbortedReceipts.isExpired(fingerprint) ? Outcome.EXPIRED : Outcome.ABORTED);
               } else {
                 watches.observeCommit(ImmutableSet.of(), receipt.getTimestamp());
                 callback.accept(Outcome.COMMITTED);

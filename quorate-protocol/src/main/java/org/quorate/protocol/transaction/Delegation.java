@@ -240,8 +240,8 @@ final class Delegation {
       }
       Receipt receipt = Records.parseReceipt(record);
       if (receipt.getAborted()) {
-        return new TransactionResult.Refused(
-            id, RefusalReason.ABORTED, "the transaction ID was resolved as aborted");
+        return AbortedReceipts.createResult(
+            id, receipt.getRequestFingerprint(), /* refusal= */ null);
       }
       body.observeCommitTimestamp(record.getTimestamp());
       boolean byEarlierCall = !hasSubmitted(receipt.getRequestFingerprint());

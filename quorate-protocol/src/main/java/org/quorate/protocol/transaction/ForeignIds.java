@@ -16,17 +16,19 @@ public final class ForeignIds {
     portableTag = TransactionIdTag.createPortableTag(networkId);
   }
 
-  /**
-   * Returns whether the ID was dated by a local clock, or lacks the network's tag and is neither a
-   * member's nor the mark's.
-   */
+  /** Returns whether the ID was dated by a local clock, or {@link #lacksNetworkTag}. */
   public boolean containsId(ByteString transactionId) {
     TransactionId id = TransactionId.fromByteArray(transactionId.toByteArray());
-    return TransactionIdTag.hasLocalTime(id.uuid())
-        || (!id.belongsToMember()
-            && !id.equals(RestoreMark.MARK_ID)
-            && !boundTag.matchesUuid(id.uuid())
-            && !portableTag.matchesUuid(id.uuid()));
+    return TransactionIdTag.hasLocalTime(id.uuid()) || lacksNetworkTag(transactionId);
+  }
+
+  /** Returns whether the ID lacks the network's tag, and is neither a member's nor the mark's. */
+  boolean lacksNetworkTag(ByteString transactionId) {
+    TransactionId id = TransactionId.fromByteArray(transactionId.toByteArray());
+    return !id.belongsToMember()
+        && !id.equals(RestoreMark.MARK_ID)
+        && !boundTag.matchesUuid(id.uuid())
+        && !portableTag.matchesUuid(id.uuid());
   }
 
   /** Returns whether an import that began at {@code watermarkMillis}, unless 0, expires the ID. */

@@ -15,9 +15,9 @@ import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.protocol.wire.Route;
 
 /**
- * Raises the import watermark of every shard to the current time, by one handoff each. An import
- * may restore the effects of this network's own transactions after their outcomes were lost, so no
- * older ID may lock from then on.
+ * Raises the import watermark of every shard, by one handoff each. An import may restore the
+ * effects of this network's own transactions after their outcomes were lost, so no older ID may
+ * lock from then on.
  */
 final class ImportWatermark {
   private static final long MIN_POLL_MILLIS = 200;
@@ -28,11 +28,11 @@ final class ImportWatermark {
   private final Set<Long> pendingShards = new HashSet<>();
   private Timer deadline = Timer.NONE;
 
-  /** Creates an operation that passes whether every shard has confirmed. Needs the network time. */
-  ImportWatermark(PeerContext context, Consumer<Boolean> callback) {
+  /** Creates an operation that passes whether every shard has confirmed. */
+  ImportWatermark(PeerContext context, long watermarkMillis, Consumer<Boolean> callback) {
     this.context = context;
     this.callback = callback;
-    watermarkMillis = context.clock().getIdMillis();
+    this.watermarkMillis = watermarkMillis;
   }
 
   void start(long timeoutMillis) {

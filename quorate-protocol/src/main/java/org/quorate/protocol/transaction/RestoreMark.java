@@ -23,7 +23,7 @@ import org.quorate.protocol.wire.Record;
  * <p>The mark is the aborted receipt of a fixed ID, dated so late that it never expires. An ID is
  * checked against it only if the route of the ID's own shard does not tell.
  */
-final class RestoreMark {
+public final class RestoreMark {
   static final TransactionId MARK_ID =
       new TransactionId(new UUID(0x0fff_ffff_ffff_7000L, Long.MIN_VALUE | 1));
 
@@ -32,7 +32,7 @@ final class RestoreMark {
   private final long deadlineMillis;
 
   /** Creates an operation that runs {@code onUnavailable} if a read fails or times out. */
-  RestoreMark(PeerContext context, long timeoutMillis, Runnable onUnavailable) {
+  public RestoreMark(PeerContext context, long timeoutMillis, Runnable onUnavailable) {
     this.context = context;
     this.onUnavailable = onUnavailable;
     deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
@@ -44,14 +44,23 @@ final class RestoreMark {
 
   /**
    * Runs {@code onMarked} once every shard has the {@link ImportWatermark}, and the mark is
-   * written.
+   * written. The watermark is confirmed again afterwards, because a shard that was revived
+   * meanwhile may have found no mark and recorded that there was no import.
    */
   void markImport(Coordinator coordinator, Runnable onMarked) {
+    long watermarkMillis = context.clock().getIdMillis();
+    raiseWatermark(
+        watermarkMillis,
+        () -> writeMark(coordinator, () -> raiseWatermark(watermarkMillis, onMarked)));
+  }
+
+  private void raiseWatermark(long watermarkMillis, Runnable onRaised) {
     new ImportWatermark(
             context,
+            watermarkMillis,
             isRaised -> {
               if (isRaised) {
-                writeMark(coordinator, onMarked);
+                onRaised.run();
               } else {
                 onUnavailable.run();
               }
@@ -76,7 +85,7 @@ final class RestoreMark {
   }
 
   /** Passes whether any export was imported. */
-  void checkRestored(Consumer<Boolean> callback) {
+  public void checkRestored(Consumer<Boolean> callback) {
     readReceipt(MARK_ID, mark -> callback.accept(mark.getVersion() > 0));
   }
 
@@ -99,7 +108,8 @@ final class RestoreMark {
             } else {
               callback.accept(false);
             }
-          } else if (foreignIds.containsId(idBytes)) {
+          } else if (foreignIds.lacksNetworkTag(idBytes)) {
+            // Without a watermark the owners still lock a tagged ID, whatever clock has dated it.
             checkRestored(callback);
           } else {
             callback.accept(false);

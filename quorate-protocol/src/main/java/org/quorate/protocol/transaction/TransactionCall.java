@@ -738,7 +738,7 @@ final class TransactionCall implements Attempt.Listener {
   private void commitAbortedReceipt() {
     context.countEvent("abort_attempts");
     attempt = createAttempt();
-    attempt.commit(Receipt.newBuilder().setAborted(true), ImmutableMap.of(), ImmutableMap.of());
+    attempt.commit(AbortedReceipts.createReceipt(refusal), ImmutableMap.of(), ImmutableMap.of());
   }
 
   private void releaseAttempt(boolean isDeclined) {
@@ -768,12 +768,8 @@ final class TransactionCall implements Attempt.Listener {
     } else if (!aborted) {
       body.observeEarlierCommit(fingerprint);
       finish(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
-    } else if (refusal instanceof TransactionResult.Refused) {
-      finish(refusal);
     } else {
-      finish(
-          new TransactionResult.Refused(
-              id, RefusalReason.ABORTED, "the transaction ID was resolved as aborted"));
+      finish(AbortedReceipts.createResult(id, fingerprint, refusal));
     }
   }
 

@@ -120,7 +120,11 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
 
     TransactionRequest emptyRequest = TransactionRequest.newBuilder().build();
     assertThat(startCommit(creator, id, emptyRequest).awaitResult().isCommitted()).isFalse();
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    // No export can hold the effects of a bound ID whose first call was expired.
+    Outcome expected = isBound ? Outcome.ABORTED : Outcome.EXPIRED;
+    assertThat(resolveOutcome(id)).isEqualTo(expected);
+    markImport();
+    assertThat(resolveOutcome(id)).isEqualTo(expected);
     verifyRecord(1, "10");
   }
 

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,6 +22,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
@@ -28,6 +31,7 @@ import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 import org.quorate.testkit.simulation.network.Partition;
 
 /** The safety rules of a revival. The package {@code recovery} tests its steps. */
@@ -60,23 +64,58 @@ class RevivalScenarioTest extends ShardedScenario {
   /** Like a revived shard, those of an earlier release have no import watermark. */
   @Test
   void shardWithoutImportWatermarkChecksMarkOfEarlierRelease() {
+    reviveShardWithMarkOfEarlierRelease();
+    long nowMillis = getCreationMillis(addClient().createTransactionId());
+
+    assertThat(resolveOutcome(TransactionId.create(nowMillis, new Random(1))))
+        .isEqualTo(Outcome.EXPIRED);
+  }
+
+  /** One in 4,096 IDs of an earlier release has the bits of a local clock by chance. */
+  @Test
+  void markOfEarlierReleaseDoesNotExpireTaggedIdThatCanCommit() {
+    reviveShardWithMarkOfEarlierRelease();
+    long nowMillis = getCreationMillis(addClient().createTransactionId());
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("")
+                .drawUuid(nowMillis, /* isLocalTime= */ true, new Random(1)));
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada"));
+
+    assertThat(member.startResolveOutcome(id).awaitResult()).isEqualTo(Outcome.UNKNOWN);
+    assertCommitted(startCommit(addClient(), id, createBlindPut("9")));
+  }
+
+  @Test
+  void importMarksShardThatWasRevivedBeforeItWroteMark() {
     startCluster(3, createSettings().withoutInvariantChecks());
+    Partition partition = cluster.isolatePeers(List.of(nodeA));
+    SimulatedClient importer = addClient();
+    Predicate<Envelope> markWrite = Messages.COMMIT_PROTOCOL.and(Messages.matchSenders(importer));
+    MessageRule droppedWrites = dropMessages(markWrite);
+    AtomicBoolean isMarked = new AtomicBoolean();
+    importer.execute(
+        () -> importer.getSession().getCoordinator().markRestored(300_000, isMarked::set));
+    awaitMessage(markWrite);
+    MessageRule droppedRequests = dropMessages(Messages.matchSenders(importer));
     nodeB.crash();
     nodeC.crash();
+    partition.heal();
     runSeconds(15);
     reviveShards();
+    runSeconds(30);
     long nowMillis = getCreationMillis(addClient().createTransactionId());
     Random random = new Random(1);
     assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.ABORTED);
 
-    resolveOutcome(TransactionId.parse("0fffffff-ffff-7000-8000-000000000001"));
-    runSeconds(1);
+    droppedWrites.remove();
+    droppedRequests.remove();
+    waitUntil(isMarked::get);
 
     assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.EXPIRED);
   }
 
   @Test
-  @ExpectedToFail(value = "import-mark-blocks-ids", withExceptions = AssertionError.class)
   void idWithoutNetworkTagInRevivedShardNeedsNoOtherShard() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     List<SimulatedNode> markOwners =
@@ -184,6 +223,17 @@ class RevivalScenarioTest extends ShardedScenario {
         List.of(startCommit(client, createCheckedPut("ada")), startCommit(createCheckedPut("bob")));
 
     assertThat(countCommits(rivals)).isOne();
+  }
+
+  private void reviveShardWithMarkOfEarlierRelease() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    resolveOutcome(TransactionId.parse("0fffffff-ffff-7000-8000-000000000001"));
+    runSeconds(1);
+    nodeB.crash();
+    nodeC.crash();
+    runSeconds(15);
+    reviveShards();
+    runSeconds(30);
   }
 
   private void reviveShards() {

@@ -135,6 +135,9 @@ public final class HandoffDriver implements StagingRound.Listener {
     if (rank <= 1 && nowMillis >= nextRefreshMillis && planner.expectsRepair()) {
       refreshCandidates();
     }
+    if (rank == 0) {
+      planner.checkImportMark();
+    }
     if (rank == 0 && nowMillis >= nextWatermarkMillis) {
       sweep.startIfDue();
     }

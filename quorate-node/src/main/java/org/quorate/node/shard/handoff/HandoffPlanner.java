@@ -71,6 +71,7 @@ public final class HandoffPlanner {
   private final Capacity capacity;
   private final SplitRule splits;
   private final ReturnWindow window;
+  private final ImportMarkCheck markCheck;
   private final long point;
   private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
   private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
@@ -90,6 +91,7 @@ public final class HandoffPlanner {
     this.capacity = capacity;
     this.splits = new SplitRule(context, role);
     this.window = new ReturnWindow(context, role);
+    this.markCheck = new ImportMarkCheck(context, role);
     this.context = context;
     this.role = role;
     this.point = Shards.computePoint(role.getShard());
@@ -147,7 +149,7 @@ public final class HandoffPlanner {
     if (maySplit && isSplitDue(candidates)) {
       return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
     }
-    return isForced || role.isOpenRequested || role.isImportMarkRequested() || !isSame || isRenamed
+    return isForced || isHandoffRequested() || !isSame || isRenamed
         ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
         : null;
   }
@@ -182,7 +184,16 @@ public final class HandoffPlanner {
         return false;
       }
     }
-    return !isMovePostponed && !role.isOpenRequested && !role.isImportMarkRequested();
+    return !isMovePostponed && !isHandoffRequested();
+  }
+
+  /** See {@link ImportMarkCheck}. */
+  void checkImportMark() {
+    markCheck.startReadIfDue();
+  }
+
+  private boolean isHandoffRequested() {
+    return role.isOpenRequested || role.isImportMarkRequested() || markCheck.isMarkAbsent();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -397,6 +408,8 @@ public final class HandoffPlanner {
         role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
     if (role.isImportMarkRequested()) {
       route.setImportWatermarkMillis(role.requestedImportMillis);
+    } else if (markCheck.isMarkAbsent()) {
+      route.setImportWatermarkMillis(0);
     }
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
