@@ -24,6 +24,7 @@ import org.quorate.protocol.rpc.ProbedCall;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.transaction.read.ReadBarrier;
 import org.quorate.protocol.transaction.read.SnapshotRead;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
@@ -45,6 +46,7 @@ final class Delegation {
   private final TransactionId id;
   private final DelegationRequest ticketRequest;
   private final TransactionBody body;
+  private final ReadBarrier barrier;
   private final Set<Long> fingerprints = new HashSet<>();
   private @Nullable TicketCall ticketCall;
   private @Nullable Peer delegate;
@@ -57,6 +59,7 @@ final class Delegation {
     this.context = context;
     this.id = id;
     this.body = body;
+    this.barrier = new ReadBarrier(context, id.getCreationMillis());
     this.ticketRequest =
         DelegationRequest.newBuilder()
             .setTransactionId(ByteString.copyFrom(id.toByteArray()))
@@ -69,6 +72,25 @@ final class Delegation {
       ticketCall = new TicketCall();
       ticketCall.start();
     }
+  }
+
+  /** Returns the barrier that the call's reads share, or null if its client needs no delegate. */
+  @Nullable ReadBarrier getBarrier() {
+    return MemberRights.hasPartialRights(context.environment().network().getLocalPrincipal())
+        ? barrier
+        : null;
+  }
+
+  /**
+   * Makes the owners defer other writers of {@code readKeys}, which the member cannot lock. The
+   * lease is periodic, because a member gets those beyond its quota too.
+   */
+  void requestBarrier(Set<ByteString> readKeys) {
+    barrier.requestLease(readKeys, /* isPeriodic= */ true);
+  }
+
+  void releaseBarrier() {
+    barrier.releaseLease(/* delayMillis= */ 0);
   }
 
   /** Returns whether a request without a result may have committed, or may still commit (R9). */

@@ -297,6 +297,8 @@ final class TransactionCall implements Attempt.Listener {
         retryStep();
       } else if (hasStaleRead) {
         conflictCount++;
+        renewal.restartInterval();
+        delegation.requestBarrier(readRecords.keySet());
         executeBody();
       } else if (result instanceof TransactionResult.Committed) {
         finish(result);
@@ -416,6 +418,7 @@ final class TransactionCall implements Attempt.Listener {
           new OrderedRead(
               context,
               keys,
+              delegation.getBarrier(),
               records -> {
                 if (records == null) {
                   refuse(
@@ -783,6 +786,7 @@ final class TransactionCall implements Attempt.Listener {
       context.resolver().invalidateClock();
     }
     admission.close();
+    delegation.releaseBarrier();
     deadlineTimer.cancel();
     renewal.cancelTimer();
     if (attempt != null) {

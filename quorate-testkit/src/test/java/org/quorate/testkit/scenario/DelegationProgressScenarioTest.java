@@ -8,7 +8,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
@@ -84,7 +83,6 @@ final class DelegationProgressScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "member-read-and-write-starves", withExceptions = AssertionError.class)
   void readAndDebitCommitsAmongCredits() {
     assertCommitted(runDebitAmongCredits("read,debit:deposit/ada"));
   }

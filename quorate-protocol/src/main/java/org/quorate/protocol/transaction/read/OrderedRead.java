@@ -46,6 +46,7 @@ public final class OrderedRead {
   private final Consumer<@Nullable Map<ByteString, Record>> callback;
   private final SnapshotRead read;
   private final ReadBarrier barrier;
+  private final boolean ownsBarrier;
 
   /** The versions that this client has learned since the current read began. */
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
@@ -68,10 +69,23 @@ public final class OrderedRead {
       PeerContext context,
       Set<ByteString> keys,
       Consumer<@Nullable Map<ByteString, Record>> callback) {
+    this(context, keys, /* callerBarrier= */ null, callback);
+  }
+
+  /** Creates a read that uses {@code callerBarrier}, if there is one, and does not release it. */
+  public OrderedRead(
+      PeerContext context,
+      Set<ByteString> keys,
+      @Nullable ReadBarrier callerBarrier,
+      Consumer<@Nullable Map<ByteString, Record>> callback) {
     this.context = context;
     this.keys = keys;
     this.callback = callback;
-    this.barrier = new ReadBarrier(context);
+    this.ownsBarrier = callerBarrier == null;
+    this.barrier =
+        callerBarrier != null
+            ? callerBarrier
+            : new ReadBarrier(context, /* transactionMillis= */ 0);
     this.read = new SnapshotRead(context, keys, this::handleRecords);
     read.setLateRoundListener(
         count -> {
@@ -123,9 +137,11 @@ public final class OrderedRead {
     if (validation != null) {
       validation.close();
     }
-    // The other readers of a busy key wait for the same commits, and end within a round trip.
-    barrier.releaseLease(
-        read.hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
+    if (ownsBarrier) {
+      // The other readers of a busy key wait for the same commits, and end within a round trip.
+      barrier.releaseLease(
+          read.hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
+    }
   }
 
   private void startRead(long minTimestamp) {
@@ -218,7 +234,7 @@ public final class OrderedRead {
   private void requestBarrier() {
     // A lead would only make the attempts in flight take longer.
     read.resetLateRoundCount();
-    barrier.requestLease(keys, /* isPeriodic= */ read.hasBusyKey());
+    barrier.requestLease(keys, /* isPeriodic= */ read.hasBusyKey() || !ownsBarrier);
   }
 
   private void finish(@Nullable Map<ByteString, Record> records) {

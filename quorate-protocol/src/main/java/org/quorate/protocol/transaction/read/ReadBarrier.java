@@ -23,14 +23,20 @@ public final class ReadBarrier {
   private static final int PERIOD_ROUND_TRIP_COUNT = 16;
 
   private final PeerContext context;
-  private BarrierRequest request = BarrierRequest.getDefaultInstance();
+  private BarrierRequest request;
   private Timer sendTimer = Timer.NONE;
   private boolean isSent;
   private long expiryMillis = Long.MIN_VALUE;
   private long periodMillis;
 
-  ReadBarrier(PeerContext context) {
+  /**
+   * Creates a barrier with no lease.
+   *
+   * @param transactionMillis the creation time of the ID whose attempts pass it, or 0
+   */
+  public ReadBarrier(PeerContext context, long transactionMillis) {
     this.context = context;
+    this.request = BarrierRequest.newBuilder().setTransactionMillis(transactionMillis).build();
   }
 
   /** Returns the timestamp above which the latest lease defers attempts. */
@@ -39,7 +45,7 @@ public final class ReadBarrier {
   }
 
   /** Repeats the request for the current lease, or starts a new lease if that has expired. */
-  void requestLease(Collection<ByteString> keys, boolean isPeriodic) {
+  public void requestLease(Collection<ByteString> keys, boolean isPeriodic) {
     if (context.getMonotonicMillis() >= expiryMillis) {
       createLease(isPeriodic);
     }
@@ -59,7 +65,7 @@ public final class ReadBarrier {
   }
 
   /** Makes the owners end the current lease, if there is one, after {@code delayMillis}. */
-  void releaseLease(long delayMillis) {
+  public void releaseLease(long delayMillis) {
     sendTimer.cancel();
     if (isSent && context.getMonotonicMillis() < expiryMillis) {
       sendRequests(delayMillis);
