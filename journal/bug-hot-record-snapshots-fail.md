@@ -19,6 +19,11 @@ the first half of the period. A reader keeps its barrier for one more round trip
 | A barrier for each reader (60 s) | 5.2 / 9.6 | timeout | 0.8 / 4.8 |
 | **Common periods** (24 s) | 1.7 / 5.5 | 4.7 / 15.8, no timeout | 0.7 / 4.1 |
 
+On real nodes the profile still refused a third of its calls on 8 shared cores, and 88% of the hot ones on 3. That is load
+beyond capacity: the simulator, which charges no CPU, answers every call and snapshot, and so do real nodes on the same 3 cores at 30 hot
+bookings a second. [Performance](../docs/performance.md#guarded-updates-of-one-record) has those runs. How much the bursts after each
+barrier lower the capacity was not measured.
+
 A member gets these periods [beyond its quota](bug-member-watch-starves-on-busy-key.md).
 
 **Test.** `ReadProgressScenarioTest#overlappingSnapshotsOfHotRecordShareBarriersAndFinish`.
