@@ -14,8 +14,16 @@ differed. They took bandwidth from the later pages, which were then repeated too
 **Result.** In one run each, with writes of 48 kB/s, the new nodes had 10 and 12 of 20 MB after 240 s without the
 fix. With it they were appointed after 200 to 220 s.
 
-**What remains.** The copy is still slow at that load, and in that run the shard had no quorum at one of the
-samples, which were 20 s apart. Each source sends every change to each new owner, which alone takes three
-quarters of the limit, and the final merge shares that limit.
+**A second cause.** The new nodes still never caught up. During a staging each remaining owner also pulled every change from each
+co-owner, although it gets those commits itself. In the simulator that took about 240 of the three sources' 384 kB/s.
 
-**Test.** `BulkTransferTest.ignoresNewerPageForSameRequestOnlyWhileInTransfer`.
+**Its fix.** Once a background delta has outlasted its interval of 1.5 s, an active owner advances its cursor by comparisons, which move
+only the rows that it lacks. On fast links nothing changes. The test's script then had 5 active owners after 149 s, in one run;
+just before the fix it had 3 after 240 s. The simulator took 160 s, against more than 300 s.
+
+**Not kept.** Comparisons at the new owners too took 140 s. With small records they would read a leaf for each changed row.
+
+**Limit.** Each source still sends every change to each new owner, so the copy slows as those bytes approach the limit. The CPU cost of
+the comparisons was not measured.
+
+**Tests.** `BulkTransferTest.ignoresNewerPageForSameRequestOnlyWhileInTransfer` and `BandwidthLimitScenarioTest`.

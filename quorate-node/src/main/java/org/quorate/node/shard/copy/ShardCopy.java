@@ -165,6 +165,11 @@ final class ShardCopy {
     return isClosed;
   }
 
+  /** Returns whether this node gets the shard's commits itself, as an owner of the source. */
+  boolean isActiveOwner() {
+    return holdsSourceState(Role::isActive);
+  }
+
   boolean isJoining() {
     return joiningRole != null;
   }

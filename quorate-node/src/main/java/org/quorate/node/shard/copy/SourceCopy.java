@@ -48,6 +48,12 @@ final class SourceCopy {
   private boolean isResponsive;
   private boolean isIdle;
 
+  /**
+   * True once a background delta has outlasted its interval. Comparisons then replace those deltas,
+   * which repeat the rows that this node gets as an active owner.
+   */
+  private boolean hasSlowDeltas;
+
   /** The cursor after the final delta; null before it. */
   private @Nullable ChangeCursor mergedCursor;
 
@@ -133,15 +139,28 @@ final class SourceCopy {
       boolean isFinal = parent.getHandoff() != null;
       // A background delta is given up as soon as the final one is possible.
       isIdle = !isFinal;
+      if (!isFinal && hasSlowDeltas) {
+        // Without an earlier cursor, the comparison starts with a current one.
+        latestCursor = null;
+        compareAll();
+        return;
+      }
       long startMillis = context.getMonotonicMillis();
       pullDelta(
           cursor,
           reply -> {
             parent.mergeDelta(reply);
-            if (isFinal
-                && reply.hasNextStart()
-                && context.getMonotonicMillis() - startMillis > MAX_FINAL_DELTA_MILLIS) {
+            long elapsedMillis = context.getMonotonicMillis() - startMillis;
+            if (isFinal && reply.hasNextStart() && elapsedMillis > MAX_FINAL_DELTA_MILLIS) {
               skipBacklog(reply.getCursor());
+            } else if (!isFinal
+                && elapsedMillis > DELTA_INTERVAL_MILLIS
+                && parent.isActiveOwner()) {
+              hasSlowDeltas = true;
+              if (reply.hasNextStart()) {
+                timer.cancel();
+                continueCopy();
+              }
             }
           },
           next -> finishDelta(next, isFinal));
@@ -175,7 +194,6 @@ final class SourceCopy {
                 onPage,
                 next -> {
                   if (next == null) {
-                    isIdle = false;
                     retryLater();
                   } else {
                     onSuccess.accept(next);
@@ -254,6 +272,7 @@ final class SourceCopy {
   }
 
   private void retryLater() {
+    isIdle = false;
     cursor = null;
     isResponsive = false;
     timer = context.peer().schedule(RETRY_MILLIS, this::start);

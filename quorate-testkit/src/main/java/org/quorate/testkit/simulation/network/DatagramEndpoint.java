@@ -9,7 +9,6 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
 import org.quorate.transport.DatagramTransport;
 import org.quorate.transport.TransportContext;
-import org.quorate.transport.TransportOptions;
 
 /** Runs the production transport, with its encoding, encryption and congestion control. */
 public final class DatagramEndpoint extends SimulatedEndpoint {
@@ -38,7 +37,7 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
     senderHost = host;
     transport =
         new DatagramTransport(
-            new TransportContext(process, random, counters, TransportOptions.DEFAULT),
+            new TransportContext(process, random, counters, host.getTransportOptions()),
             SimulatedInvites.createMembership(host),
             this::sendDatagram,
             (sender, message) -> receiveMessage(senderHost, sender, message));

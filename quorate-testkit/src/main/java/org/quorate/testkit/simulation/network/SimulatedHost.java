@@ -12,6 +12,7 @@ import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.testkit.simulation.runtime.EventQueue;
 import org.quorate.transport.Identity;
+import org.quorate.transport.TransportOptions;
 
 /** A machine: the identity, address and wall clock that outlast the processes on it. */
 public final class SimulatedHost {
@@ -35,6 +36,7 @@ public final class SimulatedHost {
   private int startCount;
   private boolean outboundOnly;
   private boolean dishonest;
+  private TransportOptions transportOptions = TransportOptions.DEFAULT;
   private long maxUplinkBytesPerSecond = Long.MAX_VALUE;
   private long clockOffsetMillis;
   private long queueDelayMillis;
@@ -106,6 +108,15 @@ public final class SimulatedHost {
   /** Makes this host's uplink slower than that of the {@link DatagramSettings}. */
   public void limitUplink(long bytesPerSecond) {
     maxUplinkBytesPerSecond = bytesPerSecond;
+  }
+
+  /** Gives each process that starts from now on the option {@code --bandwidth-limit}. */
+  public void limitBandwidth(long bytesPerSecond) {
+    transportOptions = transportOptions.withBulkBytesPerSecond(bytesPerSecond);
+  }
+
+  TransportOptions getTransportOptions() {
+    return transportOptions;
   }
 
   long getMaxUplinkBytesPerSecond() {
