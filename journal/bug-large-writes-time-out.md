@@ -19,9 +19,15 @@ kill. A lock request names one holder of the value until its attempt ends. If th
 owner lacked a piece, that owner kept asking the dead one, and never voted. It now asks a co-owner once it
 doubts the holder. The simulator shows this cause and its fix; the run on real nodes was not repeated.
 
-**What remains.** The slow reads under 50% loss at 3 of 7 owners, which the same test reported, have not
-been examined.
+**Slow reads.** The same test reported reads of up to 9 s with 3 of 7 owners at 50% loss. A reader downloaded all values from the first
+owner to answer, and kept it while it delivered 27 kB/s in all. That rate suits one value, but in the simulator, with 20% loss at three
+owners, 4 of 40 reads of 8 values of 250 kB timed out. An owner now serves at most 256 KiB of a read at a time. An idle owner that would take
+under half of a download's age repeats it. In 320 such reads at 10 to 50% loss none failed, and the slowest took 6.9 s.
 
-**Cost.** None was measured. The first uploads after a failure still wait for the repair.
+**Limit.** A read of one value has no second download to compare with. It keeps a source that delivers within half of the default timeout,
+so it can still take 9 s. A second source for every slow download would double the traffic of a client whose own link is slow.
 
-**Test.** `UploadScenarioTest`.
+**Cost.** The first uploads after a failure still wait for the repair. A read of several values uses the lossy owners too: with round trips of
+50 ms and 20% loss its median rose from 0.5 to 1.2 s, and its maximum fell from 16 to 1.7 s.
+
+**Tests.** `UploadScenarioTest`, and `LargeValueScenarioTest.readsManyValuesWhileOwnersThatAnswerFirstAreSlow`.

@@ -108,6 +108,35 @@ final class LargeValueScenarioTest extends Scenario {
             });
   }
 
+  /** A source at this rate delivers one value in time, and would deliver all of them too late. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsManyValuesWhileOwnersThatAnswerFirstAreSlow(int slowCount) {
+    startDatagramCluster();
+    Map<String, String> values = createValues(8, 250_000);
+    values.forEach((key, value) -> cluster.writeRecords(Map.of(key, value)));
+    runSeconds(5);
+    SimulatedClient client = addClient();
+    List<SimulatedHost> slowHosts =
+        cluster.getNodes().stream().limit(slowCount).map(SimulatedNode::getHost).toList();
+    slowHosts.forEach(host -> host.limitUplink(60_000));
+    cluster
+        .getNetwork()
+        .setLinkModel(
+            (sender, recipient, random) ->
+                slowHosts.contains(sender) || slowHosts.contains(recipient) ? 10_000 : 100_000);
+
+    Optional<Map<String, VersionedValue>> snapshot =
+        client.startSnapshot(List.copyOf(values.keySet())).awaitResult();
+
+    assertThat(snapshot.isPresent()).as("the read has succeeded").isTrue();
+    assertThat(
+            snapshot
+                .orElseThrow()
+                .equals(Maps.transformValues(values, value -> createValue(1, value))))
+        .isTrue();
+  }
+
   @Test
   void downloadsEachValueOfLargestSnapshotOnce() {
     startDatagramCluster();

@@ -1,10 +1,12 @@
 package org.quorate.protocol.transaction.value;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
@@ -31,11 +34,15 @@ import org.quorate.protocol.wire.Record;
 /**
  * Fetches the values that owners omit from a snapshot's replies, each from one owner. A download
  * may be slow, and fails only when its source stops answering small requests too. One that barely
- * advances gets a second source beside it, and the first to finish ends the other.
+ * advances, or that an idle owner would repeat much faster, gets a second source beside it, and the
+ * first to finish ends the other.
  */
 public final class ValueDownloads {
   /** Well below what the transport reassembles from one sender. */
   private static final int MAX_DOWNLOADING_BYTES = 2 << 20;
+
+  /** A slow owner thus delays no more than the largest value, and the others serve the rest. */
+  private static final int MAX_OWNER_BYTES = Limits.MAX_VALUE_BYTES;
 
   /** The rate at which the largest value takes half of the default timeout. */
   private static final int MIN_INTERVAL_BYTES = 40 * 1_024;
@@ -50,6 +57,17 @@ public final class ValueDownloads {
     long getVersion() {
       return entry.getRecord().getVersion();
     }
+
+    int getByteCount() {
+      return entry.getOmittedValueBytes();
+    }
+  }
+
+  /** The size and the duration of a successful download. */
+  private record Sample(int byteCount, long durationMillis) {
+    long predictMillis(int otherByteCount) {
+      return durationMillis * Math.max(otherByteCount, byteCount) / byteCount;
+    }
   }
 
   private final PeerContext context;
@@ -60,7 +78,10 @@ public final class ValueDownloads {
 
   private final Multimap<ByteString, Download> downloadsByKey = LinkedHashMultimap.create();
   private final Map<ByteString, Record> recordsByKey = new HashMap<>();
-  private int downloadingBytes;
+  private final Map<Peer, Sample> latestSamplesByOwner = new LinkedHashMap<>();
+
+  /** Each owner occurs once for each byte of its downloads that do not lag. */
+  private final Multiset<Peer> downloadingBytes = HashMultiset.create();
 
   /** Creates an idle instance; {@code onProgress} runs after each download, failed ones too. */
   public ValueDownloads(PeerContext context, Runnable onProgress) {
@@ -106,13 +127,19 @@ public final class ValueDownloads {
                       download ->
                           download.source.owner().equals(source.owner())
                               && download.source.getVersion() >= source.getVersion()));
-      if (!sources.isEmpty()
-          && Iterables.all(running, download -> download.isLagging)
-          && downloadingBytes < MAX_DOWNLOADING_BYTES) {
-        new Download(entry.getKey(), sources.remove()).start();
+      Source next = Iterables.find(sources, this::hasRoom, null);
+      if (next != null && Iterables.all(running, download -> download.isLagging)) {
+        sources.remove(next);
+        new Download(entry.getKey(), next).start();
       }
     }
     sourcesByKey.values().removeIf(Deque::isEmpty);
+  }
+
+  private boolean hasRoom(Source source) {
+    int ownerBytes = downloadingBytes.count(source.owner());
+    return downloadingBytes.size() < MAX_DOWNLOADING_BYTES
+        && (ownerBytes == 0 || ownerBytes + source.getByteCount() <= MAX_OWNER_BYTES);
   }
 
   private long sumReceivedBytes(Set<Peer> owners) {
@@ -122,6 +149,7 @@ public final class ValueDownloads {
   private final class Download {
     private final ByteString key;
     private final Source source;
+    private final long startMillis = context.getMonotonicMillis();
     private Timer call = Timer.NONE;
     private Timer probe = Timer.NONE;
     private Timer rateCheck = Timer.NONE;
@@ -137,7 +165,7 @@ public final class ValueDownloads {
     void start() {
       context.countEvent("value_downloads");
       downloadsByKey.put(key, this);
-      downloadingBytes += source.entry().getOmittedValueBytes();
+      downloadingBytes.add(source.owner(), source.getByteCount());
       call = readRecord(/* omitsValue= */ false, DOWNLOAD_TIMEOUT_MILLIS, this::finish);
       scheduleRateCheck();
       probe = context.schedule(PROBE_INTERVAL_MILLIS, this::sendProbe);
@@ -152,7 +180,7 @@ public final class ValueDownloads {
     }
 
     private void markLagging() {
-      downloadingBytes -= isLagging ? 0 : source.entry().getOmittedValueBytes();
+      downloadingBytes.remove(source.owner(), isLagging ? 0 : source.getByteCount());
       isLagging = true;
     }
 
@@ -176,14 +204,35 @@ public final class ValueDownloads {
           context.schedule(
               RATE_INTERVAL_MILLIS,
               () -> {
-                if (sumReceivedBytes(owners) - startBytes >= MIN_INTERVAL_BYTES) {
+                Peer fasterOwner = findFasterOwner();
+                if (fasterOwner == null
+                    && sumReceivedBytes(owners) - startBytes >= MIN_INTERVAL_BYTES) {
                   scheduleRateCheck();
-                } else {
-                  markLagging();
-                  addRemainingOwners();
-                  startDownloads();
+                  return;
                 }
+                markLagging();
+                addRemainingOwners();
+                if (fasterOwner != null) {
+                  sourcesByKey
+                      .computeIfAbsent(key, unused -> new ArrayDeque<>())
+                      .addFirst(new Source(fasterOwner, source.entry()));
+                }
+                startDownloads();
               });
+    }
+
+    /** Returns an idle owner that would take under half of this download's age, or null. */
+    private @Nullable Peer findFasterOwner() {
+      long ageMillis = context.getMonotonicMillis() - startMillis;
+      for (Map.Entry<Peer, Sample> entry : latestSamplesByOwner.entrySet()) {
+        Peer owner = entry.getKey();
+        if (2 * entry.getValue().predictMillis(source.getByteCount()) < ageMillis
+            && !Iterables.any(
+                downloadsByKey.values(), other -> other.source.owner().equals(owner))) {
+          return owner;
+        }
+      }
+      return null;
     }
 
     private void sendProbe() {
@@ -220,12 +269,16 @@ public final class ValueDownloads {
 
     private void finish(@Nullable Message reply) {
       close();
+      latestSamplesByOwner.remove(source.owner());
       List<ReadReply.Entry> entries =
           reply == null ? ImmutableList.of() : reply.getReadReply().getEntriesList();
       for (ReadReply.Entry entry : entries) {
         Record record = entry.getRecord();
         if (record.getKey().equals(key) && record.getVersion() > getRecord(key).getVersion()) {
           recordsByKey.put(key, record);
+          latestSamplesByOwner.put(
+              source.owner(),
+              new Sample(source.getByteCount(), context.getMonotonicMillis() - startMillis));
         }
       }
       for (Download other : new ArrayList<>(downloadsByKey.get(key))) {
