@@ -1,21 +1,13 @@
 package org.quorate.testkit.simulation.swarm;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
-import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
-import org.quorate.testkit.simulation.network.MessageObserver;
-import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 
 /**
@@ -41,28 +33,14 @@ final class GrayFailureCheck {
     GrayFailure failure = choices.drawElement(List.of(GrayFailure.values()));
     SimulatedNode victim = choices.drawElement(cluster.getRunningNodes());
     counters.increment("progress_under_" + failure.name().toLowerCase(Locale.ROOT));
-    SetMultimap<Long, Long> epochsByShard = HashMultimap.create();
-    cluster
-        .getNetwork()
-        .addObserver(
-            new MessageObserver() {
-              @Override
-              public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
-                Route before = message.getHandoff().getPredecessor().getRoute();
-                for (Configuration after :
-                    message.getHandoff().getSuccessors().getConfigurationsList()) {
-                  if (!Set.copyOf(after.getRoute().getOwnersList())
-                      .equals(Set.copyOf(before.getOwnersList()))) {
-                    epochsByShard.put(before.getShard(), before.getEpoch());
-                  }
-                }
-              }
-            });
+    OwnerChangeObserver changes = new OwnerChangeObserver(cluster, victim);
+    cluster.getNetwork().addObserver(changes);
     Runnable repair = health.injectGrayFailure(failure, victim);
     for (int round = 0; round < ROUND_COUNT; round++) {
       progress.checkCommits();
       cluster.runFor(ROUND_INTERVAL);
     }
+    SetMultimap<Long, Long> epochsByShard = changes.getEndedEpochsByShard();
     if (epochsByShard.asMap().values().stream()
         .anyMatch(epochs -> epochs.size() > MAX_OWNER_CHANGE_COUNT)) {
       throw new SimulationFailure(
