@@ -1,4 +1,4 @@
-# Stalls and failures with no known cause
+# Stalls on contended keys, after uploads and of exports
 
 **Found by** [independent fault checks](fault-tests.md), and a review of [clocks](clocks.md).
 
@@ -6,15 +6,23 @@
 burst of uploads. One export failed beside pauses and restarts. A client whose network time is more than 2
 hours beyond the horizon loses a call.
 
-**Cause.** The stall after uploads is the final delta of a split by size ([admission](admission.md)), and so
-is related to [the handoff's backlog](bug-handoff-backlog.md). The causes of the first stall and of the failed
-export are unknown.
+**Contended keys: fixed.** [One missing wait notice](booking-tail.md#stalls-on-contended-keys) had been added, but a deadlock remained.
+With 24 clients on 12 accounts and 12 ledgers, 4 of 6 simulated runs of 10 s had a stall, and calls of 2 s or more. A dump of the locks
+showed the same cycle each time. An old attempt's append waited for a young one that had all its locks. That one waited for the append of a
+third, which needed a record of the first. Appends that have all their locks get notices by timestamp, and the third was older than its waiter,
+so nobody got a notice. Only the limit for long waits ended the cycle. An attempt that still collects locks now also gets a notice from a younger
+append that has all of its own, and gives way if it is behind an older one. In 8 runs the longest call then took 1.1 s. The cost is that such an attempt
+may give way with no cycle; those runs committed 806 to 949 calls, against 548 to 780.
 
-**Not fixed.** No fix was attempted.
+**After uploads: no longer shown.** It was the final delta of a split by size ([admission](admission.md)), which
+[now leaves its backlog to a comparison](bug-handoff-backlog.md) after 2 s. In the simulator, with 25 MB in values of 250 kB, 7 nodes and links of
+5 MB/s, the slowest small commit during the splits took 1.0 s. The original burst was 300 MB on real nodes, and was not repeated.
 
-**Test.** None. In the simulator, a client whose network time was 3 hours ahead committed after 3.2 s, so that
-case did not show. Nor did the stall after uploads, with 30 MB in values of 250 kB, three nodes and links of
-12.5 MB/s. When the shard split during the burst, the deltas carried 29 MB and the slowest small commit took
-305 ms; when it split afterwards, they carried 3 kB and the slowest took 83 ms. The original burst was ten times
-as large, so this does not show that the stall is gone. The other two were not tried, for lack of a trigger
-that a test can force.
+**The export: no longer shown.** It used a Java call that did not start over when owners with its snapshot restarted. That call
+[now starts over](../docs/import-export.md). In the simulator, an export finishes while three of seven owners pause and three restart. The original
+run was not traced, so its cause is inferred.
+
+**Beyond the horizon: no longer shown.** The first call of a client whose network time is 3 hours or a year ahead commits; see
+[stale-network-time-aborts-call](bug-stale-network-time-aborts-call.md).
+
+**Tests.** `StallScenarioTest` has each case. `detectsDeadlockThroughAppendThatHasAllItsLocks` fails without the fix.

@@ -373,11 +373,15 @@ final class LockService {
     /**
      * Returns whether the attempt of {@code lock} should give way in a cycle of waits. Appends that
      * have all their locks wait in timestamp order, so only a raised timestamp closes their cycles.
+     * They pass an older attempt's wait on, so an attempt that still collects locks yields to them.
      */
     private boolean hasPriorityOver(Lock lock) {
-      return vote.getFollowsUnreadyAppend() && lock.getUnorderedPositionsCount() > 0
+      if (!vote.getFollowsUnreadyAppend()) {
+        return LockVoter.isOlder(request, lock);
+      }
+      return lock.getUnorderedPositionsCount() > 0
           ? lock.getMaxTimestamp() >= Records.getOfferedTimestamp(request)
-          : LockVoter.isOlder(request, lock);
+          : request.getUnorderedPositionsCount() > 0 || LockVoter.isOlder(request, lock);
     }
 
     private boolean isFinal() {
