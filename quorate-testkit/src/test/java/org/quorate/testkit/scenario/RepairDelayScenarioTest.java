@@ -21,6 +21,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -44,6 +45,37 @@ class RepairDelayScenarioTest extends Scenario {
   @Test
   void keepsCommittingWhileWipedOwnerIsRefilledOverFastLinks() {
     verifyRefillUnderLoad(Duration.ofMillis(200));
+  }
+
+  /** nodeA cannot activate, so the sealed owners keep serving the final delta to nodeC. */
+  @Test
+  void copiesBacklogThatFinalDeltaSkips() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    MessageRule election = holdMessages(Messages.ELECTION);
+    MessageRule deltas = dropMessages(DELTA_REPLY.and(matchRecipients(nodeC)));
+    nodeC.wipeDisk();
+    nodeC.start();
+    awaitMatches(election, 1);
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "load/" + index).toList();
+    keys.stream()
+        .map(
+            key ->
+                startCommit(client, TransactionRequest.newBuilder().put(key, LARGE_VALUE).build()))
+        .toList()
+        .forEach(Scenario::assertCommitted);
+    dropMessages(DELTA_REPLY.and(matchRecipients(nodeA)));
+    election.release();
+    waitUntil(() -> nodeC.getStatus().getRolesCount() > 0);
+    MessageRule pages = holdMessages(FULL_PAGE.and(matchRecipients(nodeC)));
+    deltas.remove();
+    cluster.runFor(Duration.ofMillis(2_200));
+
+    pages.release();
+    waitUntil(() -> nodeC.getStatus().getRoles(0).getPhase() == RolePhase.ROLE_ACTIVE);
+
+    assertThat(getCount(nodeC, "delta_backlogs_skipped")).isPositive();
+    assertThat(keys).allMatch(key -> getStoredRecord(nodeC, key).hasValue());
   }
 
   @Test
