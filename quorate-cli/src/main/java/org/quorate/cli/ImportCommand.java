@@ -110,7 +110,11 @@ final class ImportCommand extends ClientCommand {
       input.readRecords(
           records ->
               client.importRecords(
-                  records, getMode(), this::reportProgress, this::reportSkippedKey),
+                  records,
+                  input.getSummaries(),
+                  getMode(),
+                  this::reportProgress,
+                  this::reportSkippedKey),
           this::reportRepeatedKey,
           (prefix, hashedKey) -> {
             boolean hasRecord = deletionFilter.hasRecord(prefix, hashedKey);

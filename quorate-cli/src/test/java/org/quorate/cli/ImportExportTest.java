@@ -31,6 +31,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.TransactionIdTag;
 
 /** The commands against embedded nodes on loopback. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -72,6 +73,28 @@ class ImportExportTest {
                 .filter(line -> line.startsWith("{\"key"))
                 .sorted())
         .isEqualTo(lines.stream().sorted().toList());
+  }
+
+  /** The export's timestamp and the ID are those of nodes whose clocks were an hour ahead. */
+  @Test
+  void expiresIdsUpToTimestampOfOwnExport() throws IOException {
+    String invite = startNetwork();
+    runCommand("put", invite, "deposit", "50");
+    long fastMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+    String export =
+        runCommand("export", invite)
+            .output()
+            .replace("deposit", "restored")
+            .replaceAll("\"timestamp\":\\d+", "\"timestamp\":" + fastMillis * 1_000);
+    TransactionIdTag tag =
+        TransactionIdTag.createPortableTag(nodes.get(0).getInvite().getNetworkId());
+    String id = tag.drawUuid(fastMillis, new Random(1)).toString();
+
+    assertThat(importLines(invite, export.lines().toList()).output()).contains("1 written");
+
+    assertThat(runCommand("put", invite, "--id", id, "restored", "40").exitCode()).isEqualTo(4);
+    assertThat(runCommand("get", invite, "restored").output()).contains("50");
+    assertThat(runCommand("put", invite, "restored", "30").exitCode()).isZero();
   }
 
   @Test

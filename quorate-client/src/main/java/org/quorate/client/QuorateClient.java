@@ -506,12 +506,27 @@ public final class QuorateClient implements AutoCloseable {
       ImportMode mode,
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
+    return importRecords(records, ImmutableList.of(), mode, progressListener, skippedKeyListener);
+  }
+
+  /**
+   * Like {@link #importRecords(Iterator, ImportMode, Consumer, Consumer)}, for the records of
+   * {@code exports}. Use it to restore an export into its own network: the IDs of its transactions
+   * then expire even if the nodes' clocks have been set back since.
+   */
+  public ImportCounts importRecords(
+      Iterator<Map.Entry<String, VersionedValue>> records,
+      List<ExportSummary> exports,
+      ImportMode mode,
+      Consumer<ImportCounts> progressListener,
+      Consumer<String> skippedKeyListener) {
     connection.checkUnrestricted("an import");
     ClientOptions workerOptions =
         ClientOptions.DEFAULT
             .withTimeout(options.timeout())
             .withLocalAddress(options.localAddress());
-    return new RecordImporter(connection, workerOptions, mode, progressListener, skippedKeyListener)
+    return new RecordImporter(
+            connection, workerOptions, mode, exports, progressListener, skippedKeyListener)
         .importRecords(records);
   }
 

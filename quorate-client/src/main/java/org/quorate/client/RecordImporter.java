@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -72,6 +73,7 @@ final class RecordImporter {
   private final List<QuorateClient> workers = new ArrayList<>();
   private final long timeoutMillis;
   private final ImportMode mode;
+  private final long exportTimestamp;
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
@@ -89,12 +91,20 @@ final class RecordImporter {
       ClientConnection connection,
       ClientOptions workerOptions,
       ImportMode mode,
+      List<ExportSummary> exports,
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
     this.connection = connection;
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
     this.mode = mode;
+    String networkId = connection.getInvite().getNetworkId();
+    // The IDs of another network expire whatever their time.
+    exportTimestamp =
+        exports.stream()
+            .filter(export -> export.network().startsWith(networkId))
+            .mapToLong(ExportSummary::timestamp)
+            .reduce(0, Math::max);
     this.progressListener = progressListener;
     this.skippedKeyListener = skippedKeyListener;
   }
@@ -156,7 +166,8 @@ final class RecordImporter {
         connection.<Boolean>startOperation(
             false,
             timeoutMillis,
-            (session, callback) -> session.getCoordinator().markRestored(timeoutMillis, callback)));
+            (session, callback) ->
+                session.getCoordinator().markRestored(exportTimestamp, timeoutMillis, callback)));
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {

@@ -148,7 +148,9 @@ final class ReadService {
 
   /** A receipt's fingerprint would confirm guesses of the values that its request wrote. */
   private static Record hideFingerprint(Record record) {
-    return Keys.isReceiptKey(record.getKey()) && record.hasValue()
+    return Keys.isReceiptKey(record.getKey())
+            && record.hasValue()
+            && !Records.parseReceipt(record).getAborted()
         ? record.toBuilder()
             .setValue(
                 Records.parseReceipt(record).toBuilder()

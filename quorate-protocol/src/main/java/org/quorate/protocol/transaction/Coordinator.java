@@ -258,7 +258,8 @@ public final class Coordinator {
       connect(ImmutableList.of(), timeoutMillis, call::start);
       return;
     }
-    // An import expires such an ID. Before its first request, that is a refusal.
+    // An import expires such an ID, and so does a slow clock. Before its first request, that is a
+    // refusal.
     RestoreMark mark = new RestoreMark(context, timeoutMillis, () -> call.start(true));
     Consumer<Boolean> onChecked =
         isExpired -> {
@@ -267,7 +268,7 @@ public final class Coordinator {
                 new TransactionResult.Refused(
                     id,
                     RefusalReason.UNAVAILABLE,
-                    "the ID was created before any node told the time, and this network has imported an export"));
+                    "the ID was created before any node told the time, and an import or a slow local clock has made it too old"));
           } else {
             call.start(true);
           }
@@ -276,10 +277,12 @@ public final class Coordinator {
         ImmutableList.of(),
         timeoutMillis,
         isConnected -> {
-          if (isConnected) {
-            mark.checkImported(id, foreignIds, onChecked);
-          } else {
+          if (!isConnected) {
             call.start(false);
+          } else if (id.getCreationMillis() < context.clock().getIdFloorMillis()) {
+            onChecked.accept(true);
+          } else {
+            mark.checkImported(id, foreignIds, onChecked);
           }
         });
   }
@@ -289,13 +292,21 @@ public final class Coordinator {
    * older is expired here. Passes false if a quorum is unavailable.
    */
   public void markRestored(long timeoutMillis, Consumer<Boolean> callback) {
+    markRestored(/* exportTimestamp= */ 0, timeoutMillis, callback);
+  }
+
+  /**
+   * Like the other overload, for an export of this network at {@code exportTimestamp}. The IDs up
+   * to that time expire too, because the clocks may have been set back since the export.
+   */
+  public void markRestored(long exportTimestamp, long timeoutMillis, Consumer<Boolean> callback) {
     RestoreMark mark = new RestoreMark(context, timeoutMillis, () -> callback.accept(false));
     connect(
         ImmutableList.of(),
         timeoutMillis,
         isConnected -> {
           if (isConnected) {
-            mark.markImport(this, () -> callback.accept(true));
+            mark.markImport(this, exportTimestamp / 1_000 + 1, () -> callback.accept(true));
           } else {
             callback.accept(false);
           }

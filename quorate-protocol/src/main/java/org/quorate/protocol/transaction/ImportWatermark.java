@@ -25,14 +25,17 @@ final class ImportWatermark {
   private final PeerContext context;
   private final Consumer<Boolean> callback;
   private final long watermarkMillis;
+  private final long exportMillis;
   private final Set<Long> pendingShards = new HashSet<>();
   private Timer deadline = Timer.NONE;
 
   /** Creates an operation that passes whether every shard has confirmed. */
-  ImportWatermark(PeerContext context, long watermarkMillis, Consumer<Boolean> callback) {
+  ImportWatermark(
+      PeerContext context, long watermarkMillis, long exportMillis, Consumer<Boolean> callback) {
     this.context = context;
     this.callback = callback;
     this.watermarkMillis = watermarkMillis;
+    this.exportMillis = exportMillis;
   }
 
   void start(long timeoutMillis) {
@@ -77,6 +80,7 @@ final class ImportWatermark {
     ReviveRequest.Builder request =
         ReviveRequest.newBuilder()
             .setStep(ReviveRequest.Step.MARK_IMPORT)
+            .setExportMillis(exportMillis)
             .setConfiguration(
                 Configuration.newBuilder()
                     .setRoute(

@@ -47,17 +47,21 @@ public final class RestoreMark {
    * written. The watermark is confirmed again afterwards, because a shard that was revived
    * meanwhile may have found no mark and recorded that there was no import.
    */
-  void markImport(Coordinator coordinator, Runnable onMarked) {
+  void markImport(Coordinator coordinator, long exportMillis, Runnable onMarked) {
+    context.clock().raiseIdFloor(exportMillis);
     long watermarkMillis = context.clock().getIdMillis();
     raiseWatermark(
         watermarkMillis,
-        () -> writeMark(coordinator, () -> raiseWatermark(watermarkMillis, onMarked)));
+        exportMillis,
+        () ->
+            writeMark(coordinator, () -> raiseWatermark(watermarkMillis, exportMillis, onMarked)));
   }
 
-  private void raiseWatermark(long watermarkMillis, Runnable onRaised) {
+  private void raiseWatermark(long watermarkMillis, long exportMillis, Runnable onRaised) {
     new ImportWatermark(
             context,
             watermarkMillis,
+            exportMillis,
             isRaised -> {
               if (isRaised) {
                 onRaised.run();

@@ -3,12 +3,15 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.ExportOptions;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
@@ -97,6 +100,42 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     verifyRecord(2, "10x");
   }
 
+  /** The unused ID stands for one whose outcome was lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8_760})
+  void importExpiresIdThatFastNodesDatedBeforeExport(int offsetHours) {
+    startCluster(3);
+    cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ofHours(offsetHours)));
+    runSeconds(120);
+    SimulatedClient creator = addClient();
+    TransactionId id = creator.createPortableTransactionId();
+    assertCommitted(startCommit(creator, APPEND));
+    List<ExportSummary> exports = new ArrayList<>();
+    creator.startExport(List.of(KEY), () -> 0, ExportOptions.DEFAULT, exports::add).awaitResult();
+    cluster.getNodes().forEach(node -> node.setClockOffset(Duration.ZERO));
+    runSeconds(120);
+
+    markImport(exports.get(0).timestamp());
+
+    assertThat(startCommit(addClient(), id, APPEND).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(id));
+    assertCommitted(startCommit(addClient(), APPEND));
+    verifyRecord(3, "10xx");
+  }
+
+  @Test
+  void firstCallIsRefusedIfSlowLocalClockDatedItsIdBelowRetention() {
+    startCluster(3, createExpiringSettings());
+    awaitDeletion(addClient().createTransactionId());
+    SimulatedClient client = cluster.addClient();
+    TransactionId id = createOfflineId(client, Duration.ofDays(-1));
+
+    verifyUnusedIdIsRefusedAndExpired(client, id);
+
+    assertCommitted(startCommit(client, APPEND));
+    verifyRecord(2, "10x");
+  }
+
   /** The import has reached the shard of the record, and not the shard of the ID. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -125,6 +164,8 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     assertThat(resolveOutcome(id)).isEqualTo(expected);
     markImport();
     assertThat(resolveOutcome(id)).isEqualTo(expected);
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada"));
+    assertThat(member.startResolveOutcome(id).awaitResult()).isEqualTo(expected);
     verifyRecord(1, "10");
   }
 
@@ -140,7 +181,11 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
 
   /** Returns an ID that {@code client} dates by a clock an hour ahead, while no node answers. */
   private TransactionId createOfflineId(SimulatedClient client) {
-    client.setClockOffset(Duration.ofHours(1));
+    return createOfflineId(client, Duration.ofHours(1));
+  }
+
+  private TransactionId createOfflineId(SimulatedClient client, Duration clockOffset) {
+    client.setClockOffset(clockOffset);
     cluster.isolatePeers(List.of(client));
     TransactionId id = client.createTransactionIdForKeys(List.of(KEY));
     removeNetworkFaults();
@@ -148,10 +193,18 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   }
 
   private void markImport() {
+    markImport(/* exportTimestamp= */ 0);
+  }
+
+  private void markImport(long exportTimestamp) {
     SimulatedClient importer = addClient();
     AtomicBoolean isMarked = new AtomicBoolean();
     importer.execute(
-        () -> importer.getSession().getCoordinator().markRestored(20_000, isMarked::set));
+        () ->
+            importer
+                .getSession()
+                .getCoordinator()
+                .markRestored(exportTimestamp, 20_000, isMarked::set));
     waitUntil(isMarked::get);
   }
 }

@@ -75,7 +75,7 @@ public final class RevivalService {
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
           case OPEN -> requestOpening(request.getConfiguration());
-          case MARK_IMPORT -> requestImportMark(route);
+          case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
         };
     Message.Builder reply =
@@ -104,12 +104,13 @@ public final class RevivalService {
   }
 
   /** An active role proves that a majority of its predecessor has stopped voting. */
-  private Result requestImportMark(Route route) {
+  private Result requestImportMark(Route route, long exportMillis) {
     Role role = roles.findActiveRole(Shards.getStart(route.getShard()));
     if (role == null || !Shards.containsShard(role.getShard(), route.getShard())) {
       return Result.FAILED;
     }
     long watermarkMillis = route.getImportWatermarkMillis();
+    context.peer().clock().raiseIdFloor(exportMillis);
     // A watermark never falls, so one client's clock must not put it into the future.
     if (watermarkMillis <= context.peer().clock().getIdMillis()) {
       role.requestedImportMillis = Math.max(role.requestedImportMillis, watermarkMillis);
