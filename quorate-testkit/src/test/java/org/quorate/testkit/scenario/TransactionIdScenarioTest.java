@@ -320,7 +320,7 @@ class TransactionIdScenarioTest extends ShardedScenario {
     verifyRecords(Map.of(key, createValue(2, "9")));
   }
 
-  /** Most nodes' clocks were an hour ahead when a client dated this ID. */
+  /** An earlier release dated this ID by a local clock that was an hour ahead. */
   @Test
   @ExpectedToFail(value = "postdated-id-passes-import", withExceptions = AssertionError.class)
   void importExpiresOwnOlderIdThatIsDatedAfterIt() {
