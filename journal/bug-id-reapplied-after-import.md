@@ -21,7 +21,7 @@ UUID. New ones could be made recognizable, but each way costs more than it gains
 | Option | Verdict |
 |---|---|
 | A marker that all networks share, beside the tag | With 24 bits for it, 26 random ones remain, and IDs collide about 2,000 times a year at 3,000 a second. A function under a colliding ID is reported as committed. |
-| Split the 24 bits into a marker and a network | With 12 each, one library UUID in 4,096 is expired in a network that has never imported, and one foreign ID in 2,048 passes an import. |
+| Split the 24 bits into a marker and a network | With 12 each, one library UUID in 4,096 is expired in a network that has never imported, and one foreign ID in 2,048 passes for the network's own. |
 | Another UUID version | The API promises version 7, and that any UUIDv7 commits. Version 8 identifies members, whose IDs another network does reject. |
 
 None would help an ID of a release, from a library, or from the same network.
