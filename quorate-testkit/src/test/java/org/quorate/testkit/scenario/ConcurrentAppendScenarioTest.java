@@ -21,6 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -35,10 +36,14 @@ class ConcurrentAppendScenarioTest extends Scenario {
         this::addClient, 100, Duration.ofMillis(100), index -> List.of("ledger/a", "ledger/b"));
   }
 
+  /** The floor rounds are dropped, because they would also end a chain on the same ledgers. */
   @Test
   void appendsOfWritingMembersToSameLedgersAllCommit() {
     verifyAllCommit(
-        () -> cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*")),
+        () -> {
+          dropMessages(Messages.matchMessage(Message::hasPinRequest));
+          return cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*"));
+        },
         100,
         Duration.ofMillis(100),
         index -> List.of("ledger/a", "ledger/b"));
