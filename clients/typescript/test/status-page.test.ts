@@ -220,6 +220,15 @@ describe("the status page with three owners and a dead invite node", { timeout: 
     assert.match(await page.innerText("#lookup-result"), /Outcome\s+unknown: no quorum/);
   });
 
+  test("a member's ID, which is a version 8 UUID, is looked up as a transaction", async () => {
+    await openStatus();
+    const { id } = await putRecord("member", "x");
+
+    await submitLookup("Transaction", `${id.slice(0, 14)}8${id.slice(15)}`);
+
+    await waitForText("#lookup-result", "none recorded");
+  });
+
   test("the page starts afresh when the gateway serves another network", async () => {
     await openStatus();
     await submitLookup("Key", "any");

@@ -40,6 +40,12 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
   private final SnapshotReader snapshots =
       new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 16, "watches"));
 
+  private final AccessGuard guard;
+
+  WatchEndpoint(AccessGuard guard) {
+    this.guard = guard;
+  }
+
   @Override
   public void handleRequest(Exchange exchange, QuorateClient client) throws IOException {
     List<String> keys = ApiEndpoints.readKeys(exchange, STATES);
@@ -130,11 +136,14 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
       sentState = state;
     }
 
+    /** The error is final, so a caller that uses the gateway's own invite is left to reconnect. */
     void handleFailure(CredentialException rejection) {
-      sendText(
-          "event: error\ndata: "
-              + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
-              + "\n\n");
+      if (guard.hasInvite(exchange)) {
+        sendText(
+            "event: error\ndata: "
+                + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
+                + "\n\n");
+      }
       close();
     }
 

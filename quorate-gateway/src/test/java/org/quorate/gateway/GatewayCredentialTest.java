@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,20 @@ class GatewayCredentialTest {
     assertThat(reply.getField("/outcome")).isEqualTo("unknown");
     assertThat(reply.getField("/id")).isEqualTo(id);
     assertThat(gateway.sendGet(SNAPSHOT).body()).contains("is revoked");
+  }
+
+  @Test
+  void watchEndsWithoutErrorEventIfGatewaysOwnCredentialEnds() throws Exception {
+    gateway.close();
+    gateway = new TestGateway(createMember("gateway"));
+
+    try (Stream<String> lines = gateway.openWatch("key=calendar/drill");
+        QuorateClient operator = QuorateClient.connect(node.getInvite())) {
+      issuer.revokeCredentials(operator, "gateway");
+
+      assertThat(lines).doesNotContain("event: error");
+    }
+    assertThat(gateway.sendGet("/v1/watch?key=calendar/drill").status()).isEqualTo(503);
   }
 
   @Test

@@ -4,7 +4,7 @@ import { createElement, setChildren } from "./dom.js";
 import { fetchJson } from "./http.js";
 import { formatShard } from "./topology.js";
 
-const ID_PATTERN = /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/i;
+const ID_PATTERN = /^[\da-f]{8}-[\da-f]{4}-[78][\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/i;
 /** A value with a control character other than a tab or a line break is shown as binary. */
 const INVISIBLE_PATTERN = /[^\P{Cc}\t\n\r]/u;
 

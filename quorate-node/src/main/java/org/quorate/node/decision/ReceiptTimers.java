@@ -12,6 +12,7 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.IdRenewal;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
 import org.quorate.protocol.transaction.read.CommittedRead;
 
@@ -26,7 +27,9 @@ final class ReceiptTimers {
   /** Leaves half of the 30 s of promise 4 for handoffs, failed owners and abandoned attempts. */
   private static final long QUIET_MILLIS = 15_000;
 
-  private static final long MIN_QUIET_MILLIS = 2_000;
+  /** However old an ID is, its call may be running, and then requests a lock within this time. */
+  private static final long MIN_QUIET_MILLIS = IdRenewal.INTERVAL_MILLIS + 2_000;
+
   private static final long POLL_MILLIS = 400;
 
   /** Exceeds the poll interval plus the time in which the previous rank's lock request arrives. */

@@ -11,6 +11,8 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.ForwardingNetwork;
+import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.CredentialRejection.Cause;
 import org.quorate.protocol.wire.Message;
@@ -25,11 +27,16 @@ import org.quorate.protocol.wire.Message;
  * expired.
  */
 public final class CredentialGate extends ForwardingNetwork {
+  /** Lets a revoked node acknowledge and forward its revocation, which no other node may have. */
+  private static final long REVOCATION_STOP_DELAY_MILLIS = 10_000;
+
+  private final Scheduler scheduler;
   private final Counters counters;
   private final NetworkClock clock;
   private final BooleanSupplier hasTimeAgreement;
   private final RevocationTable revocations;
   private @Nullable Cause ownRejection;
+  private Timer stopTimer = Timer.NONE;
   private int coOwnerSecretNumber;
 
   /** Creates a gate in front of the network of {@code environment}. */
@@ -39,6 +46,7 @@ public final class CredentialGate extends ForwardingNetwork {
       BooleanSupplier hasTimeAgreement,
       RevocationTable revocations) {
     super(environment.network());
+    scheduler = environment.scheduler();
     counters = environment.counters();
     this.clock = clock;
     this.hasTimeAgreement = hasTimeAgreement;
@@ -52,8 +60,7 @@ public final class CredentialGate extends ForwardingNetwork {
    */
   public boolean admitMessage(Peer sender, Message message) {
     if (ownRejection == null) {
-      // Nodes that expire together have no valid peer whose rejection would stop them.
-      ownRejection = checkValidityPeriod(getLocalPrincipal());
+      checkOwnCredential();
     }
     Cause cause = findCause(sender.principal());
     if (message.hasCredentialRejection()) {
@@ -88,6 +95,15 @@ public final class CredentialGate extends ForwardingNetwork {
   /** Returns why this node's own credential has ended, or null. */
   public @Nullable Cause getOwnRejection() {
     return ownRejection;
+  }
+
+  /** Nodes whose credentials end together have no valid peer whose rejection would stop them. */
+  private void checkOwnCredential() {
+    ownRejection = checkValidityPeriod(getLocalPrincipal());
+    if (stopTimer == Timer.NONE && findCause(getLocalPrincipal()) == Cause.REVOKED) {
+      stopTimer =
+          scheduler.schedule(REVOCATION_STOP_DELAY_MILLIS, () -> ownRejection = Cause.REVOKED);
+    }
   }
 
   /**

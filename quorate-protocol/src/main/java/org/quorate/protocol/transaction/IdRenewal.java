@@ -5,9 +5,9 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 
 /** Keeps the decision owners from aborting the ID of a call that holds no lock while it runs. */
-final class IdRenewal {
+public final class IdRenewal {
   /** Well within the 15 s after which the decision owners abort an ID with no lock request. */
-  private static final long INTERVAL_MILLIS = 6_000;
+  public static final long INTERVAL_MILLIS = 6_000;
 
   private final PeerContext context;
   private final Runnable lockReceipt;

@@ -27,7 +27,7 @@ class CorrectedClockScenarioTest extends Scenario {
     assertThat(countCommits(commitAfterCorrection(/* delaysOwner= */ true))).isEqualTo(CALL_COUNT);
   }
 
-  /** All faults end 5 s after the calls start, which is a quarter of their timeout. */
+  /** All faults end 12 s after the calls start, which is within their timeout of 20 s. */
   private List<Call> commitAfterCorrection(boolean delaysOwner) {
     startCluster(5);
     List<SimulatedNode> owners = cluster.getOwners(KEY);
@@ -51,7 +51,7 @@ class CorrectedClockScenarioTest extends Scenario {
           startCommit(
               client, TransactionRequest.newBuilder().put("key/" + calls.size(), "1").build()));
     }
-    runSeconds(5);
+    runSeconds(12);
     removeNetworkFaults();
     return calls;
   }

@@ -158,6 +158,21 @@ class RevocationScenarioTest extends Scenario {
   }
 
   @Test
+  void nodesThatAreRevokedTogetherAllStop() {
+    startCluster(3);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getHost().setPrincipal(createNode(ISSUED_MILLIS));
+      node.restart();
+    }
+    runSeconds(10);
+
+    cluster.getNodes().forEach(node -> revokeSubjects(node, List.of("laptop")));
+    runSeconds(REVOCATION_BOUND_SECONDS);
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.getOwnRejection() == Cause.REVOKED);
+  }
+
+  @Test
   void clientIgnoresReplyFromMember() {
     startCluster(3);
     SimulatedClient client = addClient();
