@@ -52,6 +52,7 @@ class RevivalSourceScenarioTest extends Scenario {
 
     assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
     assertThat(survivors).allMatch(node -> getCount(node, "shards_revived") == 0);
+    assertThat(cluster.getOwners(KEY)).as("the active owners").containsAll(survivors);
   }
 
   /** The state of the restored nodes once they have met the survivors. */

@@ -17,6 +17,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Successors;
 
 /**
@@ -347,12 +348,20 @@ public final class HandoffDriver implements StagingRound.Listener {
     Configuration.Builder first = successors.getConfigurations(0).toBuilder();
     first.setRoute(first.getRoute().toBuilder().setEpoch(role.id.getEpoch()));
     first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
-    return first
-            .clearRecentRepairs()
-            .build()
-            .equals(current.toBuilder().clearRecentRepairs().build())
-        ? null
-        : successors.build();
+    boolean isUnchanged =
+        first.clearRecentRepairs().build().equals(current.toBuilder().clearRecentRepairs().build());
+    return isUnchanged && !rejoinsSuspendedOwner(plan) ? null : successors.build();
+  }
+
+  /** The fence of an abandoned revival suspends an owner without changing its incarnation. */
+  private boolean rejoinsSuspendedOwner(HandoffPlanner.Plan plan) {
+    for (int index = 0; index < role.views.size(); index++) {
+      if (role.views.get(index).phase == RolePhase.ROLE_SUSPENDED
+          && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
