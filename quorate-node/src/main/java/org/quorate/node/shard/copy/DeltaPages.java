@@ -33,6 +33,13 @@ final class DeltaPages {
 
   /** Adds the page that {@code request} starts at to {@code reply}. */
   static void addChangedRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
+    addRows(store, request, reply);
+    if (request.getAcceptsOutlines()) {
+      DeltaOutlines.omitValues(reply);
+    }
+  }
+
+  private static void addRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
     long end = Shards.getEnd(request.getShard());
     NavigableMap<Long, Changes> changesByPosition = new TreeMap<>();
     if (!request.getIsRecovery()) {

@@ -8,6 +8,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ChangeCursor;
 import org.quorate.protocol.wire.DeltaReply;
 import org.quorate.protocol.wire.DeltaRequest;
+import org.quorate.protocol.wire.Handoff;
 
 /** Fetches all pages of one delta, for a handoff, a resumption or a revival. */
 final class DeltaPull implements Timer {
@@ -33,7 +34,9 @@ final class DeltaPull implements Timer {
 
   /** Fetches the pages from {@code request} on. */
   Timer start(DeltaRequest.Builder request) {
-    call = PageCall.requestDelta(context, source, request, reply -> handleReply(request, reply));
+    requestPage(
+        request.setAcceptsOutlines(
+            request.getIsRecovery() || followsResumption(request.getHandoff())));
     return this;
   }
 
@@ -43,15 +46,35 @@ final class DeltaPull implements Timer {
     call.cancel();
   }
 
+  /**
+   * Only a majority resumes, so its handoff needs every one of them. Other handoffs can omit a slow
+   * source, and an outline may cost their pause a round trip.
+   */
+  private static boolean followsResumption(Handoff handoff) {
+    long epoch = handoff.getPredecessor().getRoute().getEpoch();
+    return handoff.getSuccessors().getConfigurationsList().stream()
+        .flatMap(successor -> successor.getRoute().getResumptionsList().stream())
+        .anyMatch(resumption -> resumption.getEpoch() == epoch);
+  }
+
+  private void requestPage(DeltaRequest.Builder request) {
+    call = PageCall.requestDelta(context, source, request, reply -> handleReply(request, reply));
+  }
+
   private void handleReply(DeltaRequest.Builder request, @Nullable DeltaReply reply) {
     if (reply == null) {
       onEnd.accept(null);
       return;
     }
+    DeltaReply page = DeltaOutlines.restoreRows(context.rows(), reply);
+    if (page == null) {
+      requestPage(request.setAcceptsOutlines(false));
+      return;
+    }
     if (firstCursor == null) {
       firstCursor = reply.getCursor();
     }
-    onPage.accept(reply);
+    onPage.accept(page);
     if (isCancelled) {
       return;
     }

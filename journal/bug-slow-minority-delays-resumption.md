@@ -1,0 +1,23 @@
+# One slow owner delays the resumption of a healthy majority
+
+**Found by** an independent, model-run test of restarts. **Partly fixed.**
+
+**How it showed.** All nodes were killed and restarted. One had `--bandwidth-limit 128K` and writes of 250 KB in flight: nothing
+committed for 122 s with 3 owners, and for 77 s with 7. Or one had a link with 40% loss and lacked 2,000 updates of 20,000 records: 145
+and 197 s. With that node stopped, the shard served after 13 or 14 s.
+
+**Cause.** A resuming owner merges from every co-owner that answers. The slow one sent each of them all its locked rows with
+their values, which they had already. Only a majority resumes, so the following handoff needed the same rows from it again.
+
+**Fix for large values.** In both merges a source first sends a large page as *outlines*, without values (`DeltaOutlines`). The
+requester asks for the full page only if it lacks one of them. The first commit then came after 7 s with 3 owners (one run), and after
+12 and 26 s with 7.
+
+**Cost.** One more round trip for each large page that the requester needs, and a hash of each record in it.
+
+**Open: the lossy link.** The digests of a stale owner differ in nearly every leaf, so the others have to list their versions to
+it, beside its own download. In the simulator that takes 94 to 151 s at 20 to 30% loss, and 9 s without loss. A timeout is no fix: the
+slow owner may have the only copy of a commit whose other voter was rolled back, and it is reachable. A smaller comparison would
+need a durable log of each owner's changes, which was not attempted. Stopping the slow node ends the outage.
+
+**Tests.** `SlowOwnerResumptionScenarioTest`. `resumesWithinBoundBesideStaleOwnerWithLossyLink` is expected to fail.

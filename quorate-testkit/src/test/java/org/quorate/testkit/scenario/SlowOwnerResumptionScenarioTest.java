@@ -1,0 +1,186 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.DELTA_REPLY;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getPhase;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.DatagramSettings;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
+
+/** All owners restart, and A and B have to merge from C, whose link may be slow (R7). */
+class SlowOwnerResumptionScenarioTest extends Scenario {
+  private static final String LARGE_VALUE = "v".repeat(20_000);
+
+  /** C has a lock whose write the others either have as a lock too, or have applied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownersDownloadNoValueThatTheyHave(boolean isApplied) {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    MessageRule proposals = holdMessages(Messages.REGISTER_REQUEST);
+    Call call = startCommit(createCheckedPut(LARGE_VALUE));
+    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+    cluster.runFor(Duration.ofMillis(100));
+    nodeC.crash();
+    if (isApplied) {
+      proposals.release();
+      assertCommitted(call);
+      awaitLocks(KEY, 0, nodeA, nodeB);
+    }
+    call.client().crash();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    runSeconds(1);
+    dropMessages(ELECTION);
+    // C keeps its lock while it can ask nothing.
+    dropMessages(
+        matchSenders(nodeC)
+            .and(DELTA_REPLY.or(Messages.RANGE_REPLY).or(Messages.HEARTBEAT).negate()));
+    List<Envelope> pages = watchMessages(DELTA_REPLY.and(matchSenders(nodeC)));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+
+    assertThat(pages)
+        .allMatch(page -> page.message().getSerializedSize() < LARGE_VALUE.length())
+        .anyMatch(page -> page.message().getDeltaReply().getOutlinesCount() > 0);
+    removeNetworkFaults();
+    verifyRecord(isApplied ? 2 : 1, isApplied ? LARGE_VALUE : "10");
+  }
+
+  /** Outcomes are not delivered, so all three keep the lock until the final merge. */
+  @Test
+  void handoffAfterResumptionDownloadsNoValueThatOwnersHave() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(Messages.REGISTER_REQUEST);
+    Call call = startCommit(createCheckedPut(LARGE_VALUE));
+    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+    call.client().crash();
+    List<Envelope> pages = watchMessages(DELTA_REPLY);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+
+    assertThat(pages).allMatch(page -> page.message().getSerializedSize() < LARGE_VALUE.length());
+    awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+  }
+
+  /** C misses a write after its staging, so only the final merge can give it the record. */
+  @Test
+  void handoffAfterResumptionDownloadsNewerRecord() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    dropMessages(
+        DELTA_REPLY
+            .and(matchRecipients(nodeC))
+            .and(matchMessage(message -> message.getDeltaReply().hasRoleState())));
+    MessageRule election = holdMessages(ELECTION);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    awaitMatches(election, 1);
+    Partition partition = cluster.isolatePeers(List.of(nodeC));
+    assertCommitted(startCommit(client, createCheckedPut(LARGE_VALUE)));
+    awaitLocks(KEY, 0, nodeA, nodeB);
+    partition.heal();
+
+    election.release();
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeC);
+
+    assertThat(NodeState.getStoredRecord(nodeC, KEY).getValue().toStringUtf8())
+        .isEqualTo(LARGE_VALUE);
+  }
+
+  @Test
+  void ownersDownloadValueOfLockThatRollbackErased() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    long epoch = getRoute().getEpoch();
+    runSeconds(30);
+    nodeB.crash();
+    DiskImage image = nodeA.captureDisk();
+    dropMessages(matchMessage(Message::hasOutcomeAnnouncement).or(Messages.HEARTBEAT));
+    Call call = startCommit(createCheckedPut(LARGE_VALUE));
+    assertCommitted(call);
+    call.client().crash();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    nodeA.rollBackDisk(image);
+    removeNetworkFaults();
+    dropMessages(ELECTION);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    nodeC.crash();
+    removeNetworkFaults();
+
+    verifyRecord(2, LARGE_VALUE);
+  }
+
+  @Test
+  void resumesWithinBoundBesideStaleOwner() {
+    assertResumptionBesideStaleOwner(/* lossProbability= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-minority-delays-resumption", withExceptions = AssertionError.class)
+  void resumesWithinBoundBesideStaleOwnerWithLossyLink() {
+    assertResumptionBesideStaleOwner(/* lossProbability= */ 0.25);
+  }
+
+  private void assertResumptionBesideStaleOwner(double lossProbability) {
+    startCluster(3, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
+    long epoch = getRoute().getEpoch();
+    installRecords(createRecords(20_000, /* version= */ 1));
+    nodeC.crash();
+    installRecords(createRecords(2_000, /* version= */ 2));
+    LinkModel links = LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300));
+    LinkModel lossyLinks = links.withLoss(lossProbability);
+    cluster
+        .getNetwork()
+        .setLinkModel(
+            (sender, recipient, random) ->
+                (List.of(sender, recipient).contains(nodeC.getHost()) ? lossyLinks : links)
+                    .sampleDelayMicros(sender, recipient, random));
+    dropMessages(ELECTION);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.runFor(SETTLE_BOUND);
+
+    assertThat(List.of(nodeA, nodeB))
+        .extracting(node -> getPhase(node, epoch))
+        .containsOnly(RolePhase.ROLE_ACTIVE);
+  }
+
+  private static List<Record> createRecords(int recordCount, long version) {
+    return IntStream.range(0, recordCount)
+        .mapToObj(
+            index ->
+                Record.newBuilder()
+                    .setKey(ByteString.copyFromUtf8("item/" + index))
+                    .setVersion(version)
+                    .setValue(ByteString.copyFromUtf8(Long.toString(version).repeat(200)))
+                    .build())
+        .toList();
+  }
+}
