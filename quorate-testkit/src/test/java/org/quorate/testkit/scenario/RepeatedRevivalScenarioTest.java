@@ -94,6 +94,8 @@ class RepeatedRevivalScenarioTest extends Scenario {
 
     executePlan(plan);
 
+    // The owner of the first revival serves until it hears of a later one.
+    runSeconds(30);
     assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "second"));
   }
 
