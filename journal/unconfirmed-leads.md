@@ -6,7 +6,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 ## Data and answers
 
 - If both chains resumed the same epoch, the larger one wins. That can be the fork, if the real shard has shrunk.
-- `RouteCache.hasOverlappingRoute` tests only the two ends of a shard, so a chosen route in its interior may not reject a fork.
 - A plain `cp` over a store changes its modification times, which might reveal that kind of rollback.
 - While only some shards have an import's watermark, an ID is seen as expired and later as aborted or refused. Runs showed
   that, and no such ID committed.

@@ -1,6 +1,7 @@
 package org.quorate.node;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +14,7 @@ import org.quorate.node.dispatch.AdmissionService;
 import org.quorate.node.dispatch.LoadShedder;
 import org.quorate.node.dispatch.MessageDispatcher;
 import org.quorate.node.dispatch.TimestampFilter;
+import org.quorate.node.owner.OutcomeOriginNetwork;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
 import org.quorate.node.record.RecordOwner;
@@ -37,6 +39,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -82,7 +85,7 @@ public final class NodeStateMachine implements MessageHandler {
     Environment forwarding =
         new Environment(
             environment.scheduler(),
-            addresses,
+            new OutcomeOriginNetwork(addresses, this::getRoles),
             environment.random(),
             environment.counters(),
             environment.load());
@@ -250,8 +253,25 @@ public final class NodeStateMachine implements MessageHandler {
     }
   }
 
+  private RoleTable getRoles() {
+    return roles;
+  }
+
+  /** An owner that ignores an outcome in error asks for it once the lock is overdue. */
+  private boolean isOutcomeOfFork(Message message) {
+    return message.hasOutcomeOrigin()
+        && Iterables.any(
+            roles.getRoles(),
+            role ->
+                role.isActing
+                    && !role.state.hasSuccessors()
+                    && QuorumOrigins.lacksState(role.route.wire(), message.getOutcomeOrigin()));
+  }
+
   private void routeMessage(Peer sender, Message message) {
-    if (!admitCredential(sender, message) || !access.admitMessage(sender, message)) {
+    if (!admitCredential(sender, message)
+        || !access.admitMessage(sender, message)
+        || isOutcomeOfFork(message)) {
       return;
     }
     addresses.confirmAddress(sender);

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.routing.QuorumOrigins;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Voter;
 
 /**
@@ -20,6 +22,7 @@ public final class QuorumTally<T> {
   private long epoch = -1;
   private long term;
   private int branch;
+  private QuorumOrigin origin = QuorumOrigin.getDefaultInstance();
   private int positiveCount;
 
   /** Creates a tally in which the replies that satisfy {@code isPositive} form the quorum. */
@@ -46,6 +49,7 @@ public final class QuorumTally<T> {
       epoch = voter.getEpoch();
       term = voter.getTerm();
       branch = voter.getBranch();
+      origin = QuorumOrigins.createOrigin(voter);
       positiveCount = 0;
       replies.clear();
       replies.addAll(Collections.nCopies(ownerCount, null));
@@ -57,6 +61,9 @@ public final class QuorumTally<T> {
         || hasPositiveReply(epoch, voter.getIndex())) {
       return false;
     }
+    if (voter.getIsResumed()) {
+      origin = QuorumOrigins.createOrigin(voter);
+    }
     T previous = replies.set(voter.getIndex(), reply);
     if (isPositive.test(reply)) {
       positiveCount++;
@@ -67,6 +74,16 @@ public final class QuorumTally<T> {
   /** Returns the epoch of the recorded replies, or -1 if there is none. */
   public long getEpoch() {
     return epoch;
+  }
+
+  /** Returns the configuration of the recorded replies, which is unset if there is none. */
+  public QuorumOrigin getOrigin() {
+    return origin;
+  }
+
+  /** Returns whether {@code voter} belongs to the configuration of the recorded replies. */
+  public boolean matchesConfiguration(Voter voter) {
+    return voter.getEpoch() == epoch && voter.getBranch() == branch;
   }
 
   /** Returns whether a majority has replied positively. */

@@ -29,6 +29,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -40,6 +41,9 @@ public final class DecisionOwner {
   private static final int MAX_OPEN_ATTEMPT_COUNT = 16_384;
   private static final int MAX_RECOVERY_COUNT = 32;
   private static final long RECOVERY_SLICE_MILLIS = 10_000;
+
+  /** Each key's read lock, its write, and the lock of the receipt that precedes it. */
+  private static final int MAX_ORIGIN_COUNT = 3 * Records.MAX_KEY_COUNT;
 
   private final OwnerContext context;
   private final Consumer<AttemptOutcome> onOutcome;
@@ -261,8 +265,13 @@ public final class DecisionOwner {
         request.getBallot());
     checkArgument(
         proposal.getWritesCount() + proposal.getConditionsCount() <= Records.MAX_KEY_COUNT
-            && proposal.getBackupsCount() <= Shards.OWNER_COUNT,
+            && proposal.getBackupsCount() <= Shards.OWNER_COUNT
+            && proposal.getOriginsCount() <= MAX_ORIGIN_COUNT,
         "proposal exceeds a limit");
+    for (QuorumOrigin origin : proposal.getOriginsList()) {
+      checkArgument(
+          Shards.isValid(origin.getShard()), "invalid origin shard %s", origin.getShard());
+    }
     if (request.hasProposal()) {
       Records.checkDecision(proposal.getDecision());
     }

@@ -410,9 +410,8 @@ final class OpenAttempt {
             owner::applyOutcome,
             this::deliverWrites,
             this::backOff);
-    Long emptyEpoch = proof.findEmptyQuorumEpoch();
-    if (emptyEpoch != null && rejectionCount == 0) {
-      run.proposeAbandon(emptyEpoch);
+    if (proof.findEmptyQuorumEpoch() != null && rejectionCount == 0) {
+      run.proposeAbandon(proof.getPromiseOrigin());
     } else {
       run.prepareAbove(
           Math.max(

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
@@ -17,6 +18,7 @@ import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -57,11 +59,15 @@ final class Recovery implements RegisterCall.Listener {
             context, createRequest(ballot), this, promises -> adoptValue(ballot, promises)));
   }
 
-  /** Starts at phase 2, because a quorum of {@code epoch} has sent empty promises unasked. */
-  void proposeAbandon(long epoch) {
+  /** Starts at phase 2, because a quorum of {@code origin} has sent empty promises unasked. */
+  void proposeAbandon(QuorumOrigin origin) {
     propose(
         Ballots.FIRST_RECOVERY,
-        Proposal.newBuilder().setDecision(Records.ABANDON).setPromiseEpoch(epoch).build());
+        Proposal.newBuilder()
+            .setDecision(Records.ABANDON)
+            .setPromiseEpoch(origin.getEpoch())
+            .addOrigins(origin)
+            .build());
   }
 
   private void adoptValue(long ballot, List<RegisterReply> promises) {
@@ -69,6 +75,10 @@ final class Recovery implements RegisterCall.Listener {
         Proposal.newBuilder()
             .setDecision(Records.ABANDON)
             .setPromiseEpoch(promises.get(0).getVoter().getEpoch());
+    promises.stream()
+        .map(promise -> QuorumOrigins.createOrigin(promise.getVoter()))
+        .distinct()
+        .forEach(proposal::addOrigins);
     Register adopted = RegisterCall.findHighestAccepted(promises);
     if (adopted != null) {
       context.countEvent("accepted_values_adopted");

@@ -15,7 +15,6 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -43,13 +42,13 @@ final class WriteDelivery {
   /** Submits the jobs for {@code writes}, which is not empty, to {@code window}. */
   void submitJobs(JobWindow window, long priority, List<KeyChange> writes) {
     context.countEvent("writes_pushed");
-    Map<Long, Map<ByteString, Change>> changesByShard = new LinkedHashMap<>();
+    Map<Long, Map<ByteString, KeyChange>> changesByShard = new LinkedHashMap<>();
     for (KeyChange write : writes) {
       ShardRoute route = context.routes().findRoute(Keys.computePosition(write.getKey()));
       changesByShard
           .computeIfAbsent(
               route == null ? UNKNOWN_SHARD : route.getShard(), unused -> new LinkedHashMap<>())
-          .put(write.getKey(), write.getChange());
+          .put(write.getKey(), write);
     }
     changesByShard.forEach(
         (shard, changes) -> {
@@ -64,7 +63,7 @@ final class WriteDelivery {
     jobsByShard.values().forEach(Timer::cancel);
   }
 
-  private Timer startPush(Map<ByteString, Change> changes, long shard) {
+  private Timer startPush(Map<ByteString, KeyChange> changes, long shard) {
     WritePush push = new WritePush(changes, shard);
     push.start();
     return push::close;
@@ -80,14 +79,15 @@ final class WriteDelivery {
   }
 
   private final class WritePush extends QuorumCall<Vote> {
-    private final Map<ByteString, Change> changes;
+    private final Map<ByteString, KeyChange> changes;
     private final long shard;
 
-    WritePush(Map<ByteString, Change> changes, long shard) {
+    WritePush(Map<ByteString, KeyChange> changes, long shard) {
       super(
           WriteDelivery.this.context,
           changes.keySet(),
-          vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED);
+          // LATE shows that the write belongs to a fork, so no retransmission can deliver it.
+          vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED || vote.getKind() == Vote.Kind.LATE);
       this.changes = changes;
       this.shard = shard;
     }
@@ -102,12 +102,14 @@ final class WriteDelivery {
               .setPriority(timestamp)
               .setTimestamp(timestamp);
       for (Target<Vote> target : owned) {
+        KeyChange write = requireNonNull(changes.get(target.getKey()));
         request.addEntries(
             LockRequest.Entry.newBuilder()
                 .setKey(target.getKey())
                 .setEpoch(target.getEpoch())
                 .setMode(LockRequest.Mode.WRITE)
-                .setChange(requireNonNull(changes.get(target.getKey()))));
+                .setChange(write.getChange())
+                .setLockOrigin(write.getLockOrigin()));
       }
       // A shard that awaits an import has to take these writes, or the import waits for their
       // locks.

@@ -22,6 +22,7 @@ import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
@@ -154,6 +155,9 @@ final class LockVoter {
 
   private Vote.Kind classifyRequest(
       Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
+    if (lacksReadLock(role, request, entry)) {
+      return Vote.Kind.LATE;
+    }
     if (entry.getMode() == LockRequest.Mode.WRITE) {
       // COMMIT may be chosen already, and then nothing may keep its writes from a quorum.
       return Vote.Kind.ACKNOWLEDGED;
@@ -198,6 +202,17 @@ final class LockVoter {
     return isRecordRead(entry)
         ? classifyReadLock(row, request, queue.hasOlderWaiter())
         : classifyVote(role, row, request, entry, queue);
+  }
+
+  /**
+   * Returns whether the read lock of {@code entry} may not have reached {@code role} (R7). A write
+   * from before an adoption or a revival is exempt, because other shards may have applied its
+   * COMMIT.
+   */
+  private boolean lacksReadLock(Role role, LockRequest request, LockRequest.Entry entry) {
+    return QuorumOrigins.lacksState(role.route.wire(), entry.getLockOrigin())
+        && (entry.getMode() != LockRequest.Mode.WRITE
+            || request.getTimestamp() / 1_000 >= context.roles().getRestoreMillis(role));
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */

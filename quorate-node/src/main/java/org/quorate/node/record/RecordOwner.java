@@ -19,6 +19,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.wire.Activity;
@@ -189,7 +190,11 @@ public final class RecordOwner {
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
       Record record = context.rows().getRow(entry.getKey()).getRecord();
-      if (change.hasReplace() && Records.canReplace(record, change)) {
+      Role role = context.roles().findLatestRole(context.rows().getPosition(entry.getKey()));
+      if (change.hasReplace()
+          && Records.canReplace(record, change)
+          && role != null
+          && !QuorumOrigins.lacksState(role.route.wire(), entry.getLockOrigin())) {
         Lock lock =
             Lock.newBuilder().setAttemptId(request.getAttemptId()).setChange(change).build();
         repairer.mergeOwnedRecord(Records.applyLock(record, lock, commitTimestamp));
@@ -352,6 +357,11 @@ public final class RecordOwner {
   }
 
   private void handleRoleChange(Role role) {
+    if (context.roles().getForks().isFork(role.state)
+        || (!role.isActive() && role.state.getResumed())) {
+      // R7: this node may join the chosen chain, which does not share a fork's decisions.
+      context.recentDecisions().clear();
+    }
     if (role.isActive()) {
       context
           .rows()

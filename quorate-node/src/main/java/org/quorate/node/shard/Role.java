@@ -133,6 +133,7 @@ public final class Role {
     int ownerCount = route.owners().size();
     this.voter =
         Voter.newBuilder()
+            .setShard(id.getShard())
             .setEpoch(id.getEpoch())
             .setBranch(id.getBranch())
             .setIndex(ownerIndex)
@@ -170,7 +171,7 @@ public final class Role {
 
   /** Returns how this node signs its replies in this configuration. */
   public Voter getVoter() {
-    return voter;
+    return state.getResumed() ? voter.toBuilder().setIsResumed(true).build() : voter;
   }
 
   /**

@@ -3,17 +3,18 @@ package org.quorate.protocol.routing;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Route;
 
 /** The newest known route of each shard. No reply of an earlier configuration counts (R3). */
@@ -23,6 +24,11 @@ public final class RouteCache {
 
   private final Map<Long, ShardRoute> routesByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
   private final Map<Long, Long> outageMillisByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
+
+  /** The proper ancestors of the cached shards. */
+  private final Set<Long> splitShards =
+      Collections.newSetFromMap(new BoundedMap<>(MAX_ROUTE_COUNT));
+
   private int maxDepth;
   private long maxGeneration;
 
@@ -99,13 +105,31 @@ public final class RouteCache {
     return hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(route, cached));
   }
 
-  /** Tests the route of {@code shard}, and those of its two ends. */
+  /** Returns whether a cached route shows that the quorum of {@code origin} no longer counts. */
+  public boolean isReplaced(QuorumOrigin origin) {
+    return hasOverlappingRoute(
+        origin.getShard(), cached -> QuorumOrigins.contradictsOrigin(cached, origin));
+  }
+
+  /** Tests the routes within {@code shard}, and that of its nearest ancestor if it has none. */
   private boolean hasOverlappingRoute(long shard, Predicate<Route> predicate) {
-    return Stream.of(
-            routesByShard.get(shard),
-            findRoute(Shards.getStart(shard)),
-            findRoute(Shards.getEnd(shard) - 1))
-        .anyMatch(cached -> cached != null && predicate.test(cached.wire()));
+    long nearest = shard;
+    while (nearest != 0 && !routesByShard.containsKey(nearest)) {
+      nearest >>>= 1;
+    }
+    return (nearest != shard && matchesRoute(nearest, predicate))
+        || hasRouteWithin(shard, predicate);
+  }
+
+  private boolean hasRouteWithin(long shard, Predicate<Route> predicate) {
+    return matchesRoute(shard, predicate)
+        || (splitShards.contains(shard)
+            && (hasRouteWithin(2 * shard, predicate) || hasRouteWithin(2 * shard + 1, predicate)));
+  }
+
+  private boolean matchesRoute(long shard, Predicate<Route> predicate) {
+    ShardRoute cached = routesByShard.get(shard);
+    return cached != null && predicate.test(cached.wire());
   }
 
   /** Stores {@code route} whatever its epoch, as when an owner's address has changed. */
@@ -117,6 +141,9 @@ public final class RouteCache {
     ShardRoute previous = routesByShard.put(route.getShard(), route);
     if (previous != null && !previous.wire().equals(route.wire())) {
       clearOutage(route.getShard());
+    }
+    for (long ancestor = route.getShard() >>> 1; ancestor != 0; ancestor >>>= 1) {
+      splitShards.add(ancestor);
     }
     maxGeneration = Math.max(maxGeneration, Epochs.getGeneration(route.getEpoch()));
     maxDepth = Math.max(maxDepth, Shards.getDepth(route.getShard()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.ObjLongConsumer;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.RouteResolver;
 import org.quorate.protocol.routing.ShardRoute;
@@ -43,13 +44,16 @@ public record PeerContext(
 
   /**
    * Returns whether a reply of {@code voter} about {@code position} may count (R3): it is neither
-   * older than the cached route nor on another branch. A later epoch on another branch may be a
-   * fork, which only its route shows, so that route is looked up.
+   * older than the cached route nor on another branch, and no other cached route contradicts it. A
+   * later epoch on another branch may be a fork, which only its route shows, so that route is
+   * looked up.
    */
   public boolean admitVoter(long position, Voter voter) {
     ShardRoute known = routes.findRoute(position);
     if (known == null
-        || (voter.getEpoch() >= known.getEpoch() && voter.getBranch() == known.getBranch())) {
+        || (voter.getEpoch() >= known.getEpoch()
+            && voter.getBranch() == known.getBranch()
+            && !routes.isReplaced(QuorumOrigins.createOrigin(voter)))) {
       return true;
     }
     countEvent("replies_of_other_configurations");

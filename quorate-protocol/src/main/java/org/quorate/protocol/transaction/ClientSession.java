@@ -133,7 +133,7 @@ public final class ClientSession implements MessageHandler {
     environment.load().addSample(sender, environment.network().getQueueDelayMillis());
     if (message.hasAdmissionLimit()) {
       context.requester().getPolicy().setOverloaded(true);
-    } else {
+    } else if (!context.routes().isReplaced(message.getOutcomeOrigin())) {
       context.requester().dispatchReply(sender, message);
     }
   }

@@ -168,6 +168,8 @@ class CpuOverloadScenarioTest extends Scenario {
       assertCommitted(startCommit(clients.get(index % 4), request.build()));
     }
 
+    // The first owner to grant the receipt becomes the learner, which C cannot be.
+    dropMessages(Messages.VOTES.and(Messages.matchSenders(nodeC)));
     assertCommitted(
         startTransaction(
             clients.get(0),

@@ -10,10 +10,11 @@ import static org.quorate.testkit.scenario.NodeState.getPhase;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,9 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Lineage;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
@@ -32,10 +36,9 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
-import org.quorate.testkit.simulation.network.Partition;
 
 /** Restored nodes hold a configuration that the network has replaced (R3 and R7). */
-class ReplacedConfigurationScenarioTest extends Scenario {
+class ReplacedConfigurationScenarioTest extends ForkScenario {
   /** With no handoff the fork stays in the restored epoch; with 12 it passes the network's. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 12})
@@ -74,6 +77,27 @@ class ReplacedConfigurationScenarioTest extends Scenario {
     delay.remove();
 
     assertThat(snapshot.awaitResult()).contains(Map.of(KEY, createValue(2, "ada")));
+  }
+
+  /** The client knows one shard, which holds neither end of the fork's shard nor the key. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void clientWithRouteInsideShardOfForkGetsNoAnswer(int forkHandoffCount) {
+    SimulatedClient informedClient = commitAndRollBackTwoOwners(30);
+    long keyPosition = Keys.computePosition(ByteString.copyFromUtf8(KEY));
+    ShardRoute interior =
+        Iterables.find(
+            informedClient.getSession().getRouteCache().getRoutes(),
+            route ->
+                LongStream.of(0, keyPosition, Shards.POSITION_LIMIT - 1)
+                    .noneMatch(position -> Shards.containsPosition(route.getShard(), position)));
+    SimulatedClient client = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, client));
+    startFork(forkHandoffCount);
+
+    client.getSession().getRouteCache().addRoute(interior.wire());
+
+    assertUnreadable(client);
   }
 
   /** The fork answers while the client knows no better, and its replies arrive afterwards. */
@@ -247,62 +271,6 @@ class ReplacedConfigurationScenarioTest extends Scenario {
         .isNotInstanceOf(TransactionResult.Committed.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "fork-locks-commit-on-chosen-chain",
-      withExceptions = AssertionError.class)
-  void votesOfForkYieldNoCommittedResultOnChosenChain() {
-    Call call = proposeAcrossChains(client -> startCommit(client, createPutAfterFork()));
-
-    assertThat(call.awaitResult()).isNotInstanceOf(TransactionResult.Committed.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "fork-locks-commit-on-chosen-chain",
-      withExceptions = AssertionError.class)
-  void readLocksOfForkOverwriteNoRecordOfChosenChain() {
-    proposeAcrossChains(
-        client ->
-            startTransaction(
-                client,
-                transaction ->
-                    transaction.read(
-                        List.of(KEY),
-                        records -> transaction.commit(createPutAfterFork()),
-                        () -> {})));
-    runSeconds(60);
-
-    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
-  }
-
-  /** Returns a put that expects version 4, which only the fork has. */
-  private static TransactionRequest createPutAfterFork() {
-    return TransactionRequest.newBuilder().expect(KEY, 4).put(KEY, "bob").build();
-  }
-
-  /**
-   * Starts a call whose locks a fork at version 4 grants, and ends the partition at its proposal.
-   * Only the chosen chain, which is at version 2, receives that proposal.
-   */
-  private Call proposeAcrossChains(Function<SimulatedClient, Call> callStarter) {
-    commitAndRollBackTwoOwners();
-    SimulatedClient forkClient = cluster.addClient();
-    Partition partition = cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
-    startFork(/* handoffCount= */ 0);
-    for (int commitCount = 0; commitCount < 3; commitCount++) {
-      assertCommitted(startCommit(forkClient, createBlindPut("fork")));
-    }
-    runSeconds(2);
-    MessageRule proposals =
-        dropMessages(
-            matchKind(Message.BodyCase.REGISTER_REQUEST).and(matchRecipients(nodeA, nodeB)));
-    Call call = callStarter.apply(forkClient);
-    awaitMatches(proposals, 1);
-    partition.heal();
-    return call;
-  }
-
   private static ClusterSettings createSingleNodeSettings() {
     return createSettings()
         .withGenesis(genesis -> genesis.setSingleNode(true))
@@ -344,37 +312,5 @@ class ReplacedConfigurationScenarioTest extends Scenario {
     nodeA.rollBackDisk(image);
     dropMessages(ELECTION.and(matchSenders(nodeA).negate()));
     return imageEpoch;
-  }
-
-  /** Returns the client that has committed "ada" at version 2 with 7 owners, A and B among them. */
-  private SimulatedClient commitAndRollBackTwoOwners() {
-    startCluster(3, createSettings().withoutInvariantChecks());
-    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
-    DiskImage imageA = nodeA.captureDisk();
-    DiskImage imageB = nodeB.captureDisk();
-    cluster.addNodes(4);
-    cluster.waitUntilSettled();
-    SimulatedClient client = addClient();
-    assertCommitted(startCommit(client, createCheckedPut("ada")));
-    runSeconds(2);
-    nodeA.rollBackDisk(imageA);
-    nodeB.rollBackDisk(imageB);
-    return client;
-  }
-
-  private void startFork(int handoffCount) {
-    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)).and(envelope -> handoffCount == 0));
-    nodeA.start();
-    nodeB.start();
-    runSeconds(20);
-    assertThat(List.of(nodeA, nodeB))
-        .allMatch(
-            node ->
-                node.getStatus().getRolesList().stream()
-                    .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE));
-    for (int count = 1; count < handoffCount; count++) {
-      nodeB.restart();
-      runSeconds(20);
-    }
   }
 }

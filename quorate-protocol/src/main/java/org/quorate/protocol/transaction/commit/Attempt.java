@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.commit;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -10,6 +11,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +42,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -91,6 +94,9 @@ public final class Attempt implements RegisterCall.Listener {
   private long readBound;
 
   private final Map<ByteString, LockedRecord> lockedRecords = new LinkedHashMap<>();
+
+  /** The configurations whose grants the attempt relies on. */
+  private final Set<QuorumOrigin> origins = new LinkedHashSet<>();
 
   private final Set<ByteString> grantedKeys = new HashSet<>();
   private final Set<Peer> voters = new HashSet<>();
@@ -218,6 +224,9 @@ public final class Attempt implements RegisterCall.Listener {
       ReadPlan read,
       Map<ByteString, LockedRecord> records,
       Consumer<Map<ByteString, Record>> callback) {
+    if (!addOrigins(Collections2.transform(records.values(), LockedRecord::origin))) {
+      return;
+    }
     hasReceiptLock = true;
     hasWaited |= requireNonNull(readRound).hasWaited();
     records
@@ -236,6 +245,16 @@ public final class Attempt implements RegisterCall.Listener {
     }
     stepTimer = context.schedule(getMaxWaitMillis(), () -> abandon(new AttemptFailure(Kind.IDLE)));
     callback.accept(getRecords());
+  }
+
+  /** Adds {@code added}, or abandons the attempt and returns false if an origin is replaced. */
+  private boolean addOrigins(Collection<QuorumOrigin> added) {
+    origins.addAll(added);
+    if (isCommitting || !Iterables.any(origins, context.routes()::isReplaced)) {
+      return true;
+    }
+    abandon(new AttemptFailure(Kind.CONFLICT));
+    return false;
   }
 
   // Step 2: write and propose.
@@ -306,7 +325,9 @@ public final class Attempt implements RegisterCall.Listener {
     WritePhase phase = requireNonNull(writes);
     List<ByteString> backups = phase.getRequest().getBackupsList();
     boolean hasConditions = phase.getWriteSet().hasConditions();
-    if (registerCall == null && (!hasConditions || !backups.isEmpty())) {
+    if (registerCall == null
+        && (!hasConditions || !backups.isEmpty())
+        && addOrigins(phase.getRound().listOrigins())) {
       isCommitting = !hasConditions;
       progressTimer.cancel();
       scheduleProgress();
@@ -345,6 +366,9 @@ public final class Attempt implements RegisterCall.Listener {
    * @param hasRepeatedRound whether the backups may have counted votes on which a guard fails
    */
   void proposeAfterVotes(long timestamp, boolean hasRepeatedRound) {
+    if (!addOrigins(getRound().listOrigins())) {
+      return;
+    }
     isCommitting = true;
     if (registerCall == null) {
       sendUnconditionalProposal(Ballots.FIRST_PROPOSAL, timestamp);
@@ -352,7 +376,7 @@ public final class Attempt implements RegisterCall.Listener {
       confirmedTimestamp = timestamp;
       proposeConfirmed();
     } else {
-      registerCall.removeConditions();
+      registerCall.removeConditions(origins);
       if (hasRepeatedRound) {
         registerCall.sendDuplicates();
       }
@@ -378,7 +402,7 @@ public final class Attempt implements RegisterCall.Listener {
         startRegisterCall(
             RegisterRequest.newBuilder()
                 .setBallot(ballot)
-                .setProposal(proposal.setLearner(getLearner())),
+                .setProposal(proposal.setLearner(getLearner()).addAllOrigins(origins)),
             accepts -> {
               accepts.forEach(proof::addRegisterReply);
               evaluateReplies();

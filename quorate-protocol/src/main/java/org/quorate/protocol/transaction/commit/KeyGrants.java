@@ -28,22 +28,41 @@ final class KeyGrants {
   private Record newest;
   private boolean newestLacksValue;
 
+  /** The epoch of the grants so far. */
+  private long epoch;
+
   KeyGrants(ByteString key, OutcomeSubscriptions outcomes) {
     this.outcomes = outcomes;
     this.newest = Record.newBuilder().setKey(key).build();
   }
 
-  /** Adds a committed version of the key. */
-  void addRecord(Record record, boolean lacksValue) {
-    if (record.getVersion() > newest.getVersion()
-        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
+  /**
+   * Takes the value of {@code record} if the grants have omitted it. A newer {@code record} is
+   * ignored, because it may be from a fork.
+   */
+  void addValue(Record record) {
+    if (newestLacksValue
+        && record.getVersion() == newest.getVersion()
+        && record.getTimestamp() == newest.getTimestamp()) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      newestLacksValue = lacksValue;
+      newestLacksValue = false;
     }
   }
 
+  /** Adds {@code grant}, and discards the grants of another configuration, which may be a fork. */
   void addGrant(Vote grant) {
-    addRecord(grant.getRecord(), grant.getOmittedValueBytes() > 0);
+    Record record = grant.getRecord();
+    boolean isNewConfiguration = grant.getVoter().getEpoch() != epoch;
+    epoch = grant.getVoter().getEpoch();
+    if (isNewConfiguration) {
+      predecessorsByAttempt.clear();
+    }
+    if (isNewConfiguration
+        || record.getVersion() > newest.getVersion()
+        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
+      newest = record.toBuilder().setKey(newest.getKey()).build();
+      newestLacksValue = grant.getOmittedValueBytes() > 0;
+    }
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
       predecessorsByAttempt.merge(
           predecessor.getLock().getAttemptId(),
@@ -96,7 +115,8 @@ final class KeyGrants {
         lacksValue,
         isFolded,
         minTimestamp,
-        tally.countReplies(Vote::getExceedsDiskLimit) > 0);
+        tally.countReplies(Vote::getExceedsDiskLimit) > 0,
+        tally.getOrigin());
   }
 
   /** Returns the committed predecessors that the newest record lacks, in their order. */

@@ -2,6 +2,7 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Vote;
 
 /**
@@ -43,7 +45,7 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   protected abstract LockRequest.Entry.Builder createEntry(ByteString key);
 
-  /** Sees each vote before it is counted. */
+  /** Sees each vote from the configuration that its tally counts. */
   protected void observeVote(Peer sender, Vote vote) {}
 
   /** Ends the round if the votes so far suffice. */
@@ -65,6 +67,15 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   final boolean hasVote() {
     return Iterables.any(getTargets(), target -> target.getTally().countReplies(vote -> true) > 0);
+  }
+
+  /** Returns the origins of the keys that have a quorum. */
+  final List<QuorumOrigin> listOrigins() {
+    return FluentIterable.from(getTargets())
+        .transform(Target::getTally)
+        .filter(QuorumTally::hasQuorum)
+        .transform(QuorumTally::getOrigin)
+        .toList();
   }
 
   /** Returns whether some key waits for another attempt. */
@@ -117,8 +128,10 @@ abstract class LockRound extends QuorumCall<Vote> {
       hasUnlockedVote |= vote.getKind() == Vote.Kind.UNLOCKED;
       Target<Vote> target = getTarget(vote.getKey());
       attempt.observeVote(sender, vote);
-      observeVote(sender, vote);
       addReply(target, vote.getVoter(), vote);
+      if (target.getTally().matchesConfiguration(vote.getVoter())) {
+        observeVote(sender, vote);
+      }
       if (isRefusal(vote) && target.getTally().hasQuorum(this::isRefusal)) {
         abandonRefused(vote);
         return;

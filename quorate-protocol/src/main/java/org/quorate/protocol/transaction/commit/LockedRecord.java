@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.commit;
 
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -10,10 +11,12 @@ import org.quorate.protocol.wire.Record;
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
  * @param exceedsDiskLimit whether some owner would refuse more data
+ * @param origin the configuration that has granted the lock
  */
 record LockedRecord(
     Record record,
     boolean lacksValue,
     boolean isFolded,
     long minTimestamp,
-    boolean exceedsDiskLimit) {}
+    boolean exceedsDiskLimit,
+    QuorumOrigin origin) {}

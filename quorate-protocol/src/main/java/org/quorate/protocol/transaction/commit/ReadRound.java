@@ -60,11 +60,7 @@ final class ReadRound extends LockRound {
     this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
     this.downloads = new ValueDownloads(context, this::evaluateVotes);
     for (ByteString key : keys) {
-      KeyGrants grants = new KeyGrants(key, predecessors);
-      grants.addRecord(
-          plan.knownRecords().getOrDefault(key, Record.getDefaultInstance()),
-          /* lacksValue= */ false);
-      grantsByKey.put(key, grants);
+      grantsByKey.put(key, new KeyGrants(key, predecessors));
     }
   }
 
@@ -109,6 +105,7 @@ final class ReadRound extends LockRound {
     }
     KeyGrants grants = getGrants(vote.getKey());
     grants.addGrant(vote);
+    grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
     Record record = vote.getRecord().toBuilder().setKey(vote.getKey()).build();
     check.addVersion(record);
     for (Vote.Predecessor predecessor : vote.getPredecessorsList()) {
@@ -135,7 +132,7 @@ final class ReadRound extends LockRound {
         continue;
       }
       ByteString key = target.getKey();
-      getGrants(key).addRecord(downloads.getRecord(key), /* lacksValue= */ false);
+      getGrants(key).addValue(downloads.getRecord(key));
       check.addVersion(downloads.getRecord(key));
       LockedRecord locked = getGrants(key).findRecord(target.getTally());
       if (locked == null) {

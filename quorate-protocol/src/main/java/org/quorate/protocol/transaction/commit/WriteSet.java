@@ -17,6 +17,7 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ValueReference;
 
@@ -47,21 +48,27 @@ public final class WriteSet {
         (key, change) -> {
           Change write = carried.get(key);
           if (write != null) {
-            builder.addWrites(KeyChange.newBuilder().setKey(key).setChange(write));
-            entries.put(key, createEntry(key, LockRequest.Mode.WRITE, write, null));
+            QuorumOrigin origin = requireNonNull(lockedRecords.get(key)).origin();
+            builder.addWrites(
+                KeyChange.newBuilder().setKey(key).setChange(write).setLockOrigin(origin));
+            entries.put(
+                key,
+                createEntry(key, LockRequest.Mode.WRITE, write, null)
+                    .setLockOrigin(origin)
+                    .build());
             return;
           }
           Proposal.Condition.Builder condition = Proposal.Condition.newBuilder().setKey(key);
           builder.addConditions(
               change.hasReplace() ? condition : condition.setClaim(Escrow.createClaim(change)));
           LockedRecord locked = lockedRecords.get(key);
-          entries.put(
-              key,
+          LockRequest.Entry.Builder entry =
               createEntry(
                   key,
                   locked == null ? LockRequest.Mode.VOTE : LockRequest.Mode.UPGRADE,
                   locked != null && locked.isFolded() ? addUnchangedValue(change, locked) : change,
-                  references.get(key)));
+                  references.get(key));
+          entries.put(key, (locked == null ? entry : entry.setLockOrigin(locked.origin())).build());
         });
     proposal = builder.build();
   }
@@ -88,11 +95,11 @@ public final class WriteSet {
             .setMode(LockRequest.Mode.QUEUE)
             .setClaim(Escrow.createClaim(change))
             .build()
-        : createEntry(key, LockRequest.Mode.VOTE, change, reference);
+        : createEntry(key, LockRequest.Mode.VOTE, change, reference).build();
   }
 
   /** Returns the entry for {@code change}, with {@code reference} in place of its value. */
-  private static LockRequest.Entry createEntry(
+  private static LockRequest.Entry.Builder createEntry(
       ByteString key, LockRequest.Mode mode, Change change, @Nullable ValueReference reference) {
     LockRequest.Entry.Builder entry =
         LockRequest.Entry.newBuilder().setKey(key).setMode(mode).setChange(change);
@@ -101,7 +108,7 @@ public final class WriteSet {
           .setChange(LargeValues.replaceValue(change, ByteString.EMPTY))
           .setValueReference(reference);
     }
-    return entry.build();
+    return entry;
   }
 
   Map<ByteString, Change> getChanges() {
@@ -126,7 +133,10 @@ public final class WriteSet {
     return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp));
   }
 
-  /** Returns the changes that the proposal carries, which any owner can apply to any version. */
+  /**
+   * Returns the changes that the proposal carries, which any owner can apply to any version. The
+   * next epoch would refuse one whose lock is from a resumed owner, so recovery must not need it.
+   */
   private static Map<ByteString, Change> selectCarriedChanges(
       Map<ByteString, Change> changes,
       Map<ByteString, ValueReference> references,
@@ -138,7 +148,8 @@ public final class WriteSet {
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
       if (Records.isSelfContained(change)
           && !references.containsKey(key)
-          && !locked.getValue().exceedsDiskLimit()) {
+          && !locked.getValue().exceedsDiskLimit()
+          && !locked.getValue().origin().getIsResumed()) {
         carried.put(key, change);
         byteCount += key.size() + change.getSerializedSize();
       }

@@ -11,6 +11,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
@@ -99,6 +100,11 @@ public final class OutcomeProof {
   /** Returns the epoch in which a quorum has promised recovery with nothing accepted, or null. */
   public @Nullable Long findEmptyQuorumEpoch() {
     return emptyPromises.hasQuorum() ? emptyPromises.getEpoch() : null;
+  }
+
+  /** Returns the configuration whose empty promises are counted. */
+  public QuorumOrigin getPromiseOrigin() {
+    return emptyPromises.getOrigin();
   }
 
   private static boolean isEmptyPromise(RegisterReply reply) {

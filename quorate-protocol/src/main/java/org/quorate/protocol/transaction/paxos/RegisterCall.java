@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
@@ -13,6 +14,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -61,9 +63,14 @@ public final class RegisterCall extends QuorumCall<RegisterReply> {
     return highest;
   }
 
-  /** Lets every owner accept a retransmission, because the proposer has seen the conditions met. */
-  public void removeConditions() {
-    request.setProposal(request.getProposal().toBuilder().clearConditions());
+  /**
+   * Lets every owner accept a retransmission, because the proposer has seen the conditions met.
+   *
+   * @param origins those of all the proposer's grants, the votes on the conditions included
+   */
+  public void removeConditions(Set<QuorumOrigin> origins) {
+    request.setProposal(
+        request.getProposal().toBuilder().clearConditions().clearOrigins().addAllOrigins(origins));
   }
 
   @Override

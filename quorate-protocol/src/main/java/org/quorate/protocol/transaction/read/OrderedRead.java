@@ -184,7 +184,7 @@ public final class OrderedRead {
   }
 
   private void finishIfCurrent(Map<ByteString, Record> records) {
-    if (isOvertaken(records)) {
+    if (read.discardReplacedResult() || isOvertaken(records)) {
       retryRead(read.getTimestamp());
     } else {
       finish(records);

@@ -203,6 +203,21 @@ public final class SnapshotRead {
     return requireNonNull(round).isLatestAtQuorum(result);
   }
 
+  /**
+   * Returns whether a quorum of the latest result may be a fork's, by the routes known now. The
+   * versions seen so far then no longer count as committed.
+   */
+  boolean discardReplacedResult() {
+    boolean isReplaced =
+        Iterables.any(
+            requireNonNull(round).getTargets(),
+            target -> context.routes().isReplaced(target.getTally().getOrigin()));
+    if (isReplaced) {
+      seenTimestamps.clear();
+    }
+    return isReplaced;
+  }
+
   /** Returns whether an owner has reported a busy key. */
   boolean hasBusyKey() {
     return hasBusyKey;

@@ -10,6 +10,7 @@ import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.history.check.Unchecked;
+import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 
@@ -28,6 +29,7 @@ public final class RandomRun {
   private final SimulatedCluster cluster;
   private final Counters counters = new Counters();
   private final FaultInjector faults;
+  private final ForkedLockCheck forkedLocks = new ForkedLockCheck();
   private long outageEndMicros = Operation.NEVER;
 
   /** Draws the run of {@code seed}. */
@@ -60,6 +62,8 @@ public final class RandomRun {
     }
     try {
       // A wrong answer outranks a lack of progress, which it may have caused.
+      forkedLocks.checkCommits(
+          cluster.getShardMap().getEntries().stream().map(ShardMap.Entry::getRoute).toList());
       checkHistory();
     } catch (RuntimeException | AssertionError thrown) {
       if (failure != null) {
@@ -93,6 +97,7 @@ public final class RandomRun {
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
     LockGrantObserver lockGrants = new LockGrantObserver();
     cluster.getNetwork().addObserver(lockGrants);
+    cluster.getNetwork().addObserver(forkedLocks);
     cluster.setCpuSlowdowns(plan.cpuSlowdowns());
     cluster.addNodes(plan.nodeCount());
     if (plan.settlesFirst()) {

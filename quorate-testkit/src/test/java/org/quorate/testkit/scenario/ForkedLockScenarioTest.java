@@ -1,0 +1,378 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.ELECTION;
+import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.OUTCOME;
+import static org.quorate.testkit.scenario.Messages.PREPARE;
+import static org.quorate.testkit.scenario.Messages.RECOVERY;
+import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
+import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
+import static org.quorate.testkit.scenario.Messages.TO_NODE;
+import static org.quorate.testkit.scenario.Messages.VOTES;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.KeyChange;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.RegisterReply;
+import org.quorate.protocol.wire.RegisterRequest;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
+
+/**
+ * A partition ends while a fork has granted an attempt's locks (R7). The fork has {@link #KEY} at
+ * version 4, and the chosen chain has "ada" at version 2.
+ */
+class ForkedLockScenarioTest extends ForkScenario {
+  private static final String OTHER_KEY = "payment";
+
+  private SimulatedClient informedClient;
+  private SimulatedClient forkClient;
+  private Partition partition;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 12})
+  void votesOfForkYieldNoCommittedResultOnChosenChain(int forkHandoffCount) {
+    startForkAtVersionFour(7, forkHandoffCount);
+
+    Call call = proposeAcrossChains(client -> startCommit(client, createPutAfterFork()));
+
+    assertThat(call.awaitResult()).isNotInstanceOf(TransactionResult.Committed.class);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertChosenRecord(2, "ada");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 0", "7, 1", "7, 12", "20, 0", "20, 1"})
+  void readLocksOfForkOverwriteNoRecordOfChosenChain(int nodeCount, int forkHandoffCount) {
+    startForkAtVersionFour(nodeCount, forkHandoffCount);
+
+    Call call =
+        proposeAcrossChains(
+            client -> startTransaction(client, createReadAndCommit(KEY, createPutAfterFork())));
+
+    assertThat(call.awaitResult()).isNotInstanceOf(TransactionResult.Committed.class);
+    assertChosenRecord(2, "ada");
+  }
+
+  /** With 20 nodes the chosen chain has split, so the two keys have different owners there. */
+  @ParameterizedTest
+  @CsvSource({"7, 0", "7, 1", "20, 0", "20, 1"})
+  void functionThatHasReadForkRunsAgainOnChosenChain(int nodeCount, int forkHandoffCount) {
+    startForkAtVersionFour(nodeCount, forkHandoffCount);
+    List<VersionedValue> recordsSeenWithOtherKey = new ArrayList<>();
+
+    Call call =
+        startTransaction(
+            forkClient,
+            transaction ->
+                transaction.read(
+                    List.of(KEY),
+                    first -> {
+                      partition.heal();
+                      copyChosenRoutes();
+                      transaction.read(
+                          List.of(OTHER_KEY),
+                          second -> {
+                            recordsSeenWithOtherKey.add(first.get(KEY));
+                            transaction.commit(
+                                TransactionRequest.newBuilder()
+                                    .put(KEY, first.get(KEY).getString() + " and bob")
+                                    .put(OTHER_KEY, "paid")
+                                    .build());
+                          },
+                          () -> {});
+                    },
+                    () -> {}));
+
+    assertCommitted(call);
+    assertThat(recordsSeenWithOtherKey).containsExactly(createValue(2, "ada"));
+    assertChosenRecord(3, "ada and bob");
+    assertThat(cluster.readRecords(List.of(OTHER_KEY))).containsEntry(OTHER_KEY, "paid");
+  }
+
+  /** One owner of the fork answers before the owner that redirects the client. */
+  @Test
+  void singleGrantOfForkChangesNoRecordOfChosenQuorum() {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 0);
+    dropMessages(VOTES.and(matchSenders(nodeB)));
+    Call call = startCommit(forkClient, createBlindPut("bob"));
+    awaitMessage(VOTES.and(matchSenders(nodeA)));
+    cluster.runFor(Duration.ofMillis(100));
+
+    partition.heal();
+    copyChosenRoutes();
+
+    assertCommitted(call);
+    assertChosenRecord(3, "bob");
+  }
+
+  /** The partition ends in the second phase of a recovery, or in the delivery of its writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean isCommitChosen) {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
+    Predicate<Envelope> toFork = matchRecipients(nodeA, nodeB);
+    dropMessages(CHANGE.and(toFork).or(ANNOUNCEMENT.and(toFork)));
+    Predicate<Envelope> lastStep =
+        FROM_NODE.and(isCommitChosen ? LOCK_REQUEST : REGISTER_REQUEST.and(PREPARE.negate()));
+    dropMessages(lastStep.and(toFork));
+    List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(matchRecipients(forkClient)));
+    Call call = startTransaction(forkClient, createReadAndCommit(KEY, createPutAfterFork()));
+    waitUntil(() -> accepts.size() >= 2);
+    cluster.isolatePeers(List.of(forkClient));
+    awaitMessage(lastStep);
+
+    partition.heal();
+
+    assertChosenRecord(2, "ada");
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+  }
+
+  /** The requests of the fork's commit reach A again, once it has joined the chosen chain. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void formerOwnerOfForkForgetsItsDecisions(int forkHandoffCount) {
+    startForkAtVersionFour(7, forkHandoffCount);
+    List<Envelope> requests =
+        watchMessages(
+            CHANGE.or(REGISTER_REQUEST).and(matchSenders(forkClient)).and(matchRecipients(nodeA)));
+    assertCommitted(startCommit(forkClient, createBlindPut("bob")));
+    partition.heal();
+    runSeconds(60);
+    cluster.waitUntilSettled();
+    List<Envelope> outcomes = watchMessages(OUTCOME.and(matchSenders(nodeA)));
+
+    for (Envelope request : List.copyOf(requests)) {
+      Message.Builder message = request.message().toBuilder().clearRouteBranches();
+      forkClient.execute(
+          () -> forkClient.getSession().getContext().send(nodeA.getHost().getPeer(), message));
+    }
+
+    assertChosenRecord(2, "ada");
+    assertThat(outcomes)
+        .noneMatch(outcome -> Records.isCommit(outcome.message().getOutcomeReply().getDecision()));
+  }
+
+  /** The fork answers the read, and the chosen chain its validation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void snapshotOfForkIsNotValidatedByChosenChain(int forkHandoffCount) {
+    startForkAtVersionFour(7, forkHandoffCount);
+    MessageRule validations =
+        dropMessages(
+            matchMessage(message -> message.getReadRequest().getLatestTimestampsOnly())
+                .and(matchRecipients(nodeA, nodeB)));
+    var snapshot = forkClient.startSnapshot(List.of(KEY, OTHER_KEY));
+    awaitMatches(validations, 1);
+
+    partition.heal();
+
+    assertThat(snapshot.awaitResult().orElseThrow()).containsEntry(KEY, createValue(2, "ada"));
+  }
+
+  /** Both chains get the attempt's first requests, and only the chosen one its proposal. */
+  @Test
+  void abandonOfForkEndsNoAttemptOnChosenChain() {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 0);
+    Predicate<Envelope> fromFork = matchSenders(nodeA, nodeB);
+    dropMessages(fromFork.and(VOTES.or(REGISTER_REPLY)).and(matchRecipients(forkClient)));
+    Predicate<Envelope> toNetwork = matchRecipients(nodeC, forkClient);
+    MessageRule outcomes = holdMessages(OUTCOME.and(fromFork).and(toNetwork));
+    Predicate<Envelope> isCrossing =
+        envelope -> fromFork.test(envelope) != matchRecipients(nodeA, nodeB).test(envelope);
+    dropMessages(isCrossing.and(FROM_NODE).and(TO_NODE).and(OUTCOME.negate()));
+    dropMessages(
+        matchSenders(forkClient).and(matchRecipients(nodeA, nodeB)).and(LOCK_REQUEST.negate()));
+    MessageRule realOwners =
+        dropMessages(matchSenders(forkClient).and(matchRecipients(nodeA, nodeB).negate()));
+    partition.heal();
+    Call call = startCommit(forkClient, createBlindPut("bob"));
+    awaitLocks(KEY, 1, nodeA, nodeB);
+    dropMessages(matchSenders(forkClient).and(matchRecipients(nodeA, nodeB)));
+    awaitMatches(outcomes, 2);
+    MessageRule accepts = holdMessages(REGISTER_REPLY.and(fromFork.negate()));
+    realOwners.remove();
+    awaitMatches(accepts, 4);
+    List<Envelope> forwardedAbandons =
+        watchMessages(
+            fromFork
+                .negate()
+                .and(
+                    matchMessage(
+                        message -> message.getOutcomeAnnouncement().getDecision().getAbandon())));
+
+    outcomes.release();
+    cluster.runFor(Duration.ofMillis(100));
+    accepts.release();
+
+    assertCommitted(call);
+    assertThat(forwardedAbandons).isEmpty();
+    assertChosenRecord(3, "bob");
+  }
+
+  /** The acceptor judges the origin of another shard by its cached route. */
+  @ParameterizedTest
+  @CsvSource({"0, ACCEPTED", "1, REJECTED"})
+  void decisionOwnerRejectsGrantsFromForkOfAnotherShard(
+      int branchOffset, RegisterReply.Kind expected) {
+    startCluster(20);
+    Route route = getRoute();
+    SimulatedClient client = addClient();
+    TransactionId id =
+        Stream.generate(client::createTransactionId)
+            .limit(1_000)
+            .filter(
+                other ->
+                    getConfiguration(getReceiptKey(other)).getRoute().getShard() != route.getShard()
+                        && cluster.getDecisionOwners(other).contains(nodeA))
+            .findFirst()
+            .orElseThrow();
+    QuorumOrigin origin = createOrigin(branchOffset);
+
+    RegisterReply reply =
+        callRegister(
+            client,
+            nodeA,
+            id,
+            RegisterRequest.newBuilder()
+                .setProposal(
+                    Proposal.newBuilder().setDecision(Records.ABANDON).addOrigins(origin)));
+
+    assertThat(reply.getKind()).isEqualTo(expected);
+  }
+
+  /** A decision shard that knows nothing of the fork has accepted the COMMIT. */
+  @ParameterizedTest
+  @CsvSource({"0, 2, bob", "1, 1, 10"})
+  void recoveryDeliversNoWriteUnderLockOfFork(
+      int branchOffset, long expectedVersion, String expectedValue) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    TransactionId id = client.createTransactionId();
+    Proposal.Builder proposal =
+        Proposal.newBuilder()
+            .setDecision(Records.createCommit(1_000 * getCreationMillis(id)))
+            .addWrites(createWrite(getReceiptKey(id), 0, ""))
+            .addWrites(
+                createWrite(ByteString.copyFromUtf8(KEY), 1, "bob")
+                    .setLockOrigin(createOrigin(branchOffset)));
+
+    for (SimulatedNode owner : List.of(nodeA, nodeB)) {
+      callRegister(client, owner, id, RegisterRequest.newBuilder().setProposal(proposal));
+    }
+
+    assertChosenRecord(expectedVersion, expectedValue);
+    assertThat(cluster.countLocks()).isZero();
+  }
+
+  /** The locks of resumed owners end with their epoch, and the call takes new ones. */
+  @Test
+  void callWithLocksOfResumedOwnersCommitsAfterTheirHandoff() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    MessageRule elections = dropMessages(ELECTION);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    MessageRule secondRound = dropMessages(CHANGE.or(REGISTER_REQUEST).or(RECOVERY));
+    Call call = startCommit(client, createBlindPut("bob"));
+    awaitMatches(secondRound, 1);
+    elections.remove();
+    waitUntil(() -> getRoute().getEpoch() > epoch);
+
+    secondRound.remove();
+
+    assertCommitted(call);
+    verifyRecord(2, "bob");
+  }
+
+  private void startForkAtVersionFour(int nodeCount, int forkHandoffCount) {
+    informedClient = commitAndRollBackTwoOwners(nodeCount);
+    forkClient = cluster.addClient();
+    partition = cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+    startFork(forkHandoffCount);
+    for (int commitCount = 0; commitCount < 3; commitCount++) {
+      assertCommitted(startCommit(forkClient, createBlindPut("fork")));
+    }
+    runSeconds(2);
+  }
+
+  /** Starts a call, and ends the partition at its proposal, which only the chosen chain gets. */
+  private Call proposeAcrossChains(Function<SimulatedClient, Call> callStarter) {
+    MessageRule proposals = dropMessages(REGISTER_REQUEST.and(matchRecipients(nodeA, nodeB)));
+    Call call = callStarter.apply(forkClient);
+    awaitMatches(proposals, 1);
+    partition.heal();
+    return call;
+  }
+
+  private void copyChosenRoutes() {
+    for (ShardRoute route : informedClient.getSession().getRouteCache().getRoutes()) {
+      forkClient.getSession().getRouteCache().addRoute(route.wire());
+    }
+  }
+
+  private void assertChosenRecord(long version, String value) {
+    runSeconds(60);
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(version, value));
+  }
+
+  /**
+   * Returns the configuration of {@link #KEY}, which is a fork unless {@code branchOffset} is 0.
+   */
+  private QuorumOrigin createOrigin(int branchOffset) {
+    Route route = getRoute();
+    return QuorumOrigin.newBuilder()
+        .setShard(route.getShard())
+        .setEpoch(route.getEpoch())
+        .setBranch(Branches.getRoleId(route).getBranch() + branchOffset)
+        .build();
+  }
+
+  private static KeyChange.Builder createWrite(ByteString key, long expectedVersion, String value) {
+    Change.Replace.Builder replace =
+        Change.Replace.newBuilder()
+            .setExpectedVersion(expectedVersion)
+            .setValue(ByteString.copyFromUtf8(value));
+    return KeyChange.newBuilder().setKey(key).setChange(Change.newBuilder().setReplace(replace));
+  }
+
+  /** Returns a put that expects version 4, which only the fork has. */
+  private static TransactionRequest createPutAfterFork() {
+    return TransactionRequest.newBuilder().expect(KEY, 4).put(KEY, "bob").build();
+  }
+}
