@@ -23,7 +23,15 @@ In run 2 only a minority is lost, and the [guarantees](../docs/guarantees.md) pr
 With snapshots of their block devices, they and the client have the same state and messages in run 1.
 That A and B are a minority of the current owners is known only to nodes that they cannot reach. A clock does not help, because an outage
 can be as long as the image is old. Nor does a wait for every owner: if C is restored too, the three are still a minority of seven,
-and see an ordinary power cut in which nothing is lost.
+and see an ordinary power cut in which nothing is lost. A restore by a plain `cp` or by `rsync`
+[is recognized](bug-unwitnessed-rollback.md#a-restore-that-leaves-evidence), and starts no fork.
+
+Two more results follow from run 1, because no participant can tell it from run 2:
+
+- A client reaches the fork of one shard and the real owners of a shard that does not overlap it, and none of them knows the first shard's later route.
+  Its transaction commits, and the part in the fork is lost. The chosen chain [never takes that part](bug-fork-locks-commit-on-chosen-chain.md).
+- A client reads version 2 from the fork, and later expects version 2 in the network, where it names another value. So may a function that commits by
+  expected versions: that of a member whom a delegate serves, or of a client with a round trip above 800 ms. For those two a fix is possible, and was not made.
 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
 expected to fail.

@@ -34,7 +34,21 @@ lost, only silent for the wait; if one voter answers within it, the merge restor
 A wait for every owner would close the case. Any power cut that costs one disk would then be an outage, and so would
 one restart while one of three owners is down. The operator's only answer would be to adopt the stores, which is run 1 again.
 
-Files that `cp -a` writes over the existing ones have the metadata that `chown -R` leaves, which must not count as a copy. A plain `cp` also
-changes their modification times. That evidence is not used.
+Files that `cp -a` writes over the existing ones have the metadata that `chown -R` leaves, which must not count as a copy.
 
 **Test.** `ResumptionScenarioTest.commitSurvivesRollbackOfOneVoterWhileOtherIsDown` is run 1, and is expected to fail.
+
+## A restore that leaves evidence
+
+Only the inode number of `store/` was compared, so every restore into that directory passed for a restart.
+
+**Fix.** The store also records the modification time of `marker` and the inode number of `sequence`. It changes neither, and nor do a restart, a
+recreated container on the same volume, `mv` or `chown -R`. A plain `cp` changes the first, and `rsync` the second. Such a node resumes no role, so it can neither lose
+a commit in run 1 nor start a [fork](bug-fork-deletes-commits.md). A store of an earlier release has no such record until its first start, and nor have its backups.
+
+**Cost.** `touch store/marker`, and a forced rewrite with current data such as `rsync --ignore-times`, leave the same evidence and now count as a copy.
+If a majority of a shard's owners was treated so, they need an adoption.
+
+**Not covered.** Volume snapshots, `cp -a` over the files, `rsync -a --inplace`, and a restore that keeps modification times if the file system reuses the deleted file's inode.
+
+**Test.** `DataDirectoryTest.restoredStoreFailsUntilIdentityIsDurable`.

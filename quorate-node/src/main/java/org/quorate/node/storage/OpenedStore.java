@@ -12,11 +12,13 @@ import java.nio.file.Path;
 public final class OpenedStore {
   private static final ByteString NETWORK_KEY = ByteString.copyFrom(new byte[] {-1, 'n'});
   private static final ByteString MARKER_KEY = ByteString.copyFrom(new byte[] {-1, 'm'});
+  private static final ByteString FILE_STATE_KEY = ByteString.copyFrom(new byte[] {-1, 'f'});
 
   private final SqliteStorage storage;
   private final ByteString networkId;
   private final boolean authentic;
   private final String fingerprint;
+  private final String fileState;
 
   OpenedStore(SqliteStorage storage, Path storeDirectory, ByteString networkId) throws IOException {
     this.storage = storage;
@@ -31,10 +33,14 @@ public final class OpenedStore {
     }
     StoreMarker marker = new StoreMarker(storeDirectory);
     ByteString recordedFingerprint = storage.get(MARKER_KEY);
+    // The stores of earlier releases have no file state.
+    ByteString recordedFileState = storage.get(FILE_STATE_KEY);
     boolean markerValid =
         recordedFingerprint != null
             && !storage.isRolledBack()
-            && marker.matchesFingerprint(recordedFingerprint.toStringUtf8());
+            && marker.matchesFingerprint(recordedFingerprint.toStringUtf8())
+            && (recordedFileState == null
+                || recordedFileState.toStringUtf8().equals(marker.readFileState()));
     // The first batch of a store records a fingerprint, so a store without one is empty.
     authentic = markerValid || recordedFingerprint == null;
     if (!markerValid) {
@@ -42,6 +48,7 @@ public final class OpenedStore {
       marker.replaceMarker();
     }
     fingerprint = marker.readFingerprint();
+    fileState = marker.readFileState();
   }
 
   /** Returns the store, which the caller closes. */
@@ -62,5 +69,6 @@ public final class OpenedStore {
   public void recordIdentity() {
     storage.put(NETWORK_KEY, networkId);
     storage.put(MARKER_KEY, ByteString.copyFromUtf8(fingerprint));
+    storage.put(FILE_STATE_KEY, ByteString.copyFromUtf8(fileState));
   }
 }

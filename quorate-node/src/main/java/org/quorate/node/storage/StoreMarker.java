@@ -11,8 +11,8 @@ import java.util.UUID;
 import org.quorate.protocol.files.DurableFiles;
 
 /**
- * Tells a store from a copy of it in another directory. This is only evidence (R7): files that are
- * restored in place pass, because they cannot be told from files whose metadata has changed.
+ * Tells a store from a copy of it. This is only evidence (R7): a restore that keeps the inode
+ * numbers and modification times passes, because it cannot be told from a change of ownership.
  */
 final class StoreMarker {
   private static final String FILE_NAME = "marker";
@@ -28,6 +28,17 @@ final class StoreMarker {
   /** Returns the identity of the directory and a hash of its marker file. */
   String readFingerprint() throws IOException {
     return readIdentity(storeDirectory) + " " + readHash();
+  }
+
+  /**
+   * Returns what a restore into the same directory changes, and the store never does: the marker's
+   * modification time, which {@code cp} sets, and the identity of the sequence file, which {@code
+   * rsync} replaces.
+   */
+  String readFileState() throws IOException {
+    return Files.getLastModifiedTime(file).toMillis()
+        + " "
+        + readIdentity(storeDirectory.resolve(SequenceFile.FILE_NAME));
   }
 
   /** Returns true if the store shows no sign of having been copied. */

@@ -100,9 +100,9 @@ class DataDirectoryTest {
         "cp -a data unused",
         "chown -R $(id -u) data",
         "chmod -R go-rwx data",
-        "touch data/store/*",
+        "touch data/store data/store/rows.db data/store/sequence",
         "rsync -a data/ backup && rsync -rc backup/ data",
-        "rsync -a data/ backup && rsync -a --ignore-times backup/ data",
+        "cp -a data backup && cp -a backup/. data",
         "mv data moved && mv moved data"
       })
   void harmlessChangePasses(String command) throws Exception {
@@ -120,12 +120,16 @@ class DataDirectoryTest {
       strings = {
         "mv data/store replaced && cp -a backup/store data/store",
         "rm -r data/store && mv backup/store data/store",
+        "rm data/store/r* && cp backup/store/* data/store",
+        "rsync -ac --delete backup/store/ data/store",
+        "mv data/store/sequence replaced && rm data/store/* && cp -a backup/store data",
         "mv data/store/sequence backup/store && rm data/store/* && cp -a backup/store data"
       })
   void restoredStoreFailsUntilIdentityIsDurable(String restoreCommand) throws Exception {
     commitValue("old");
     store.getStorage().close();
     runShell("cp -a data backup");
+    loop.runFor(Duration.ofMillis(50));
     reopenStore();
 
     commitValue("new");

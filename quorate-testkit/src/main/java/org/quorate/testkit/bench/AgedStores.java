@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -151,7 +152,10 @@ final class AgedStores {
     }
   }
 
-  /** Keeps the store's directory and marker, so that the result does not count as a copy. */
+  /**
+   * Keeps the store's directory, marker and sequence file, so that the result does not count as a
+   * copy.
+   */
   private static void replaceStore(Path directory, AgedOutcomes outcomes) {
     Path store = directory.resolve("store");
     Path aged = directory.resolve("aged");
@@ -172,6 +176,11 @@ final class AgedStores {
         }
       }
       Files.move(store.resolve("marker"), aged.resolve("marker"));
+      Path sequence = aged.resolve("sequence");
+      Files.move(
+          Files.write(store.resolve("sequence"), Files.readAllBytes(sequence)),
+          sequence,
+          StandardCopyOption.REPLACE_EXISTING);
       MoreFiles.deleteDirectoryContents(store, RecursiveDeleteOption.ALLOW_INSECURE);
       for (Path file : MoreFiles.listFiles(aged)) {
         Files.move(file, store.resolve(file.getFileName()));

@@ -58,8 +58,9 @@ final class Disks implements Closeable {
   /**
    * Replaces the node's files with its backup.
    *
-   * @param isInPlace whether the store's directory keeps its inode, so that only a co-owner can
-   *     detect the restore. Otherwise the inode is certain to change.
+   * @param isInPlace whether the store's directory and its sequence file keep their inodes, so that
+   *     only a co-owner can detect the restore. Otherwise the directory's inode is certain to
+   *     change.
    */
   void restoreNode(int index, boolean isInPlace) throws IOException {
     Path directory = layout.getNodeDirectory(index);
@@ -68,7 +69,11 @@ final class Disks implements Closeable {
     Path emptyStore = isInPlace ? store : Files.createDirectory(directory.resolve("next-store"));
     for (Path entry : MoreFiles.listFiles(directory)) {
       if (entry.equals(emptyStore)) {
-        MoreFiles.deleteDirectoryContents(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+        for (Path file : MoreFiles.listFiles(entry)) {
+          if (!file.endsWith("sequence")) {
+            MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
+          }
+        }
       } else {
         MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
       }
