@@ -40,7 +40,8 @@ public final class Configurations {
       Configuration predecessor, Successors planned, @Nullable Resumption resumption) {
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration configuration : planned.getConfigurationsList()) {
-      Route route = configuration.getRoute();
+      Route route =
+          Branches.inheritPeakOwnerCount(configuration.getRoute(), predecessor.getRoute());
       successors.addConfigurations(
           configuration.toBuilder()
               .setRoute(resumption == null ? route : Branches.addResumption(route, resumption))

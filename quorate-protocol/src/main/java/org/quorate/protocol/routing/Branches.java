@@ -74,6 +74,18 @@ public final class Branches {
             .build());
   }
 
+  /** Returns {@code successor} with the peak owner count that follows from {@code predecessor}. */
+  public static Route inheritPeakOwnerCount(Route successor, Route predecessor) {
+    int peakCount = getPeakOwnerCount(predecessor);
+    return successor.toBuilder()
+        .setPeakOwnerCount(peakCount > successor.getOwnersCount() ? peakCount : 0)
+        .build();
+  }
+
+  private static int getPeakOwnerCount(Route route) {
+    return Math.max(route.getPeakOwnerCount(), route.getOwnersCount());
+  }
+
   /** Returns the network time of the latest adoption that {@code route} lists, or 0. */
   public static long getAdoptionMillis(Route route) {
     long adoptionMillis = 0;
@@ -108,7 +120,8 @@ public final class Branches {
   /**
    * Returns whether {@code route} has forked from the chain of {@code other}. The chosen chain is
    * the one that left the last common epoch without a resumption. If both resumed it, the fork is
-   * the one with fewer nodes, or else the later one. Of two revivals it is the earlier one.
+   * the one that has grown less, then the smaller one, and then the later one. Of two revivals it
+   * is the earlier one.
    */
   public static boolean isFork(Route route, Route other) {
     if (Epochs.getGeneration(route.getEpoch()) != Epochs.getGeneration(other.getEpoch())
@@ -127,6 +140,7 @@ public final class Branches {
     return ComparisonChain.start()
             .compare(own.getEpoch(), rival.getEpoch())
             .compare(Shards.getDepth(route.getShard()), Shards.getDepth(other.getShard()))
+            .compare(getPeakOwnerCount(route), getPeakOwnerCount(other))
             .compare(route.getOwnersCount(), other.getOwnersCount())
             .compare(rival.getClockMillis(), own.getClockMillis())
             .result()
