@@ -34,7 +34,7 @@ Two more results follow from run 1, because no participant can tell it from run 
   expected versions: that of a member whom a delegate serves, or of a client with a round trip above 800 ms. For those two a fix is possible, and was not made.
 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
-expected to fail.
+expected to fail. So is `ForkedLockScenarioTest.delegatedFunctionCommitsNoValueFromFork`.
 
 **In the random runs.** At 3121b53b, seed 2000096 fails with `history_stale_read`, and is not attributed to this issue, which causes it.
 The founder is restored to epoch 1, whose only owner it is, and is cut off with two other restored nodes for 13.3 s. They form

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -241,6 +242,42 @@ class ForkedLockScenarioTest extends ForkScenario {
     assertCommitted(call);
     assertThat(forwardedAbandons).isEmpty();
     assertChosenRecord(3, "bob");
+  }
+
+  /** The delegate checks only the version that the member has read, which both chains have. */
+  @Test
+  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
+  void delegatedFunctionCommitsNoValueFromFork() {
+    informedClient = commitAndRollBackTwoOwners();
+    SimulatedClient writer = cluster.addClient();
+    forkClient =
+        cluster.addClient(
+            MemberScenario.createMember("bob", "read:" + KEY, "read,write:" + OTHER_KEY));
+    partition = cluster.isolatePeers(List.of(nodeA, nodeB, writer, forkClient));
+    startFork(/* handoffCount= */ 1);
+    assertCommitted(startCommit(writer, createBlindPut("fork")));
+
+    Call call =
+        startTransaction(
+            forkClient,
+            transaction ->
+                transaction.read(
+                    List.of(KEY),
+                    records -> {
+                      partition.heal();
+                      copyChosenRoutes();
+                      dropMessages(matchSenders(forkClient).and(matchRecipients(nodeA, nodeB)));
+                      transaction.commit(
+                          TransactionRequest.newBuilder()
+                              .put(OTHER_KEY, records.get(KEY).getBytes())
+                              .build());
+                    },
+                    () -> {}));
+    call.awaitResult();
+    runSeconds(60);
+
+    assertThat(addClient().readSnapshot(List.of(OTHER_KEY)))
+        .doesNotContainValue(createValue(1, "fork"));
   }
 
   /** The acceptor judges the origin of another shard by its cached route. */
