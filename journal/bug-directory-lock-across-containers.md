@@ -16,14 +16,18 @@ now answered nothing and the commit stayed.
 
 **Cost.** One `pread` for each message, and three for each batch; not measured.
 
-**Still open.** The second process gets the lock. A disk operation that had begun before the pause can then
-damage its store, which the checksums detect, as for a failing disk. A file has no conditional write that would prevent that.
+**Fix of the lock.** The second process still got the lock, and a disk operation that had begun before the pause could damage its store.
+On Linux a node therefore also takes `flock` on the directory, through JNA (`DescriptorLock`). It belongs to one descriptor, so no read releases
+it. A contender tries it before it writes its line, so the paused holder continues.
 
-| Lock that a read cannot drop | Why not (on paper) |
+**Cost.** A dependency of `quorate-node` with a second native library, which is extracted and deleted like SQLite's. Its loading time was not measured.
+
+| Other lock that a read cannot drop | Why not (on paper) |
 |---|---|
-| `flock` through JNA | Every node would need a second native library and an executable directory for it, and Android another build |
 | A Unix socket in the directory | It stays after a kill, and fails backups that copy each file |
 | Refusing while the holder cannot be inspected | Every container that is killed would need an operator |
 
-**Tests.** `LockTakeoverTest` and `StoreFencingTest`. `DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace`
-is expected to fail. It blocks the holder's renewals and names another namespace in the file.
+**Still open.** A client's outbox, and a node on Android or on a custom `SqliteEngine`, have only the POSIX lock. A client has no native code.
+
+**Tests.** `DescriptorLockTest`, `LockTakeoverTest` and `StoreFencingTest`. For the POSIX lock alone,
+`DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace` is expected to fail. It blocks the holder's renewals and names another namespace in the file.

@@ -19,4 +19,5 @@ container, it releases the lock for 2 s, in which a running holder takes it agai
 alternates between two bytes, because Java must release a range before it locks it again.
 
 One case remains: a holder that cannot be inspected, and is paused within a second of its backup's
-read. An Android process that `/proc` hides is likewise unprotected for that second.
+read. An Android process that `/proc` hides is likewise unprotected for that second. A node on Linux therefore
+[adds `flock`](bug-directory-lock-across-containers.md).

@@ -2,3 +2,6 @@
 -keepclassmembers class org.quorate.** extends **.GeneratedMessageLite {
   <fields>;
 }
+# JNA's native library finds its classes by name. Android has no JNA.
+-keep class com.sun.jna.** { *; }
+-dontwarn com.sun.jna.**

@@ -45,7 +45,7 @@ public final class Adoption {
         DataDirectory.hasStore(dataDirectory),
         "data directory %s has no store to adopt",
         dataDirectory);
-    try (DataDirectory directory = DataDirectory.lockDirectory(dataDirectory);
+    try (DataDirectory directory = DataDirectory.lockDirectory(dataDirectory, engine);
         NodeRuntime runtime = new NodeRuntime(directory)) {
       Invite current = QuorateNode.selectInvite(directory, null);
       Invite next =

@@ -93,7 +93,8 @@ public final class QuorateNode implements AutoCloseable {
   public static Invite createNetwork(NodeConfig config, Genesis genesis) throws IOException {
     checkArgument(config.invite == null, "a new network has no invite yet, but the config has one");
     Invite invite = Invite.create(List.of(), genesis);
-    try (DataDirectory directory = DataDirectory.lockDirectory(config.dataDirectory);
+    try (DataDirectory directory =
+            DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine());
         NodeRuntime runtime = new NodeRuntime(directory)) {
       if (isCreationUnfinished(directory)) {
         directory.deleteStores();
@@ -139,7 +140,8 @@ public final class QuorateNode implements AutoCloseable {
    *     format, or the listen address is in use
    */
   public static QuorateNode start(NodeConfig config) throws IOException {
-    DataDirectory directory = DataDirectory.lockDirectory(config.dataDirectory);
+    DataDirectory directory =
+        DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine());
     NodeSupervisor supervisor;
     Invite invite;
     try {

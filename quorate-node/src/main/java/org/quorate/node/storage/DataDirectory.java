@@ -74,6 +74,12 @@ public final class DataDirectory implements Closeable {
    * @throws IOException if another node uses the directory, or it is inaccessible
    */
   public static DataDirectory lockDirectory(Path directory) throws IOException {
+    return lockDirectory(directory, new JdbcSqliteEngine());
+  }
+
+  /** Like the other overload, for a store on {@code engine}. */
+  public static DataDirectory lockDirectory(Path directory, SqliteEngine engine)
+      throws IOException {
     try {
       DurableFiles.createDirectory(directory);
     } catch (IOException exception) {
@@ -81,7 +87,7 @@ public final class DataDirectory implements Closeable {
           "cannot create data directory " + directory + ": " + exception, exception);
     }
     Path path = directory.toRealPath();
-    DirectoryLock lock = DirectoryLock.tryLockDirectory(path);
+    DirectoryLock lock = DirectoryLock.tryLockDirectory(path, engine::tryLockDirectory);
     if (lock == null) {
       throw new InUseException("data directory " + path + " is in use by another node");
     }

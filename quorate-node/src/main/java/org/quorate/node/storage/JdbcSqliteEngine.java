@@ -2,6 +2,7 @@ package org.quorate.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ import org.sqlite.SQLiteJDBCLoader;
 
 /** SQLite from the sqlite-jdbc library, for desktop and server JVMs. */
 public final class JdbcSqliteEngine implements SqliteEngine {
-  private static final String EXTRACTION_PROPERTY = "org.sqlite.tmpdir";
+  static final String EXTRACTION_PROPERTY = "org.sqlite.tmpdir";
 
   /** The store's SQL is constant, so a generic SQLITE_ERROR means that the schema is damaged. */
   private static final Set<Integer> CORRUPTION_CODES =
@@ -35,6 +36,19 @@ public final class JdbcSqliteEngine implements SqliteEngine {
 
   /** Creates the engine. The native library is loaded with the first database. */
   public JdbcSqliteEngine() {}
+
+  /** Only Linux has PID namespaces, which hide a paused holder of the POSIX lock. */
+  @Override
+  public @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      return SqliteEngine.super.tryLockDirectory(directory);
+    }
+    // The monitor excludes loadNativeLibrary, which sets the property for a moment.
+    synchronized (JdbcSqliteEngine.class) {
+      return DescriptorLock.tryLockDirectory(
+          directory, System.getProperty(EXTRACTION_PROPERTY, directory.toString()));
+    }
+  }
 
   @Override
   public Connection openDatabase(Path file) throws IOException {

@@ -16,6 +16,14 @@ public interface SqliteEngine {
   /** Opens or creates the database {@code file} in write-ahead-log mode. */
   Connection openDatabase(Path file) throws IOException;
 
+  /**
+   * Adds the platform's own lock to a data {@code directory}, for which the JDK has only a POSIX
+   * lock. Returns null if the directory is in use. By default it locks nothing.
+   */
+  default @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
+    return () -> {};
+  }
+
   /** One connection. It is used by one thread at a time, but not always by the same thread. */
   interface Connection extends Closeable {
     /** Executes a statement that returns no rows. */

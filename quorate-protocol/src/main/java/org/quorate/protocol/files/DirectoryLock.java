@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>POSIX drops a process's lock when the process closes any descriptor of the file, as an
  * application does when it reads its own files for a backup. So the file also names its {@link
  * LockHolder}, and the holder renews the lock for contenders that cannot inspect its process. Such
- * a contender can still take the lock of a paused holder, which {@link #verifyHolder} detects.
+ * a contender can still take the lock of a paused holder, which {@link #verifyHolder} detects and a
+ * {@link NativeLocker} prevents.
  */
 public final class DirectoryLock implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLock.class);
@@ -47,7 +48,14 @@ public final class DirectoryLock implements Closeable {
     }
   }
 
+  /** Takes a second lock, which a paused holder keeps. */
+  public interface NativeLocker {
+    /** Returns the lock on {@code directory}, or null if it is in use. */
+    @Nullable Closeable tryLockDirectory(Path directory) throws IOException;
+  }
+
   private final Path file;
+  private final Closeable nativeLock;
   private final FileChannel channel;
   private final String ownRecord;
   private final @Nullable Object fileKey;
@@ -56,8 +64,10 @@ public final class DirectoryLock implements Closeable {
   /** Covers byte 0 or byte 1. A contender needs both, so a renewal leaves no gap. */
   private FileLock fileLock;
 
-  private DirectoryLock(Path file, FileChannel channel, FileLock fileLock) throws IOException {
+  private DirectoryLock(Path file, FileChannel channel, FileLock fileLock, Closeable nativeLock)
+      throws IOException {
     this.file = file;
+    this.nativeLock = nativeLock;
     ownRecord = LockHolder.readRecord(channel);
     fileKey = readFileKey();
     this.channel = channel;
@@ -69,18 +79,27 @@ public final class DirectoryLock implements Closeable {
    * Takes 2 s if the previous holder did not release it and cannot be inspected.
    */
   public static @Nullable DirectoryLock tryLockDirectory(Path directory) throws IOException {
+    return tryLockDirectory(directory, unused -> () -> {});
+  }
+
+  /** Like the other overload, and also holds the lock of {@code locker}. */
+  public static @Nullable DirectoryLock tryLockDirectory(Path directory, NativeLocker locker)
+      throws IOException {
     Path file = directory.toRealPath().resolve("lock");
     if (!LOCKED_FILES.add(file)) {
       return null;
     }
     FileChannel channel = null;
+    Closeable nativeLock = null;
     DirectoryLock lock = null;
     try {
       channel = FileChannel.open(file, CREATE, READ, WRITE);
       FileLock fileLock = tryLockUnusedFile(file, channel);
-      if (fileLock != null) {
+      // This precedes the record, whose change would stop a paused holder for good.
+      nativeLock = fileLock == null ? null : locker.tryLockDirectory(directory);
+      if (fileLock != null && nativeLock != null) {
         LockHolder.recordHolder(file, channel);
-        lock = new DirectoryLock(file, channel, fileLock);
+        lock = new DirectoryLock(file, channel, fileLock, nativeLock);
         Thread renewer = new Thread(lock::renewUntilClosed, "quorate-directory-lock");
         renewer.setDaemon(true);
         renewer.start();
@@ -88,7 +107,7 @@ public final class DirectoryLock implements Closeable {
       return lock;
     } finally {
       if (lock == null) {
-        releaseLock(file, channel);
+        releaseLock(file, channel, nativeLock);
       }
     }
   }
@@ -124,7 +143,7 @@ public final class DirectoryLock implements Closeable {
     } catch (IOException exception) {
       LOGGER.debug("Cannot clear the holder in {}", file, exception);
     }
-    releaseLock(file, channel);
+    releaseLock(file, channel, nativeLock);
   }
 
   private @Nullable Object readFileKey() throws IOException {
@@ -180,10 +199,11 @@ public final class DirectoryLock implements Closeable {
     }
   }
 
-  private static void releaseLock(Path file, @Nullable FileChannel channel) throws IOException {
-    try {
-      if (channel != null) {
-        channel.close();
+  private static void releaseLock(
+      Path file, @Nullable FileChannel channel, @Nullable Closeable nativeLock) throws IOException {
+    try (channel) {
+      if (nativeLock != null) {
+        nativeLock.close();
       }
     } finally {
       LOCKED_FILES.remove(file);
