@@ -22,7 +22,8 @@ silent owner is a failed owner of the predecessor at the same address (`RoleResu
 merges from every owner that answers. The wait gives silent owners and the probes of later epochs time to contradict a
 restored majority. Both address the node and not the role, so they have had as long as if the store had held the successor from the start.
 
-The scenario's first commit now takes 28.0 to 29.3 s (four seeds). The two handoffs remain, so slower links can still exceed 30 s.
+The scenario's first commit now takes 28.0 to 29.3 s with seeds 1 to 4. The two handoffs remain, so the bound of 30 s
+can still be missed on such slow links: one of nine seeds took 30.5 s.
 
 **Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
 for the limit of the rule.

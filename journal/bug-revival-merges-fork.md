@@ -13,6 +13,9 @@ once the chosen chain has a quorum.
 another source has a complete copy of the rival chain, since a fork may otherwise hold the last copy of earlier commits. The plan
 names the omitted nodes, and they set their records aside.
 
+The first version told those nodes nothing. One that had not heard of the chosen chain answered a new client after the revival had
+finished. The fence step now gives them the chosen route, which stops their roles.
+
 **Cost.** Two flags in the status of a role. Not measured.
 
 **Tests.** `RevivalSourceScenarioTest.revivalOmitsRowsOfFork` and

@@ -1,5 +1,7 @@
 package org.quorate.client.revival;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,6 +60,9 @@ public final class Revival {
         step == Step.ACTIVATE || plan.survivors().isEmpty()
             ? ShardRoute.decode(configuration.getRoute()).owners()
             : plan.survivors();
+    if (step == Step.FENCE && plan.lostRoute() != null) {
+      recipients = ImmutableList.copyOf(Iterables.concat(recipients, plan.divergedPeers()));
+    }
     pendingCount = recipients.size();
     recipients.forEach(recipient -> sendRequest(step, recipient));
   }

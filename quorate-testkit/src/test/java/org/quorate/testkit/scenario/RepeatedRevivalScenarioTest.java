@@ -13,6 +13,7 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -84,18 +85,19 @@ class RepeatedRevivalScenarioTest extends Scenario {
     runSeconds(1);
     // A restored store does not resume.
     nodeC.restoreFiles(nodeC.captureDisk());
-    // Only the operator sees both revivals before the plan.
+    // Only the operator sees both revivals until the third is active.
     Partition toNodeC = cluster.blockLinks(List.of(nodeA, nodeB), List.of(nodeC));
     Partition fromNodeC = cluster.blockLinks(List.of(nodeC), List.of(nodeA, nodeB));
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
     RevivalPlan plan = createPlan(List.of(nodeA, nodeB, nodeC));
-    toNodeC.heal();
-    fromNodeC.heal();
 
     executePlan(plan);
 
-    // The owner of the first revival serves until it hears of a later one.
-    runSeconds(30);
+    assertThat(List.of(nodeA, nodeB))
+        .flatExtracting(node -> node.getStatus().getRolesList())
+        .noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
+    toNodeC.heal();
+    fromNodeC.heal();
     assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "second"));
   }
 

@@ -77,6 +77,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     dropMessages(Messages.REGISTER_REQUEST);
     Call call = startCommit(createCheckedPut(LARGE_VALUE));
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
+    cluster.runFor(Duration.ofMillis(100));
     call.client().crash();
     List<Envelope> pages = watchMessages(DELTA_REPLY);
 

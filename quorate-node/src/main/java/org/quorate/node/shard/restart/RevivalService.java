@@ -71,7 +71,8 @@ public final class RevivalService {
     Result result =
         switch (request.getStep()) {
           case CHECK -> pollLossCheck(request);
-          case FENCE -> fenceRoles(route);
+          case FENCE ->
+              isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceRoles(route);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
           case OPEN -> requestOpening(request.getConfiguration());
@@ -162,6 +163,24 @@ public final class RevivalService {
       }
     }
     return result;
+  }
+
+  private boolean isDivergedPeer(ReviveRequest request) {
+    return Iterables.any(request.getDivergedPeersList(), peer -> context.isSelf(Peer.decode(peer)));
+  }
+
+  /**
+   * Stops the forks of {@code chosen}, which may not have heard of it and would serve beside the
+   * revived shard. They get no fence, because that would keep their rows for the revival.
+   */
+  private Result stopForks(Route chosen) {
+    context.peer().routes().addRoute(chosen);
+    for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
+      if (role.isActing && roles.getForks().isFork(role.state)) {
+        roles.setActing(role, false);
+      }
+    }
+    return Result.DONE;
   }
 
   private Result confirmMerge(Route route) {
