@@ -317,6 +317,24 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     sendToOwners(/* onlyRerouted= */ false);
   }
 
+  /** A first round that no owner answers probably waits in their queues (R11). */
+  @Override
+  protected long computeRetransmitMillis() {
+    return admission != null
+            && rejections.isEmpty()
+            && Iterables.all(targets.values(), this::isUnanswered)
+        ? context.requester().getPolicy().computeUnansweredDelayMillis(getSendCount())
+        : super.computeRetransmitMillis();
+  }
+
+  /** Silence is expected after an outage, and such a call has to notice its stall early. */
+  private boolean isUnanswered(Target<T> target) {
+    ShardRoute route = target.route;
+    return !target.hasReply()
+        && (route == null
+            || !context.routes().hasRecentOutage(route.getShard(), context.getMonotonicMillis()));
+  }
+
   @Override
   protected final void prepareRetransmission() {
     if (context.environment().network().getPendingBytes() > 0 && isUploading()) {

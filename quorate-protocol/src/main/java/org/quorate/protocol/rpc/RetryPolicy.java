@@ -44,6 +44,14 @@ public final class RetryPolicy {
         + 2 * environment.load().getDelayMillis();
   }
 
+  /**
+   * Returns the delay after {@code sendCount} transmissions that none of several peers has
+   * answered. After three, loss is unlikely, and further copies would only fill the peers' queues.
+   */
+  long computeUnansweredDelayMillis(int sendCount) {
+    return Math.max(computeDelayMillis(sendCount), sendCount >= 3 ? BACKOFF_MILLIS : 0);
+  }
+
   /** Records whether the owners that have just answered limit new calls. */
   public void setOverloaded(boolean isOverloaded) {
     overloadExpiryMillis =

@@ -128,7 +128,7 @@ public final class RouteRequester {
         long timeoutMillis,
         BiPredicate<RouteUpdate, Boolean> isAnswered,
         Consumer<Boolean> callback) {
-      super(environment.scheduler(), requester.getPolicy()::computeDelayMillis);
+      super(environment.scheduler(), requester.getPolicy()::computeUnansweredDelayMillis);
       this.timeoutMillis = timeoutMillis;
       this.isAnswered = isAnswered;
       this.callback = callback;

@@ -26,24 +26,34 @@ class LoadStepScenarioTest extends Scenario {
 
   @Test
   void keepsCommittingAfterStepFromFewClients() {
-    assertThat(countCommitsAfterStep(50)).isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
+    assertThat(countCommitsAfterStep(50, 2)).isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
   }
 
   @Test
   @ExpectedToFail(value = "overload-collapse", withExceptions = AssertionError.class)
   void keepsCommittingAfterStepFromManyClients() {
-    assertThat(runSteps(() -> countCommitsAfterStep(4_000)))
+    assertThat(runSteps(() -> countCommitsAfterStep(4_000, 2)))
         .isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
   }
 
-  /** Returns the commits of {@link #STEP_SECONDS} seconds, from 2 s after the step. */
-  private long countCommitsAfterStep(int clientCount) {
+  /**
+   * Each of the clients has been rejected once after 8 s, so only retransmissions could persist.
+   */
+  @Test
+  void commitsAgainWhileStepFromManyClientsLasts() {
+    assertThat(countCommitsAfterStep(4_000, 16)).isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
+  }
+
+  /**
+   * Returns the commits of {@link #STEP_SECONDS} seconds, from {@code delaySeconds} after the step.
+   */
+  private long countCommitsAfterStep(int clientCount, int delaySeconds) {
     startCluster(3);
     Iterator<SimulatedClient> clients = Iterators.cycle(addClients(clientCount));
     cluster.setCpuSlowdowns(List.of(CPU_SLOWDOWN));
     runLoad(clients, SERVED_RATE, 4);
     assertThat(countCommits(calls)).isEqualTo(calls.size());
-    runLoad(clients, 20 * SERVED_RATE, 2);
+    runLoad(clients, 20 * SERVED_RATE, delaySeconds);
     long earlierCount = countFinishedCommits();
     runLoad(clients, 20 * SERVED_RATE, STEP_SECONDS);
     return countFinishedCommits() - earlierCount;
