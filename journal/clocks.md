@@ -43,8 +43,7 @@ exact watermark inside an interval, so no handoff is needed only to close one.
 - A new network has no first watermark for one retention period, so it commits an old ID once
   instead of calling it expired.
 - While the ID floor is above network time, an ID that was dated by a local clock may be expired.
-- A client whose network time is more than 2 hours beyond the horizon loses one call. So does an
-  idle one whose network time and ID floor have fallen below the first watermark.
+- An idle client whose network time and ID floor have fallen below the first watermark loses one call.
 
 Seed 3012696 (1 of 50,000) failed with `not_committed`: one shard had timestamps a year ahead, and 5 of 7 owners of
 the other rejected them 26 s after the last fault, because the horizon spread only in DHT replies, one in 15 s when idle.
