@@ -116,6 +116,17 @@ describe("the status page with three owners and a dead invite node", { timeout: 
     assert.match(await page.innerText("#health"), /^Checking the token$/);
   });
 
+  test("an invite in the token form is refused, and the form takes the token next", async () => {
+    await submitToken("quorate:invite");
+    await waitForText("#health", "takes no invite");
+    assert.equal(await page.isVisible("#token-form"), true);
+
+    await page.reload();
+
+    await waitForText("#health", "Token needed");
+    await openStatus();
+  });
+
   test("the record totals say that they count deleted records", async () => {
     await openStatus();
 

@@ -21,6 +21,7 @@ let statusTime;
 let arrivalTime;
 let shownNetwork;
 let isShowingConnectionError = false;
+let tokenPrompt = "Token needed";
 let pollController;
 let pauseTimesByShard = new Map();
 
@@ -105,9 +106,16 @@ async function refreshStatus(pollSignal) {
     if (pollSignal.aborted) {
       return;
     }
-    tokenForm.hidden = error.status !== 401;
-    const needsToken = error.status === 401 && !sessionStorage.getItem("token");
-    markStale("bad", needsToken ? "Token needed" : error.message);
+    // The status is 403 if the token form was given an invite.
+    const isRejected =
+      [401, 403].includes(error.status) && sessionStorage.getItem("token") !== null;
+    if (isRejected) {
+      sessionStorage.removeItem("token");
+      tokenPrompt = error.message;
+    }
+    const needsToken = isRejected || error.status === 401;
+    tokenForm.hidden = !needsToken;
+    markStale("bad", needsToken ? tokenPrompt : error.message);
     isShowingConnectionError = error instanceof ConnectionError;
   }
   renderAge();
