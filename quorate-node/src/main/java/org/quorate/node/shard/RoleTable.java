@@ -74,7 +74,7 @@ public final class RoleTable {
     this.lineage = lineage;
     this.self = self;
     this.fences = new RevivalFences(context, this);
-    this.forks = new ForkGuard(context, store, this);
+    this.forks = new ForkGuard(context, store, lineage, this);
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
       addRoutes(state.getConfiguration(), state.getSuccessors());
       if (state.getRetired()) {

@@ -36,12 +36,14 @@ public final class ForkGuard {
 
   private final PeerContext context;
   private final NodeStore store;
+  private final StartLineage lineage;
   private final RoleTable roles;
   private final Set<Long> discardedShards;
 
-  public ForkGuard(PeerContext context, NodeStore store, RoleTable roles) {
+  public ForkGuard(PeerContext context, NodeStore store, StartLineage lineage, RoleTable roles) {
     this.context = context;
     this.store = store;
+    this.lineage = lineage;
     this.roles = roles;
     discardedShards =
         new TreeSet<>(store.getMessage(KEY, DiscardedShards.parser()).getShardsList());
@@ -166,14 +168,28 @@ public final class ForkGuard {
    * Returns whether {@code later} lists a resumption of the epoch of {@code role} from after the
    * start that resumed it here. An earlier one shows that this store was rolled back.
    */
-  private static boolean listsResumption(Route later, Role role) {
+  private boolean listsResumption(Route later, Role role) {
     long startMillis = role.state.getResumedStartMillis();
-    return startMillis != 0
-        && Iterables.any(
-            later.getResumptionsList(),
-            resumption ->
-                resumption.getEpoch() == role.id.getEpoch()
-                    && resumption.getClockMillis() > startMillis);
+    return Iterables.any(
+        later.getResumptionsList(),
+        resumption ->
+            resumption.getEpoch() == role.id.getEpoch()
+                && (startMillis == 0
+                    ? followsPreviousStart(resumption, role)
+                    : resumption.getClockMillis() > startMillis));
+  }
+
+  /**
+   * Returns whether the successor of {@code role} that was proposed with {@code resumption} names
+   * the previous start. Earlier releases stored no start time, and no later start has resumed such
+   * a role.
+   */
+  private boolean followsPreviousStart(Resumption resumption, Role role) {
+    return Iterables.any(
+        role.state.getSuccessors().getConfigurationsList(),
+        successor ->
+            successor.getRoute().getResumptionsList().contains(resumption)
+                && Iterables.any(successor.getIncarnationsList(), lineage::isPreviousStart));
   }
 
   private boolean hasChosenRoleAfter(long shard, long epoch) {

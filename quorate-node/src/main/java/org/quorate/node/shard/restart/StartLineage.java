@@ -98,6 +98,11 @@ public final class StartLineage {
     return findStart(other) != null;
   }
 
+  /** Returns whether {@code other} is the last start of this store before the current one. */
+  boolean isPreviousStart(long other) {
+    return starts.size() >= 2 && starts.get(starts.size() - 2).getMark().getIncarnation() == other;
+  }
+
   /** Returns whether no rollback check has failed since {@code other} started. */
   public boolean isTrusted(long other) {
     Lineage.Start start = findStart(other);
