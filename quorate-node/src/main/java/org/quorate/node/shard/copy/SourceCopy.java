@@ -173,9 +173,16 @@ final class SourceCopy {
       pullRanges(firstCopy, pull -> continueCopy());
     } else if (firstCopy != null) {
       isIdle = true;
+      timer = context.peer().schedule(DELTA_INTERVAL_MILLIS, this::probeIdleSource);
     } else {
       compareAll();
     }
+  }
+
+  /** A source that has failed while it waits would hold the next free range for a whole timeout. */
+  private void probeIdleSource() {
+    isIdle = false;
+    probeSource(pull -> continueCopy());
   }
 
   private void pullDelta(
