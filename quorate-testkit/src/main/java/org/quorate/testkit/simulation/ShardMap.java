@@ -65,6 +65,11 @@ public final class ShardMap {
     return Collections.unmodifiableCollection(entriesByShard.values());
   }
 
+  /** Returns the routes of the entries. */
+  public List<Route> listRoutes() {
+    return entriesByShard.values().stream().map(Entry::getRoute).toList();
+  }
+
   /** Returns the entry whose shard holds the wire form {@code key}, if an owner is active. */
   public Optional<Entry> findEntry(ByteString key) {
     long position = Keys.computePosition(key);

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -324,8 +325,13 @@ public final class SimulatedCluster {
    * @throws SimulationFailure if a promise is broken
    */
   public CheckReport checkHistory() {
+    return checkHistory(UnaryOperator.identity());
+  }
+
+  /** Like the other overload, for what {@code filter} leaves of the history. */
+  public CheckReport checkHistory(UnaryOperator<List<Operation>> filter) {
     recorder.finishOpenCalls();
-    CheckReport report = HistoryChecker.checkOperations(history);
+    CheckReport report = HistoryChecker.checkOperations(filter.apply(history));
     if (!report.isValid()) {
       String rule = report.violations().get(0).rule().name().toLowerCase(Locale.ROOT);
       throw new SimulationFailure("history_" + rule, report.toString());

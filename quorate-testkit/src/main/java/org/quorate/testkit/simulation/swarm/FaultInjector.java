@@ -53,7 +53,11 @@ final class FaultInjector implements MessageObserver {
   private boolean awaitsQueuedAttempt;
 
   /** Starts to watch the configurations of {@code cluster}, which has no nodes yet. */
-  FaultInjector(SimulatedCluster cluster, RunPlan plan, Counters counters) {
+  FaultInjector(
+      SimulatedCluster cluster,
+      RunPlan plan,
+      RollbackObserver rollbackObserver,
+      Counters counters) {
     this.cluster = cluster;
     this.plan = plan;
     this.counters = counters;
@@ -63,7 +67,7 @@ final class FaultInjector implements MessageObserver {
     networkFaults = new NetworkFaults(context);
     transientFaults = new TransientFaults(context);
     permanentFaults = new PermanentFaults(context, this::countFault);
-    rollbacks = new MinorityRollbacks(context, networkFaults);
+    rollbacks = new MinorityRollbacks(context, networkFaults, rollbackObserver);
     cluster.getNetwork().addObserver(context.budget);
   }
 

@@ -1,10 +1,10 @@
 package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,10 +17,10 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Votes;
 import org.quorate.testkit.simulation.SimulatedNode;
-import org.quorate.testkit.simulation.invariant.QuorumCounter;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
 /** Collects the IDs that the owners must settle unprompted, from the locks that they grant. */
 final class LockGrantObserver implements MessageObserver {
@@ -32,18 +32,25 @@ final class LockGrantObserver implements MessageObserver {
     }
   }
 
-  private final SetMultimap<NodeProcess, Long> attemptsByGranter = HashMultimap.create();
+  private record Grant(long attemptId, Reply reply) {}
+
+  private final RollbackObserver rollbacks;
+  private final SetMultimap<NodeProcess, Grant> grantsByGranter = HashMultimap.create();
   private final SetMultimap<NodeProcess, Long> releasesByRecipient = HashMultimap.create();
-  private final QuorumCounter<LockId> grants = new QuorumCounter<>();
+  private final QuorumCollector<LockId> grants = new QuorumCollector<>();
   private final Map<Long, ByteString> idsByAttempt = new HashMap<>();
 
-  /** A delegate locks the receipt of its member's ID too. */
-  private final Set<ByteString> idsWithReceiptLock = new HashSet<>();
+  /** By ID. A delegate locks the receipt of its member's ID too. */
+  private final SetMultimap<ByteString, Reply> receiptQuorums = HashMultimap.create();
 
-  private final Set<Long> attemptsWithRecordLock = new HashSet<>();
+  private final Set<Grant> recordQuorums = new HashSet<>();
 
   /** The attempts whose locks may have ended without a write at a quorum of decision owners. */
   private final Set<Long> releasedAttempts = new HashSet<>();
+
+  LockGrantObserver(RollbackObserver rollbacks) {
+    this.rollbacks = rollbacks;
+  }
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
@@ -73,23 +80,36 @@ final class LockGrantObserver implements MessageObserver {
   /**
    * Returns the IDs whose receipt a quorum has locked, those with an unreleased lock from a quorum,
    * and those with a lock from the current process of one of {@code runningNodes} that no release
-   * has reached.
+   * has reached. Each has the grants that it is listed for.
    */
-  Set<ByteString> getAcknowledgedIds(List<SimulatedNode> runningNodes) {
-    Set<Long> attempts = new HashSet<>(Sets.difference(attemptsWithRecordLock, releasedAttempts));
+  SetMultimap<ByteString, Reply> getAcknowledgedIds(List<SimulatedNode> runningNodes) {
+    List<Grant> unreleased = new ArrayList<>(recordQuorums);
+    unreleased.removeIf(grant -> releasedAttempts.contains(grant.attemptId()));
     for (SimulatedNode node : runningNodes) {
       NodeProcess process = new NodeProcess(node.getHost());
-      attempts.addAll(
-          Sets.difference(attemptsByGranter.get(process), releasesByRecipient.get(process)));
+      unreleased.addAll(
+          Sets.filter(
+              grantsByGranter.get(process),
+              grant -> !releasesByRecipient.containsEntry(process, grant.attemptId())));
     }
-    Set<ByteString> ids = new HashSet<>(idsWithReceiptLock);
-    ids.addAll(Maps.filterKeys(idsByAttempt, attempts::contains).values());
+    SetMultimap<ByteString, Reply> ids = HashMultimap.create(receiptQuorums);
+    for (Grant grant : unreleased) {
+      ByteString id = idsByAttempt.get(grant.attemptId());
+      if (id != null) {
+        ids.put(id, grant.reply());
+      }
+    }
     return ids;
   }
 
   /** Returns whether a quorum has locked the receipt of {@code id}. */
   boolean hasReceiptLock(ByteString id) {
-    return idsWithReceiptLock.contains(id);
+    return receiptQuorums.containsKey(id);
+  }
+
+  /** Returns whether only a fork, which must have stopped, has locked the receipt of {@code id}. */
+  boolean hasOnlyForkedReceiptLocks(ByteString id) {
+    return rollbacks.areAllForked(receiptQuorums.get(id));
   }
 
   private static boolean isRelease(SimulatedHost sender, Message message) {
@@ -102,12 +122,15 @@ final class LockGrantObserver implements MessageObserver {
     long attemptId = votes.getAttemptId();
     for (Vote vote : votes.getVotesList()) {
       if (vote.getKind() == Vote.Kind.GRANTED) {
-        attemptsByGranter.put(sender, attemptId);
-        if (grants.addVote(new LockId(attemptId, vote.getKey()), vote.getVoter())) {
+        Reply reply = rollbacks.addReply(vote.getVoter());
+        grantsByGranter.put(sender, new Grant(attemptId, reply));
+        LockId lock = new LockId(attemptId, vote.getKey());
+        grants.addReply(lock, reply);
+        for (Reply quorum : grants.getQuorums().get(lock)) {
           if (Keys.isReceiptKey(vote.getKey())) {
-            idsWithReceiptLock.add(Keys.getTransactionId(vote.getKey()));
+            receiptQuorums.put(Keys.getTransactionId(vote.getKey()), quorum);
           } else {
-            attemptsWithRecordLock.add(attemptId);
+            recordQuorums.add(new Grant(attemptId, quorum));
           }
         }
       }

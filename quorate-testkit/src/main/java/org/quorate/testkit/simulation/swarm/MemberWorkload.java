@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
@@ -30,6 +30,8 @@ import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.history.CallResult;
+import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.DishonestClient.AttemptName;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -56,7 +58,7 @@ final class MemberWorkload implements MessageObserver {
 
   /** A transaction that adds {@code deltas} and appends {@code entry} to both logs of its payer. */
   private record Payment(
-      String payer, String entry, Map<String, Long> deltas, List<TransactionResult> results) {}
+      String payer, String entry, Map<String, Long> deltas, List<Operation.Call> calls) {}
 
   private final SimulatedCluster cluster;
   private final Counters counters;
@@ -125,8 +127,11 @@ final class MemberWorkload implements MessageObserver {
     }
   }
 
-  /** Checks each payment, the balances and the secrets, and that the harmed keys work again. */
-  void checkFinalState() {
+  /**
+   * Checks each payment, the balances and the secrets, and that the harmed keys work again. A
+   * result that {@code forkFilter} removes counts as unknown.
+   */
+  void checkFinalState(AnswerFilter forkFilter) {
     SimulatedClient auditor = cluster.addClient();
     List<@Nullable Map<String, VersionedValue>> snapshots = new ArrayList<>();
     auditor.execute(
@@ -154,7 +159,11 @@ final class MemberWorkload implements MessageObserver {
       throw new SimulationFailure("negative_balance", "the balances are " + surpluses);
     }
     for (Payment payment : payments) {
-      if (checkPayment(payment, records)) {
+      List<Operation.Call> calls = Lists.transform(payment.calls(), forkFilter::filterCall);
+      if (!calls.equals(payment.calls())) {
+        counters.increment("members_payment_forked");
+      }
+      if (checkPayment(payment, calls, records)) {
         counters.increment("members_payment_applied");
         payment.deltas().forEach((key, delta) -> surpluses.merge(key, -delta, Long::sum));
       }
@@ -173,7 +182,8 @@ final class MemberWorkload implements MessageObserver {
   }
 
   /** Returns whether {@code payment} is applied. */
-  private static boolean checkPayment(Payment payment, Map<String, VersionedValue> records) {
+  private static boolean checkPayment(
+      Payment payment, List<Operation.Call> calls, Map<String, VersionedValue> records) {
     List<Integer> counts =
         Stream.of("log/", "copy/")
             .map(
@@ -187,9 +197,9 @@ final class MemberWorkload implements MessageObserver {
     if (counts.size() > 1
         || count > 1
         || Iterables.any(
-            payment.results(),
-            result ->
-                count == 0 ? result.isCommitted() : result instanceof TransactionResult.Refused)) {
+            calls,
+            call ->
+                count == 0 ? call.result() == CallResult.COMMITTED : call.result().isRefused())) {
       throw new SimulationFailure(
           "member_payment", payment + " is in its logs " + counts + " times");
     }
@@ -261,6 +271,7 @@ final class MemberWorkload implements MessageObserver {
   private void startCall(
       SimulatedClient client, TransactionId id, TransactionBody body, Payment payment) {
     openActionCount++;
+    long startMicros = cluster.getQueue().getMicros();
     client.execute(
         () ->
             client
@@ -273,7 +284,16 @@ final class MemberWorkload implements MessageObserver {
                     result -> {
                       openActionCount--;
                       cluster.logEvent(client + " gets " + result);
-                      payment.results().add(result);
+                      payment
+                          .calls()
+                          .add(
+                              new Operation.Call(
+                                  client.getHost().getIndex(),
+                                  id.uuid(),
+                                  startMicros,
+                                  cluster.getQueue().getMicros(),
+                                  CallResult.fromResult(result),
+                                  List.of()));
                     }));
   }
 

@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.Partition;
 import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.swarm.RollbackObserver.Rollback;
 
 /**
  * Rolls a minority of the nodes back to images from any earlier time, witnessed or not. R7 covers
@@ -40,25 +42,30 @@ final class MinorityRollbacks implements MessageObserver {
    * @param knownIssue what may follow if it resumes a role while an owner is unreachable
    */
   private record Victim(
-      SimulatedNode node, long resumptionCount, long rollbackMillis, String knownIssue) {}
+      SimulatedNode node, long resumptionCount, Rollback rollback, String knownIssue) {}
+
+  private record Backup(long captureMicros, Map<SimulatedNode, DiskImage> images) {}
 
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Choices choices;
   private final NetworkFaults networkFaults;
-  private final List<Map<SimulatedNode, DiskImage>> backups = new ArrayList<>();
+  private final RollbackObserver observer;
+  private final List<Backup> backups = new ArrayList<>();
   private final Set<Long> backedUpEpochs = new HashSet<>();
   private final List<Victim> victims = new ArrayList<>();
+  private final Set<Victim> resumedVictims = new HashSet<>();
   private boolean excludesOtherFaults;
   private boolean isPartitioned;
   private @Nullable String knownIssue;
 
   /** Starts to back up the nodes, before their first sync, in early epochs and at random times. */
-  MinorityRollbacks(FaultContext context, NetworkFaults networkFaults) {
+  MinorityRollbacks(FaultContext context, NetworkFaults networkFaults, RollbackObserver observer) {
     this.context = context;
     this.cluster = context.cluster;
     this.choices = context.choices;
     this.networkFaults = networkFaults;
+    this.observer = observer;
     if (context.plan.faults().contains(FaultKind.MINORITY_ROLLBACK)
         || context.plan.faults().contains(FaultKind.PARTITIONED_ROLLBACK)) {
       cluster.getNetwork().addObserver(this);
@@ -147,21 +154,26 @@ final class MinorityRollbacks implements MessageObserver {
       context.scheduleStep(0, this::captureBackup);
     }
     for (Victim victim : victims) {
-      if (knownIssue == null
-          && victim.node().getHost().equals(sender)
+      if (victim.node().getHost().equals(sender)
+          && !resumedVictims.contains(victim)
           && countResumptions(victim.node()) > victim.resumptionCount()
           && hasUnreachableOwner(victim)) {
-        knownIssue = victim.knownIssue();
-        cluster.logEvent(victim.node() + " has resumed a role, which triggers " + knownIssue);
-        cluster.stopAgreementChecks();
-        context.budget.forbidLosses();
+        resumedVictims.add(victim);
+        observer.recordTrigger(victim.rollback());
+        if (knownIssue == null) {
+          knownIssue = victim.knownIssue();
+          cluster.logEvent(victim.node() + " has resumed a role, which triggers " + knownIssue);
+          cluster.stopAgreementChecks();
+          context.budget.forbidLosses();
+        }
       }
     }
   }
 
   /** Returns whether an intact owner was unusable for {@code victim} at some time in its wait. */
   private boolean hasUnreachableOwner(Victim victim) {
-    long windowMillis = cluster.getQueue().getMillis() - victim.rollbackMillis();
+    long windowMillis =
+        cluster.getQueue().getMillis() - victim.rollback().erasedMicros().upperEndpoint() / 1_000;
     return !excludesOtherFaults
         && context.budget.listIntactOwners().stream()
             .anyMatch(
@@ -174,7 +186,7 @@ final class MinorityRollbacks implements MessageObserver {
     if (backups.isEmpty() || isPartitioned || !victims.isEmpty()) {
       return List.of();
     }
-    Map<SimulatedNode, DiskImage> commonBackup = choices.drawElement(backups);
+    Backup commonBackup = choices.drawElement(backups);
     List<SimulatedNode> nodes = listRemainingNodes();
     List<SimulatedNode> candidates = choices.drawElements(nodes, nodes.size());
     if (choices.drawChance(0.5)) {
@@ -183,20 +195,22 @@ final class MinorityRollbacks implements MessageObserver {
           Comparator.comparing(
               node ->
                   RollbackWitnesses.listUnsealedRoutes(
-                          commonBackup.getOrDefault(node, DiskImage.EMPTY))
+                          commonBackup.images().getOrDefault(node, DiskImage.EMPTY))
                       .isEmpty()));
     }
     List<SimulatedNode> restored = new ArrayList<>();
     for (SimulatedNode node : candidates.subList(0, (nodes.size() - 1) / 2)) {
-      DiskImage image =
-          (choices.drawChance(0.7) ? commonBackup : choices.drawElement(backups)).get(node);
+      Backup backup = choices.drawChance(0.7) ? commonBackup : choices.drawElement(backups);
+      DiskImage image = backup.images().get(node);
       if (image != null && context.budget.permitsLoss(node)) {
         victims.add(
             new Victim(
                 node,
                 countResumptions(node),
-                cluster.getQueue().getMillis(),
-                hasReplacedRoute(image) ? "fork-deletes-commits" : "unwitnessed-rollback"));
+                new Rollback(
+                    node.getHost(),
+                    Range.closed(backup.captureMicros(), cluster.getQueue().getMicros())),
+                hasReplacedRoute(image) ? KnownIssues.FORK : KnownIssues.UNWITNESSED_ROLLBACK));
         node.rollBackDisk(image);
         restored.add(node);
       }
@@ -214,7 +228,10 @@ final class MinorityRollbacks implements MessageObserver {
   }
 
   private void captureBackup() {
-    backups.add(Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk));
+    backups.add(
+        new Backup(
+            cluster.getQueue().getMicros(),
+            Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk)));
   }
 
   private List<SimulatedNode> listRemainingNodes() {

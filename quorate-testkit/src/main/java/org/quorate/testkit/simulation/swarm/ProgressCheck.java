@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,6 +29,7 @@ import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
+import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
 /** Checks that the cluster recovers by itself once the faults have stopped. */
 final class ProgressCheck {
@@ -52,9 +54,10 @@ final class ProgressCheck {
    * Watches, without prompting a recovery, until no lock is left and every unknown ID in {@code
    * acknowledgedIds} has a receipt. Then resolves the others, which must never have committed.
    *
-   * @param acknowledgedIds see {@link LockGrantObserver#getAcknowledgedIds}
+   * @param acknowledgedIds see {@link LockGrantObserver#getAcknowledgedIds}. The grants of a fork
+   *     stop counting at the deadline, when {@code rollbacks} can tell the chosen chain.
    */
-  void checkSettlement(Set<ByteString> acknowledgedIds) {
+  void checkSettlement(SetMultimap<ByteString, Reply> acknowledgedIds, RollbackObserver rollbacks) {
     long deadlineMillis = cluster.getQueue().getMillis() + SETTLE_BOUND.toMillis();
     Set<TransactionId> unsettledIds = new LinkedHashSet<>(workload.getUnknownIds());
     while (true) {
@@ -63,7 +66,8 @@ final class ProgressCheck {
       removeSettledIds(unsettledIds);
       List<TransactionId> owedIds =
           unsettledIds.stream()
-              .filter(id -> isReceiptOwed(ByteString.copyFrom(id.toByteArray()), acknowledgedIds))
+              .filter(id -> isReceiptOwed(encodeId(id), acknowledgedIds.keySet()))
+              .filter(id -> !overdue || !rollbacks.areAllForked(acknowledgedIds.get(encodeId(id))))
               .toList();
       if (lockCount == 0 && owedIds.isEmpty()) {
         break;
@@ -167,6 +171,10 @@ final class ProgressCheck {
       long startMicros = recorder.getMicros();
       recorder.recordAudit(startMicros, client.readSnapshot(keys));
     }
+  }
+
+  private static ByteString encodeId(TransactionId id) {
+    return ByteString.copyFrom(id.toByteArray());
   }
 
   /** The receipt of an ID that is older than the retention period may have been deleted. */

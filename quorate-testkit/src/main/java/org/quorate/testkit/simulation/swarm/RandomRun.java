@@ -10,7 +10,6 @@ import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.history.check.Unchecked;
-import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
 
@@ -28,9 +27,11 @@ public final class RandomRun {
   private final RunPlan plan;
   private final SimulatedCluster cluster;
   private final Counters counters = new Counters();
+  private final RollbackObserver rollbacks;
   private final FaultInjector faults;
   private final ForkedLockCheck forkedLocks = new ForkedLockCheck();
   private long outageEndMicros = Operation.NEVER;
+  private @Nullable String knownIssue;
 
   /** Draws the run of {@code seed}. */
   public RandomRun(long seed) {
@@ -39,7 +40,8 @@ public final class RandomRun {
     plan = RunPlan.drawPlan(new Choices(new Random(seeds.nextLong())));
     cluster = new SimulatedCluster(plan.createSettings(seeds.nextLong()));
     cluster.getQueue().setMaxEventCount(MAX_EVENT_COUNT);
-    faults = new FaultInjector(cluster, plan, counters);
+    rollbacks = new RollbackObserver(cluster);
+    faults = new FaultInjector(cluster, plan, rollbacks, counters);
   }
 
   /** Returns the cluster, so that a caller can trace it or inspect it after the run. */
@@ -62,40 +64,35 @@ public final class RandomRun {
     }
     try {
       // A wrong answer outranks a lack of progress, which it may have caused.
-      forkedLocks.checkCommits(
-          cluster.getShardMap().getEntries().stream().map(ShardMap.Entry::getRoute).toList());
+      forkedLocks.checkCommits(cluster.getShardMap().listRoutes());
       checkHistory();
     } catch (RuntimeException | AssertionError thrown) {
-      if (failure != null) {
+      if (failure == null) {
+        failure = thrown;
+      } else if (knownIssue == null) {
         thrown.addSuppressed(failure);
+        failure = thrown;
+      } else {
+        // A known issue explains the history, and no other failure.
+        failure.addSuppressed(thrown);
+        knownIssue = null;
       }
-      failure = thrown;
     }
     cluster.sumCounters().forEach(counters::add);
     counters.add("simulated_millis", cluster.getQueue().getMillis());
-    String knownIssue = faults.getKnownIssue();
-    if (knownIssue != null) {
-      counters.increment("trigger_of_" + knownIssue.replace('-', '_'));
+    String trigger = faults.getKnownIssue();
+    if (trigger != null) {
+      counters.increment("trigger_of_" + trigger.replace('-', '_'));
     }
     return new RunResult(
-        seed,
-        cluster.getQueue().getEventCount(),
-        counters.getCounts(),
-        failure,
-        isLostCommit(failure) ? knownIssue : null);
-  }
-
-  /** Returns whether {@code failure} is a wrong answer, as a lost commit would cause it. */
-  private static boolean isLostCommit(@Nullable Throwable failure) {
-    return failure instanceof SimulationFailure check
-        && check.getKind().startsWith("history_")
-        && check.getSuppressed().length == 0;
+        seed, cluster.getQueue().getEventCount(), counters.getCounts(), failure, knownIssue);
   }
 
   private void runPhases() {
 
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
-    LockGrantObserver lockGrants = new LockGrantObserver();
+    LockGrantObserver lockGrants = new LockGrantObserver(rollbacks);
+    cluster.getNetwork().addObserver(rollbacks);
     cluster.getNetwork().addObserver(lockGrants);
     cluster.getNetwork().addObserver(forkedLocks);
     cluster.setCpuSlowdowns(plan.cpuSlowdowns());
@@ -135,7 +132,7 @@ public final class RandomRun {
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
-    progress.checkSettlement(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()));
+    progress.checkSettlement(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()), rollbacks);
     settlement.finish();
     progress.checkCommits();
     progress.checkOldClients();
@@ -149,7 +146,8 @@ public final class RandomRun {
     }
     observers.checkFinalState();
     if (members != null) {
-      members.checkFinalState();
+      members.checkFinalState(
+          new AnswerFilter(cluster.getClients(), rollbacks.listForkedAnswers()));
     }
     progress.auditRecords(order.getKeys());
     order.checkFinalState();
@@ -158,7 +156,13 @@ public final class RandomRun {
   private void checkHistory() {
     // The history does not say which clients were cut off; SettlementMonitor checks this period.
     cluster.getRecorder().recordOperation(new Operation.Outage(0, outageEndMicros));
-    CheckReport report = cluster.checkHistory();
+    CheckReport report;
+    try {
+      report = cluster.checkHistory();
+    } catch (SimulationFailure violations) {
+      knownIssue = KnownIssues.attributeViolations(cluster, rollbacks);
+      throw violations;
+    }
     counters.add("history_commits", report.commitCount());
     counters.add("history_unknown_results", report.unknownCount());
     counters.add("history_transactions", report.transactionCount());

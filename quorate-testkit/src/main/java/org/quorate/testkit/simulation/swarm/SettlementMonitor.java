@@ -158,6 +158,10 @@ final class SettlementMonitor implements MessageObserver {
             .max()
             .orElseThrow();
     if (nowMillis - outageMillis > SETTLEMENT_BOUND_MILLIS) {
+      if (lockGrants.hasOnlyForkedReceiptLocks(id)) {
+        counters.increment("settlement_forked");
+        return true;
+      }
       throw new SimulationFailure(
           "late_settlement",
           "%s has no outcome at %d ms; its last message was at %d ms, and its shards have had quorums since %d ms; %s"

@@ -30,7 +30,7 @@ class FalseFailureTest {
     SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
     ClusterHealth health = new ClusterHealth(cluster);
     QuorumMonitor quorums = new QuorumMonitor(cluster, health, new LossBudget(cluster, health));
-    LockGrantObserver lockGrants = new LockGrantObserver();
+    LockGrantObserver lockGrants = new LockGrantObserver(new RollbackObserver(cluster));
     Counters counters = new Counters();
     SimulatedClient client = cluster.addClient();
     client.readSnapshot(List.of(KEY));

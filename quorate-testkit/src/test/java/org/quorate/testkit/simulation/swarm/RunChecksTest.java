@@ -130,7 +130,7 @@ class RunChecksTest {
   /** Starts the monitor, and a transaction whose client vanishes after its read. */
   private void leaveOrphan() {
     startNodes(3);
-    LockGrantObserver lockGrants = new LockGrantObserver();
+    LockGrantObserver lockGrants = new LockGrantObserver(new RollbackObserver(cluster));
     cluster.getNetwork().addObserver(lockGrants);
     new SettlementMonitor(cluster, new QuorumMonitor(cluster, health, budget), lockGrants, counters)
         .start();

@@ -1,0 +1,104 @@
+package org.quorate.testkit.simulation.swarm;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
+import org.quorate.testkit.history.CallResult;
+import org.quorate.testkit.history.Execution;
+import org.quorate.testkit.history.Operation;
+import org.quorate.testkit.history.Request;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
+
+/**
+ * Removes from a history the reads and results that discarded answers can have produced. Every
+ * request stays, so whatever it has written must still be atomic and serializable.
+ */
+final class AnswerFilter {
+  private final Map<Long, ByteString> keysByClient = new HashMap<>();
+  private final List<Answer> discarded;
+
+  AnswerFilter(List<SimulatedClient> clients, List<Answer> discarded) {
+    this.discarded = discarded;
+    for (SimulatedClient client : clients) {
+      keysByClient.put((long) client.getHost().getIndex(), client.getHost().getPublicKey());
+    }
+  }
+
+  List<Operation> filterHistory(List<Operation> history) {
+    return history.stream().flatMap(this::filterOperation).toList();
+  }
+
+  private Stream<Operation> filterOperation(Operation operation) {
+    if (operation instanceof Operation.Call call) {
+      return Stream.of(filterCall(call));
+    }
+    boolean isDiscarded = false;
+    if (operation instanceof Operation.Snapshot read) {
+      isDiscarded = hasAnswer(read.client(), null, read.startMicros(), read.endMicros());
+    } else if (operation instanceof Operation.WatchEvent event) {
+      isDiscarded = hasAnswer(event.client(), null, event.startMicros(), event.endMicros());
+    } else if (operation instanceof Operation.Resolution query) {
+      isDiscarded = hasAnswer(query.client(), query.id(), query.startMicros(), query.endMicros());
+    }
+    return isDiscarded ? Stream.empty() : Stream.of(operation);
+  }
+
+  Operation.Call filterCall(Operation.Call call) {
+    boolean isDiscarded =
+        call.result() != CallResult.NONE
+            && hasAnswer(call.client(), call.id(), call.startMicros(), call.endMicros());
+    return new Operation.Call(
+        call.client(),
+        call.id(),
+        call.startMicros(),
+        call.endMicros(),
+        isDiscarded ? CallResult.UNKNOWN : call.result(),
+        Lists.transform(call.executions(), execution -> filterExecution(call, execution)));
+  }
+
+  /** The request still expects the versions of the removed reads. */
+  private Execution filterExecution(Operation.Call call, Execution execution) {
+    // A rerun reads under the locks that an earlier execution has taken.
+    if (!hasAnswer(call.client(), call.id(), call.startMicros(), execution.readEndMicros())) {
+      return execution;
+    }
+    Request request = execution.request();
+    if (request != null) {
+      Map<String, Long> expected = new LinkedHashMap<>(request.expected());
+      execution.reads().forEach(read -> expected.putIfAbsent(read.key(), read.version()));
+      request = new Request(request.submitMicros(), expected, request.writes());
+    }
+    return new Execution(execution.startMicros(), execution.readEndMicros(), List.of(), request);
+  }
+
+  /**
+   * Returns whether the interval has enough discarded answers for a result. They are about {@code
+   * id} and go to any coordinator, or they answer a read of {@code client}.
+   */
+  private boolean hasAnswer(long client, @Nullable UUID id, long startMicros, long endMicros) {
+    ByteString idBytes =
+        id == null ? ByteString.EMPTY : ByteString.copyFrom(new TransactionId(id).toByteArray());
+    QuorumCollector<Long> quorums = new QuorumCollector<>();
+    for (Answer answer : discarded) {
+      if (startMicros <= answer.sendMicros()
+          && answer.sendMicros() <= endMicros
+          && (answer.transactionId().isEmpty()
+              ? answer.recipientKey().equals(keysByClient.get(client))
+              : answer.transactionId().equals(idBytes))) {
+        if (!answer.needsQuorum()) {
+          return true;
+        }
+        quorums.addReply(client, answer.reply());
+      }
+    }
+    return !quorums.getQuorums().isEmpty();
+  }
+}

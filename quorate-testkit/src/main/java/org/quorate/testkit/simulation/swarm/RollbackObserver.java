@@ -1,0 +1,185 @@
+package org.quorate.testkit.simulation.swarm;
+
+import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.Voter;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.network.MessageObserver;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
+
+/**
+ * Logs the replies of owners, and finds those that a known issue discards: the replies of a fork,
+ * and those that a rollback has erased. There are none before {@link #recordTrigger}.
+ */
+final class RollbackObserver implements MessageObserver {
+  /**
+   * One sent reply.
+   *
+   * @param transactionId empty for a read
+   * @param needsQuorum false if the recipient believes a single node. {@code reply} is then the
+   *     sender's latest one with a voter.
+   */
+  record Answer(
+      long sendMicros,
+      SimulatedHost sender,
+      ByteString recipientKey,
+      ByteString transactionId,
+      Reply reply,
+      boolean needsQuorum) {}
+
+  /** {@code host} has lost the writes of {@code erasedMicros}. */
+  record Rollback(SimulatedHost host, Range<Long> erasedMicros) {}
+
+  private final SimulatedCluster cluster;
+  private final ReplyOrder order = new ReplyOrder();
+  private final List<Answer> answers = new ArrayList<>();
+  private final Map<SimulatedHost, Reply> latestReplies = new HashMap<>();
+  private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
+  private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
+  private long triggerReplyIndex = Long.MAX_VALUE;
+
+  RollbackObserver(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Records that the node of {@code rollback} has resumed a role while an owner was unusable. */
+  void recordTrigger(Rollback rollback) {
+    triggerReplyIndex = Math.min(triggerReplyIndex, order.getReplyCount());
+    replyCountsByRollback.put(rollback, order.getReplyCount());
+  }
+
+  /** Numbers a reply that {@code voter} sends now, for {@link #areAllForked}. */
+  Reply addReply(Voter voter) {
+    return order.addReply(voter);
+  }
+
+  @Override
+  public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    // A member's client may forge replies.
+    if (sender.isOutboundOnly()) {
+      return;
+    }
+    long nowMicros = cluster.getQueue().getMicros();
+    recordDelegation(message.getLockRequest());
+    ByteString id = getTransactionId(message);
+    id = memberIdsByDelegateId.getOrDefault(id, id);
+    for (Voter voter : listVoters(message)) {
+      Reply reply = addReply(voter);
+      latestReplies.put(sender, reply);
+      answers.add(new Answer(nowMicros, sender, recipient.publicKey(), id, reply, true));
+    }
+    Reply latest = latestReplies.get(sender);
+    if (latest != null
+        && (message.hasOutcomeReply()
+            || message.hasOutcomeAnnouncement()
+            || message.hasScanReply())) {
+      answers.add(new Answer(nowMicros, sender, recipient.publicKey(), id, latest, false));
+    }
+  }
+
+  /** Returns whether a fork has sent all of {@code replies}. The fork must have stopped. */
+  boolean areAllForked(Collection<Reply> replies) {
+    List<Route> chosen = cluster.getShardMap().listRoutes();
+    return replies.stream().allMatch(reply -> isForked(reply, chosen));
+  }
+
+  /** Returns the answers of forks, which must have stopped. */
+  List<Answer> listForkedAnswers() {
+    List<Route> chosen = cluster.getShardMap().listRoutes();
+    return answers.stream().filter(answer -> isForked(answer.reply(), chosen)).toList();
+  }
+
+  /**
+   * Returns the erased answers of each restored node, in the roles from whose resumption the chosen
+   * chain continues. None needs a quorum, since the loss of one voter breaks it.
+   */
+  List<Answer> listErasedAnswers() {
+    List<Route> chosen = cluster.getShardMap().listRoutes();
+    List<Answer> erased = new ArrayList<>();
+    replyCountsByRollback.forEach(
+        (rollback, replyCount) -> {
+          for (Answer answer : answers) {
+            Reply reply = answer.reply();
+            if (answer.sender().equals(rollback.host())
+                && rollback.erasedMicros().contains(answer.sendMicros())
+                && hasResumption(chosen, reply.role())
+                && !order.isForked(new Reply(reply.role(), reply.voter(), replyCount), chosen)) {
+              erased.add(
+                  new Answer(
+                      answer.sendMicros(),
+                      answer.sender(),
+                      answer.recipientKey(),
+                      answer.transactionId(),
+                      reply,
+                      /* needsQuorum= */ false));
+            }
+          }
+        });
+    return erased;
+  }
+
+  private static boolean hasResumption(List<Route> routes, RoleId role) {
+    return routes.stream()
+        .filter(route -> Shards.overlaps(route.getShard(), role.getShard()))
+        .flatMap(route -> route.getResumptionsList().stream())
+        .anyMatch(resumption -> resumption.getEpoch() == role.getEpoch());
+  }
+
+  /** A delegate commits under an ID of its own, and locks the receipt of its member's ID too. */
+  private void recordDelegation(LockRequest request) {
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (Keys.isReceiptKey(entry.getKey())
+          && !Keys.getTransactionId(entry.getKey()).equals(request.getTransactionId())) {
+        memberIdsByDelegateId.put(
+            request.getTransactionId(), Keys.getTransactionId(entry.getKey()));
+      }
+    }
+  }
+
+  private boolean isForked(Reply reply, List<Route> chosen) {
+    return reply.replyIndex() > triggerReplyIndex && order.isForked(reply, chosen);
+  }
+
+  private static List<Voter> listVoters(Message message) {
+    return switch (message.getBodyCase()) {
+      case READ_REPLY ->
+          message.getReadReply().getEntriesList().stream()
+              .filter(entry -> entry.hasVoter())
+              .map(entry -> entry.getVoter())
+              .distinct()
+              .toList();
+      case VOTES ->
+          message.getVotes().getVotesList().stream()
+              .filter(vote -> vote.hasVoter())
+              .map(vote -> vote.getVoter())
+              .distinct()
+              .toList();
+      case REGISTER_REPLY -> List.of(message.getRegisterReply().getVoter());
+      default -> List.of();
+    };
+  }
+
+  private static ByteString getTransactionId(Message message) {
+    return switch (message.getBodyCase()) {
+      case VOTES -> message.getVotes().getTransactionId();
+      case REGISTER_REPLY -> message.getRegisterReply().getTransactionId();
+      case OUTCOME_REPLY -> message.getOutcomeReply().getTransactionId();
+      case OUTCOME_ANNOUNCEMENT -> message.getOutcomeAnnouncement().getTransactionId();
+      default -> ByteString.EMPTY;
+    };
+  }
+}
