@@ -42,8 +42,8 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 
 - During faults, the simulator bounds neither the release of locks, nor the outcome of an ID that only a minority or a
   delegate has locked. It checks locks and a minority's IDs 30 s after the workload has ended.
-- Once a restored node has resumed a role while it or an owner was cut off, the invariants on agreement stop. A violation
-  in that run's history is then reported as `fork-deletes-commits` or `unwitnessed-rollback`, whatever its cause.
+- Once a restored node has resumed a role while it or an owner was cut off, the invariants on agreement stop. The history is
+  then checked [without the answers that a known issue discards](known-issue-attribution.md).
 - No random run has found `lost-add`; see [the simulator](simulator.md#known-bugs-as-a-test-of-the-runs).
 - The fault test misses a receipt lock that has ended before its query, and watches no refused ID. Few of the commands
   that it kills or freezes hold a lock.

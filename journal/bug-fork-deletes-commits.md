@@ -36,11 +36,4 @@ Two more results follow from run 1, because no participant can tell it from run 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
 expected to fail. So is `ForkedLockScenarioTest.delegatedFunctionCommitsNoValueFromFork`.
 
-**In the random runs.** At 3121b53b, seed 2000096 fails with `history_stale_read`, and is not attributed to this issue, which causes it.
-The founder is restored to epoch 1, whose only owner it is, and is cut off with two other restored nodes for 13.3 s. They form
-a fork, on which a client that has never had a route commits an append. Without that ID the history has no violation.
-The client had called twice, so `ProgressCheck` also waits for the ID's receipt, which only the fork had, and reports `unsettled_id`.
-`RandomRun` attributes no run that also fails a progress check. That rule is kept, so that a fork cannot hide a lack of progress.
-
-At a1c9d6e8, seeds 101167 and 101573 are unattributed in the same way. Each also fails with `late_settlement`, for an ID whose receipt only
-the fork had locked. Without the fork's answers, neither history has a violation. Neither run reaches its final audit.
+**In the random runs.** About one seed in 600 shows it; see [how a run is attributed](known-issue-attribution.md).

@@ -1,0 +1,23 @@
+# When a random run counts as a known issue
+
+The first rule accepted any violation in the history once a restored node had resumed a role in a partition. It hid
+[fork-locks-commit-on-chosen-chain](bug-fork-locks-commit-on-chosen-chain.md). It also left a third of the runs with a fork unexplained:
+the settlement checks demanded the receipt of an ID that only the fork had locked, and ended the run before its audit.
+
+**The rule now.** `RollbackObserver` logs every reply of an owner. After that trigger, a reply is a *fork's* if the final routes do not descend from
+its configuration, or if a later configuration of theirs had replied before. A reply is *erased* if its sender was rolled back past it, and the
+final routes continue from a resumption of that configuration.
+
+- `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. Outcomes and pages
+  of an export have no quorum, so one counts. Every request stays in the history, with the versions that it read.
+- If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
+  Otherwise the run fails with the violations that remain. No other kind of failure is attributed.
+- An ID that only a fork has locked is owed no receipt (`settlement_forked`). A fork's result of a member's payment counts as unknown (`members_payment_forked`).
+
+**What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
+`ForkedLockCheck` and `OldEpochCheck` cover two such cases.
+
+**What it does not attribute.** Half of a transaction that has reached a fork of one shard and the real owners of another. That follows from the
+known issue, but the run fails, so that somebody reads it.
+
+**Tests.** `KnownIssuesTest` builds both issues, and adds violations that must not be attributed.
