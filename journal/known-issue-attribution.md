@@ -8,8 +8,8 @@ the settlement checks demanded the receipt of an ID that only the fork had locke
 its configuration, or if a later configuration of theirs had replied before. A reply is *erased* if its sender was rolled back past it, and the
 final routes continue from a resumption of that configuration.
 
-- `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. Outcomes and pages
-  of an export have no quorum, so one counts. Every request stays in the history, with the versions that it read.
+- `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. One owner's outcome
+  is believed, so one counts. Every request stays in the history, with the versions that it read.
 - If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
   Otherwise the run fails with the violations that remain. No other kind of failure is attributed.
 - An ID that only a fork has locked is owed no receipt (`settlement_forked`). A fork's result of a member's payment counts as unknown (`members_payment_forked`).

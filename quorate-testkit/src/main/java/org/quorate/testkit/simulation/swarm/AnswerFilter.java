@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Execution;
@@ -22,6 +23,8 @@ import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
  * request stays, so whatever it has written must still be atomic and serializable.
  */
 final class AnswerFilter {
+  private static final long NO_CLIENT = -1;
+
   private final Map<Long, ByteString> keysByClient = new HashMap<>();
   private final List<Answer> discarded;
 
@@ -39,6 +42,14 @@ final class AnswerFilter {
   private Stream<Operation> filterOperation(Operation operation) {
     if (operation instanceof Operation.Call call) {
       return Stream.of(filterCall(call));
+    }
+    if (operation instanceof Operation.Settlement peek) {
+      // The run resolves the ID afterwards, and that outcome is judged by its own replies.
+      return Stream.of(
+          hasAnswer(NO_CLIENT, peek.id(), 0, peek.latestMicros())
+              ? new Operation.Settlement(
+                  peek.id(), peek.earliestMicros(), peek.latestMicros(), Outcome.UNKNOWN)
+              : peek);
     }
     boolean isDiscarded = false;
     if (operation instanceof Operation.Snapshot read) {

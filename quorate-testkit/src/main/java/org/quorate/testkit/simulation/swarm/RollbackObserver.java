@@ -11,12 +11,15 @@ import java.util.Map;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Voter;
 import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
@@ -83,11 +86,16 @@ final class RollbackObserver implements MessageObserver {
       answers.add(new Answer(nowMicros, sender, recipient.publicKey(), id, reply, true));
     }
     Reply latest = latestReplies.get(sender);
-    if (latest != null
-        && (message.hasOutcomeReply()
-            || message.hasOutcomeAnnouncement()
-            || message.hasScanReply())) {
+    if (latest != null && (message.hasOutcomeReply() || message.hasOutcomeAnnouncement())) {
       answers.add(new Answer(nowMicros, sender, recipient.publicKey(), id, latest, false));
+    }
+  }
+
+  /** The reply to a pin names no voter, so the owner is asked, outside its task. */
+  @Override
+  public void observeDelivery(Envelope envelope) {
+    if (envelope.message().hasPinRequest() && !replyCountsByRollback.isEmpty()) {
+      cluster.getQueue().scheduleMicros(0, () -> recordPin(envelope));
     }
   }
 
@@ -130,6 +138,37 @@ final class RollbackObserver implements MessageObserver {
           }
         });
     return erased;
+  }
+
+  private void recordPin(Envelope request) {
+    SimulatedHost owner = request.recipient();
+    long range = request.message().getPinRequest().getRange();
+    cluster.getRunningNodes().stream()
+        .filter(node -> node.getHost().equals(owner))
+        .flatMap(node -> node.getStatus().getRolesList().stream())
+        .filter(role -> role.getPhase() == RolePhase.ROLE_ACTIVE)
+        .map(role -> role.getConfiguration().getRoute())
+        .filter(route -> Shards.overlaps(route.getShard(), range))
+        .forEach(
+            route ->
+                answers.add(
+                    new Answer(
+                        cluster.getQueue().getMicros(),
+                        owner,
+                        request.sender().getPublicKey(),
+                        ByteString.EMPTY,
+                        addReply(createVoter(route, owner)),
+                        /* needsQuorum= */ true)));
+  }
+
+  private static Voter createVoter(Route route, SimulatedHost owner) {
+    return Voter.newBuilder()
+        .setShard(route.getShard())
+        .setEpoch(route.getEpoch())
+        .setBranch(Branches.getRoleId(route).getBranch())
+        .setIndex(RollbackWitnesses.listOwnerKeys(route).indexOf(owner.getPublicKey()))
+        .setCount(route.getOwnersCount())
+        .build();
   }
 
   private static boolean hasResumption(List<Route> routes, RoleId role) {

@@ -84,7 +84,7 @@ final class RollbackWitnesses {
         .toList();
   }
 
-  private static List<ByteString> listOwnerKeys(Route route) {
+  static List<ByteString> listOwnerKeys(Route route) {
     return Lists.transform(ShardRoute.decode(route).owners(), Peer::publicKey);
   }
 

@@ -59,6 +59,14 @@ class KnownIssuesTest {
   }
 
   @Test
+  void attributesExportOfFork() {
+    startFork(/* recordsTrigger= */ true).startExport(List.of(KEY), () -> 0).awaitResult();
+    stopFork();
+
+    assertAttribution(KnownIssues.FORK);
+  }
+
+  @Test
   void rejectsForkWithoutTrigger() {
     commitPut(startFork(/* recordsTrigger= */ false), "fork");
     stopFork();
