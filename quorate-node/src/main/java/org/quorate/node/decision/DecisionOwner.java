@@ -99,6 +99,11 @@ public final class DecisionOwner {
     if (attempt != null) {
       attempt.handleProgress(sender, progress.getRecoveryDelayMillis(), progress.getLearner());
       attempt.publishMinTimestamp(progress.getMinTimestamp());
+      ByteString receiptKey = OwnerContext.toReceiptKey(progress.getTransactionId());
+      Role role = context.roles().findActiveRole(context.rows().getPosition(receiptKey));
+      if (role != null) {
+        receiptTimers.postponeTimer(role, receiptKey);
+      }
     }
   }
 

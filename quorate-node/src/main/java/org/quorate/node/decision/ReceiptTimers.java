@@ -55,7 +55,7 @@ final class ReceiptTimers {
     startTimer(role, receiptKey, QUIET_MILLIS);
   }
 
-  /** Restarts the timer, if it runs, after a lock request that got no lock. */
+  /** Restarts the timer, if it runs, after progress or a lock request that got no lock. */
   void postponeTimer(Role role, ByteString receiptKey) {
     if (timersByReceiptKey.containsKey(receiptKey)) {
       restartTimer(role, receiptKey);

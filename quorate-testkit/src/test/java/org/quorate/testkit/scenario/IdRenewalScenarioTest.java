@@ -2,13 +2,15 @@ package org.quorate.testkit.scenario;
 
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** A function runs for 12 s under an ID that was created 20 s before its call. */
+/** The owners must not abort the ID of a function that is still running. */
 class IdRenewalScenarioTest extends Scenario {
   private SimulatedClient client;
 
@@ -35,6 +37,33 @@ class IdRenewalScenarioTest extends Scenario {
     assertCommitted(call);
   }
 
+  @Test
+  void commitsAfterAttemptThatOutlastsQuietPeriod() {
+    startCluster(3);
+    client = addClient();
+    client.setTimeout(Duration.ofSeconds(60));
+    long readEndMillis = cluster.getQueue().getMillis() + 20_000;
+
+    assertCommitted(
+        startTransaction(client, transaction -> readUntil(transaction, readEndMillis, 0)));
+  }
+
+  /** Reads a new key every 500 ms, and then pauses long enough to lose its locks. */
+  private void readUntil(TransactionContext transaction, long readEndMillis, int index) {
+    transaction.read(
+        List.of("key/" + index),
+        records -> {
+          if (cluster.getQueue().getMillis() < readEndMillis) {
+            runAt(
+                cluster.getQueue().getMillis() + 500,
+                () -> readUntil(transaction, readEndMillis, index + 1));
+          } else {
+            runAt(readEndMillis + 5_000, () -> transaction.commit(createBlindPut("slow")));
+          }
+        },
+        () -> {});
+  }
+
   private TransactionId createOldId() {
     startCluster(3);
     client = addClient();
@@ -51,13 +80,14 @@ class IdRenewalScenarioTest extends Scenario {
         transaction ->
             transaction.read(
                 List.of(KEY),
-                records ->
-                    client
-                        .getSession()
-                        .getContext()
-                        .schedule(
-                            Math.max(0, endMillis - cluster.getQueue().getMillis()),
-                            () -> transaction.commit(createBlindPut("slow"))),
+                records -> runAt(endMillis, () -> transaction.commit(createBlindPut("slow"))),
                 () -> {}));
+  }
+
+  private void runAt(long timeMillis, Runnable task) {
+    client
+        .getSession()
+        .getContext()
+        .schedule(Math.max(0, timeMillis - cluster.getQueue().getMillis()), task);
   }
 }
