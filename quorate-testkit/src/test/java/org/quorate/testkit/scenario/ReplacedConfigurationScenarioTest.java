@@ -120,6 +120,8 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     delay.release();
 
     assertThat(snapshot.awaitResult()).isEmpty();
+    // A read that had counted the replies would be repeated because of their origin.
+    assertThat(client.getCounters().getCounts()).doesNotContainKey("read_retries");
   }
 
   @Test
