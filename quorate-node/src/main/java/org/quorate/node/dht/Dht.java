@@ -24,6 +24,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
@@ -497,11 +498,25 @@ public final class Dht implements PeerDirectory {
   private void handleTick() {
     environment.scheduler().schedule(TICK_MILLIS, this::handleTick);
     uptime.handleTick();
+    if (uptime.isInBackoff() && isNeededForGrowth()) {
+      uptime.skipBackoff();
+    }
     eligibility.setUptimeElapsed(uptime.isSufficient());
     census.handleTick();
     if (!clock.isSynchronized()) {
       sampleClock();
     }
+  }
+
+  /** Returns whether the shard at this node's position can grow only with ineligible nodes. */
+  private boolean isNeededForGrowth() {
+    ShardRoute route = routes.findRoute(self.position());
+    if (route == null) {
+      return false;
+    }
+    int grownOwnerCount = route.owners().size() + 2;
+    return grownOwnerCount <= Math.min(Shards.OWNER_COUNT, countRoutingEntries() + 1)
+        && getNodeCount() < grownOwnerCount;
   }
 
   private void runChecks() {

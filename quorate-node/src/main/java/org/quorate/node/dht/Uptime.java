@@ -26,6 +26,7 @@ final class Uptime {
   private long tickWallMillis;
   private long messageMillis = Long.MAX_VALUE;
   private int delayFactor = 1;
+  private boolean isBackoffSkipped;
 
   Uptime(Scheduler scheduler, long eligibilityMillis) {
     this.scheduler = scheduler;
@@ -64,6 +65,17 @@ final class Uptime {
       delayFactor = Math.min(2 * delayFactor, MAX_DELAY_FACTOR);
     }
     startMillis = scheduler.getMonotonicMillis();
+    isBackoffSkipped = false;
+  }
+
+  /** Returns whether the eligibility delay has passed, and only its backoff remains. */
+  boolean isInBackoff() {
+    return getMillis() >= eligibilityMillis && !isSufficient();
+  }
+
+  /** Requires only the plain eligibility delay, until the next loss of contact. */
+  void skipBackoff() {
+    isBackoffSkipped = true;
   }
 
   long getMillis() {
@@ -72,7 +84,8 @@ final class Uptime {
 
   /** Returns whether the eligibility delay has passed. */
   boolean isSufficient() {
-    return getMillis() / delayFactor >= (delayFactor > 2 ? getBackoffMillis() : eligibilityMillis);
+    int factor = isBackoffSkipped ? 1 : delayFactor;
+    return getMillis() / factor >= (factor > 2 ? getBackoffMillis() : eligibilityMillis);
   }
 
   private long getBackoffMillis() {

@@ -3,7 +3,6 @@ package org.quorate.node.shard.copy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
@@ -33,6 +32,9 @@ public final class OutcomeBackfill {
    * A short outage is over by then, and its shards have returned to owners that have the outcomes.
    */
   private static final long DELAY_MILLIS = 100_000;
+
+  /** The time for the owners of a new epoch to become active and report it. */
+  private static final long ACTIVATION_TIMEOUT_MILLIS = 5_000;
 
   private static final int EXTRA_PAGE_COUNT = 20;
 
@@ -92,16 +94,28 @@ public final class OutcomeBackfill {
     }
   }
 
-  /** Returns whether the delay still runs, and a quorum of 7 owners has the old outcomes. */
+  /** Returns whether the delay still runs, and a quorum of 7 owners serves the old outcomes. */
   private boolean canWait(Role role) {
-    Iterable<Role.OwnerView> whole =
-        Iterables.filter(
-            role.views,
-            view ->
-                !view.isFailed() && !view.lacksOutcomes && view.phase != RolePhase.ROLE_SUSPENDED);
-    // This node's own view is among them.
-    return Iterables.size(whole) - 1 >= Shards.getQuorumSize(Shards.OWNER_COUNT)
-        && context.getMonotonicMillis() - requireNonNull(startMillisByShard.get(role.getShard()))
-            < DELAY_MILLIS;
+    long nowMillis = context.getMonotonicMillis();
+    boolean isRoleNew = nowMillis - role.createdMillis < ACTIVATION_TIMEOUT_MILLIS;
+    int servingCount = 0;
+    for (int index = 0; index < role.views.size(); index++) {
+      if (index != role.getOwnerIndex() && servesOldOutcomes(role.views.get(index), isRoleNew)) {
+        servingCount++;
+      }
+    }
+    return servingCount >= Shards.getQuorumSize(Shards.OWNER_COUNT)
+        && nowMillis - requireNonNull(startMillisByShard.get(role.getShard())) < DELAY_MILLIS;
+  }
+
+  /** If {@code isRoleNew}, an owner that has yet to report its activation counts too. */
+  private static boolean servesOldOutcomes(Role.OwnerView view, boolean isRoleNew) {
+    boolean isInactive =
+        view.phase == RolePhase.ROLE_ABSENT || view.phase == RolePhase.ROLE_JOINING;
+    return !view.isFailed()
+        && !view.health.isDiskFailing()
+        && !view.lacksOutcomes
+        && view.phase != RolePhase.ROLE_SUSPENDED
+        && (isRoleNew || !isInactive);
   }
 }

@@ -114,10 +114,7 @@ final class OwnerSelection {
       return completeOwners(ownerCount);
     }
     if (ownerCount < Shards.OWNER_COUNT && live.size() >= ownerCount + 2) {
-      List<Candidate> grown = completeOwners(ownerCount + 2);
-      if (countNewcomers(grown) <= grown.size() / 2) {
-        return grown;
-      }
+      return completeOwners(ownerCount + 2);
     }
     return ownerCount == 1 ? owners : moveOwners();
   }
