@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.quorate.node.state.FormatOneMigration;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.Storage;
@@ -96,13 +98,13 @@ final class RowTableOpener {
   }
 
   private void salvageRows(RowTable damaged, long sequence) throws IOException {
+    Set<ByteString> loggedKeys = readLoggedReportKeys(sequence);
     List<Entry> lostRanges = new ArrayList<>();
     rebuildTable(
         sink -> {
           damaged.salvageEntries(
               sink,
-              (start, end) ->
-                  lostRanges.add(new Entry(Storage.LOST_RANGE_PREFIX.concat(start), end)));
+              (start, end) -> lostRanges.add(new Entry(createReportKey(start, loggedKeys), end)));
           for (Entry lostRange : lostRanges) {
             sink.addEntry(lostRange);
           }
@@ -123,6 +125,34 @@ final class RowTableOpener {
         "{} was damaged and has lost {} ranges of keys; the other rows are kept",
         file,
         lostRanges.size());
+  }
+
+  /** Returns the keys of the earlier reports that the replay after {@code sequence} deletes. */
+  private Set<ByteString> readLoggedReportKeys(long sequence) throws IOException {
+    Set<ByteString> keys = new HashSet<>();
+    try (RedoLog log = new RedoLog(directory, RedoLog.Syncer.FDATASYNC)) {
+      log.replayEntries(
+          sequence,
+          entry -> {
+            if (entry.key().startsWith(Storage.LOST_RANGE_PREFIX)) {
+              keys.add(entry.key());
+            }
+          });
+    }
+    return keys;
+  }
+
+  /**
+   * Returns the key of a report of the range from {@code start}. If that is in {@code loggedKeys},
+   * the range begins at the next possible key: the table has had no row at {@code start} since the
+   * earlier report.
+   */
+  private static ByteString createReportKey(ByteString start, Set<ByteString> loggedKeys) {
+    ByteString key = Storage.LOST_RANGE_PREFIX.concat(start);
+    while (loggedKeys.contains(key)) {
+      key = key.concat(ByteString.copyFrom(new byte[1]));
+    }
+    return key;
   }
 
   private long rebuildTable(EntrySource source) throws IOException {

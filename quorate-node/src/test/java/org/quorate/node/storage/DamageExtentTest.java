@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +131,49 @@ class DamageExtentTest {
     }
   }
 
+  /** The redo log still has the deletion of the first report, whose range has the same start. */
+  @Test
+  void reportsSecondLossOfFirstBlockBeforeCheckpoint() throws IOException {
+    List<ByteString> keys = new ArrayList<>();
+    try (SqliteStorage storage = openStorage(CHECKPOINT_ALWAYS_BYTES)) {
+      for (int index = 0; index < 200; index++) {
+        keys.add(copyFromUtf8("record " + (100 + index)));
+        storage.put(keys.get(index), copyFromUtf8(("value " + (100 + index) + ";").repeat(10)));
+      }
+      syncStorage(storage);
+    }
+
+    for (int lossCount = 0; lossCount < 3; lossCount++) {
+      TestFiles.flipBitsOfText(
+          directory.resolve("rows.db"), keys.get(0).toStringUtf8().replace("record", "value"));
+
+      try (SqliteStorage storage = openStorage(CHECKPOINT_NEVER_BYTES)) {
+        List<ByteString> lostKeys = keys.stream().filter(key -> storage.get(key) == null).toList();
+        Map<ByteString, ByteString> reports = new HashMap<>();
+        storage.scan(
+            Storage.LOST_RANGE_PREFIX,
+            BlockPage.KEY_LIMIT,
+            (key, end) -> reports.put(key, end) == null);
+        assertThat(lostKeys).isNotEmpty();
+        assertThat(reports).as("reports after %s earlier losses", lossCount).hasSize(1);
+        reports.forEach(
+            (key, end) -> {
+              assertThat(lostKeys)
+                  .extracting(ByteString::toStringUtf8)
+                  .allSatisfy(
+                      lostKey ->
+                          assertThat(lostKey)
+                              .isGreaterThan(
+                                  key.substring(Storage.LOST_RANGE_PREFIX.size()).toStringUtf8())
+                              .isLessThan(end.toStringUtf8()));
+              storage.delete(key);
+            });
+        syncStorage(storage);
+        keys.removeAll(lostKeys);
+      }
+    }
+  }
+
   @Test
   void keepsRecordOfIntactPage() throws IOException {
     writeRecords(CHECKPOINT_ALWAYS_BYTES);
@@ -170,9 +214,13 @@ class DamageExtentTest {
     try (SqliteStorage storage = openStorage(checkpointBytes)) {
       storage.put(DAMAGED_KEY, DAMAGED_VALUE);
       storage.put(NEIGHBOR_KEY, NEIGHBOR_VALUE);
-      storage.sync(() -> {});
-      loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
+      syncStorage(storage);
     }
+  }
+
+  private void syncStorage(SqliteStorage storage) {
+    storage.sync(() -> {});
+    loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
   }
 
   /** Rewrites the blocks as format 2 has them. */
