@@ -18,7 +18,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 - A simulated sell-out's median rose from 0.85 to 2.0 s, and the cause was not isolated.
 - In one run, calls were still often unavailable 8 s after an overload had ended.
 - In one outage, a blind `put` that contended at the surviving owner was refused as `conflict`, not as `unavailable`.
-- The rerun of a member's function that reads only writable keys does not renew its ID, so one of over 15 s may be aborted.
 - In one run, `leave` took 123 s beside a slow refill, although a fast spare was free.
 - An export's pinned rows may make a newcomer refuse a shard that fits.
 - Requests of members alone do not speed up a node's agreement on the time.

@@ -30,6 +30,9 @@ final class ReadService {
 
   private static final int MAX_MEMBER_HELD_COUNT = 512;
 
+  /** Most read locks end sooner, and a reader would download a large value that they replace. */
+  private static final long LONG_READ_LOCK_MILLIS = 2_000;
+
   private record HeldKey(ByteString key, KeyQueues.Ticket ticket) {}
 
   private final OwnerContext context;
@@ -161,18 +164,30 @@ final class ReadService {
         : record;
   }
 
-  /** Returns an answer that the reader can complete with one lock's outcome, if there is one. */
+  /** Returns an answer that the reader can complete by following {@code locks}, or null. */
   private ReadReply.@Nullable Entry describeHold(
       Role role, LiveRow row, List<Lock> locks, long timestamp) {
-    if (locks.size() > 1
-        || Claims.isBusy(row)
-        || row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES) {
+    boolean isSoleSmallLock =
+        locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
+    if (Claims.isBusy(row) || !(isSoleSmallLock || areLongReadLocks(locks))) {
       return null;
     }
     return createAnswer(role, row, timestamp, /* inlinesValue= */ false).toBuilder()
         .setIncomplete(true)
         .setHoldingLock(Records.describeLock(locks.get(0)))
+        .addAllOtherHoldingLocks(
+            Iterables.transform(Iterables.skip(locks, 1), Records::describeLock))
         .build();
+  }
+
+  /**
+   * A function may hold such locks until its timeout, and a reader passes them by their progress.
+   */
+  private boolean areLongReadLocks(List<Lock> locks) {
+    return locks.size() <= Records.MAX_PREDECESSOR_COUNT + 1
+        && !Iterables.any(locks, Lock::hasChange)
+        && Iterables.any(
+            locks, lock -> holders.getHeldMillis(lock.getAttemptId()) > LONG_READ_LOCK_MILLIS);
   }
 
   /**

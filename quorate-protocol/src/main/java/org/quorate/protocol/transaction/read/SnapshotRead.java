@@ -340,12 +340,14 @@ public final class SnapshotRead {
 
     /** Returns what the owner of {@code held} will answer, or null until the reader can tell. */
     private ReadReply.@Nullable Entry completeReply(ReadReply.Entry held) {
+      boolean passesOtherLocks = true;
+      for (Lock other : held.getOtherHoldingLocksList()) {
+        Decision otherDecision = followLock(other);
+        passesOtherLocks &= otherDecision != null && !Records.isCommit(otherDecision);
+      }
       Lock lock = held.getHoldingLock();
-      // An attempt that can only commit above the timestamp has no effect on this read.
-      Decision decision =
-          locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
-      if (decision == null) {
-        locks.subscribe(lock, ImmutableList.of());
+      Decision decision = followLock(lock);
+      if (decision == null || !passesOtherLocks) {
         return null;
       }
       ReadReply.Entry.Builder reply = held.toBuilder().clearHoldingLock().clearLatestTimestamp();
@@ -364,6 +366,17 @@ public final class SnapshotRead {
         }
       }
       return reply.clearIncomplete().build();
+    }
+
+    /** Returns the outcome of {@code lock} for this read, or subscribes to it and returns null. */
+    private @Nullable Decision followLock(Lock lock) {
+      // An attempt that can only commit above the timestamp has no effect on this read.
+      Decision decision =
+          locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
+      if (decision == null) {
+        locks.subscribe(lock, ImmutableList.of());
+      }
+      return decision;
     }
 
     private long computeRequiredTimestamp(ReadReply.Entry entry) {
