@@ -5,10 +5,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
-- While only some shards have an import's watermark, an ID is seen as expired and later as aborted or refused. Runs showed
-  that, and no such ID committed.
-- A tagged ID of an earlier release has the marker of a local clock with a probability of 1 in 4,096. It is then expired in a
-  network that has imported.
 
 ## Progress
 
