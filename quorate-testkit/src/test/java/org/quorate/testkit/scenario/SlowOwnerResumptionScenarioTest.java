@@ -115,6 +115,26 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
   }
 
   @Test
+  void ownersStoreValueOfLockThatOnlyOneOwnerHas() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA, nodeB)));
+    dropMessages(Messages.REGISTER_REQUEST.or(ELECTION));
+    Call call = startCommit(createCheckedPut(LARGE_VALUE));
+    awaitLocks(KEY, 1, nodeC);
+    cluster.runFor(Duration.ofMillis(100));
+    call.client().crash();
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+
+    for (SimulatedNode node : List.of(nodeA, nodeB)) {
+      assertThat(node.getStorage().getVisibleEntries().values())
+          .anyMatch(value -> value.toStringUtf8().contains(LARGE_VALUE));
+    }
+  }
+
+  @Test
   void ownersDownloadValueOfLockThatRollbackErased() {
     startCluster(3, createSettings().withoutInvariantChecks());
     long epoch = getRoute().getEpoch();
