@@ -12,3 +12,6 @@ too.
 **Cost.** None.
 
 **Test.** `HomeNodeTest.resumeEndsPauseThatIsStillHandingOff`.
+
+**Left.** By reading only: a `pause` that starts just after `resume` has ended another can stop the node without a handoff, and
+restart it once more afterwards. To its shards that is the restart of one owner.

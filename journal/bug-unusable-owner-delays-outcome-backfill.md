@@ -9,7 +9,7 @@ its disk filled. Old IDs got no answer for 96 to 101 s, and no handoff could rep
 suspended, also one without the role, one that was still joining, and one with a failing disk.
 
 **Fix.** An owner with a failing disk does not count. One that has not reported its activation counts only in the first 5 s of an epoch.
-On seven processes, with the empty store, old IDs now get no answer for 11 s.
+On seven processes, old IDs now get no answer for 11 s with the empty store, and for 7 s with the full disk.
 
 **Cost.** If an owner needs more than 5 s to become active, the others may copy old outcomes that a short outage would have spared. Not measured.
 
