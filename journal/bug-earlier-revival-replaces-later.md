@@ -23,3 +23,5 @@ output shows a smaller number in the same order (`Epochs.computeDisplayedEpoch`)
 and a clock is wrong by more than the time between them, the earlier one still wins.
 
 **Tests.** `RepeatedRevivalScenarioTest.earlierRevivalOfHigherGenerationSetsItsCommitsAside` and `EpochsTest`.
+`laterRevivalWinsAlthoughClockOfEarlierOneWasAhead` is expected to fail: only clocks can order two revivals that share no
+message.

@@ -26,4 +26,4 @@ The scenario's first commit now takes 28.0 to 29.3 s with seeds 1 to 4. The two 
 can still be missed on such slow links: one of nine seeds took 30.5 s.
 
 **Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
-for the limit of the rule.
+for the limit of the rule. `resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks` is expected to fail.

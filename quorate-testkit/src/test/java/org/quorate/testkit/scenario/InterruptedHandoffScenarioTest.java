@@ -6,6 +6,7 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -28,11 +29,21 @@ class InterruptedHandoffScenarioTest extends Scenario {
   @Test
   void resumesWithinBoundWithAcceptedSuccessor() {
     startClusterWithSlowLinks();
-    MessageRule accepts = dropAccepts();
-    nodeB.restart();
-    awaitMatches(accepts, 2);
 
-    restartWithoutNodeC();
+    interruptHandoff();
+
+    assertCommitWithinBound();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "interrupted-handoff-resumes-twice",
+      withExceptions = AssertionError.class)
+  void resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks() {
+    Duration delay = Duration.ofMillis(300);
+    startCluster(3, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
+
+    interruptHandoff();
 
     assertCommitWithinBound();
   }
@@ -57,6 +68,13 @@ class InterruptedHandoffScenarioTest extends Scenario {
         .allMatch(node -> NodeState.getPhase(node, successorEpoch) == RolePhase.ROLE_SUSPENDED);
     awaitPhase(successorEpoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
     verifyRecord(1, "10");
+  }
+
+  private void interruptHandoff() {
+    MessageRule accepts = dropAccepts();
+    nodeB.restart();
+    awaitMatches(accepts, 2);
+    restartWithoutNodeC();
   }
 
   private MessageRule dropAccepts() {

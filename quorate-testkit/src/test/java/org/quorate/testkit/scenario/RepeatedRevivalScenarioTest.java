@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
@@ -43,6 +44,16 @@ class RepeatedRevivalScenarioTest extends Scenario {
   @Test
   void earlierRevivalOfHigherGenerationSetsItsCommitsAside() {
     verifyLaterRevivalWins(/* addedNodeCount= */ 0, /* isRepeated= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "earlier-revival-replaces-later", withExceptions = AssertionError.class)
+  void laterRevivalWinsAlthoughClockOfEarlierOneWasAhead() {
+    fixedGeneration = FUTURE_GENERATION;
+    startFirstRevival(/* dropsStaging= */ false);
+    fixedGeneration = 0;
+
+    verifySecondRevivalWins(/* addedNodeCount= */ 0);
   }
 
   @Test
@@ -123,6 +134,10 @@ class RepeatedRevivalScenarioTest extends Scenario {
       reviveShard(cluster.getRunningNodes());
       revivedOwner.start();
     }
+    verifySecondRevivalWins(addedNodeCount);
+  }
+
+  private void verifySecondRevivalWins(int addedNodeCount) {
     cluster.addNodes(addedNodeCount);
     runSeconds(60);
     assertCommitted(startCommit(createBlindPut("first")));
