@@ -48,6 +48,21 @@ class InterruptedHandoffScenarioTest extends Scenario {
     assertCommitWithinBound();
   }
 
+  /** The successor names C at an address that the wait for the predecessor has not asked. */
+  @Test
+  @ExpectedToFail(value = "moved-lost-owner-doubles-wait", withExceptions = AssertionError.class)
+  void resumesWithinBoundIfAcceptedSuccessorHasMovedLostOwner() {
+    startClusterWithSlowLinks();
+    MessageRule accepts = dropAccepts();
+    nodeC.changeAddress();
+    nodeC.start();
+    awaitMatches(accepts, 2);
+
+    restartWithoutNodeC();
+
+    assertCommitWithinBound();
+  }
+
   /** The wait for the predecessor has not asked that owner, which may contradict a rollback. */
   @Test
   void successorWaitsForItsSilentNewOwner() {
