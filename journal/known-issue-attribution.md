@@ -11,8 +11,9 @@ final routes continue from a resumption of that configuration.
 - `AnswerFilter` removes a read, or makes a result unknown, only if that operation got a quorum of a fork's replies while it ran. One owner's outcome
   is believed, so one counts. Every request stays in the history, with the versions that it read.
 - If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
-  Otherwise the run fails with the violations that remain. No other kind of failure is attributed.
-- An ID that only a fork has locked is owed no receipt (`settlement_forked`). A fork's result of a member's payment counts as unknown (`members_payment_forked`).
+  Otherwise the run fails with the violations that remain.
+- Two other violations let the run go on: an ID that only a fork has locked has no receipt (`settlement_forked`), and a fork's result of a member's
+  payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
 `ForkedLockCheck` and `OldEpochCheck` cover two such cases.

@@ -115,6 +115,24 @@ class DataDirectoryTest {
     assertThat(reopenStore().isAuthentic()).isTrue();
   }
 
+  /** These change no content, but leave the same evidence as a restore. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "touch data/store/*",
+        "rsync -a data/store/ backup && rsync -a --ignore-times backup/ data/store"
+      })
+  void rewrittenStoreCountsAsCopyAndKeepsItsRecords(String command) throws Exception {
+    commitValue("first");
+    store.getStorage().close();
+    loop.runFor(Duration.ofMillis(50));
+
+    runShell(command);
+
+    assertThat(reopenStore().isAuthentic()).isFalse();
+    assertThat(store.getStorage().get(KEY)).isEqualTo(copyFromUtf8("first"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

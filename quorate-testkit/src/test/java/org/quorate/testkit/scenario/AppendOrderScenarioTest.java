@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
@@ -30,13 +31,17 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The order of concurrent appends to records with different owners. */
 class AppendOrderScenarioTest extends ShardedScenario {
+  /** The final value of {@link #KEY}, and the other record as it was read after b had ended. */
+  private record AppendResult(String ledger, long otherNumber) {}
+
   /**
    * If b were acknowledged while a lacks its lock on the other record, c could precede a there. The
    * records would show the order c, a, b, although c started after b had ended.
    */
-  @Test
-  void appendWaitsForEarlierAppendThatStillCollectsLocks() {
-    startClusterWithoutFloorRounds();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendWaitsForEarlierAppendThatStillCollectsLocks(boolean hasFloorRounds) {
+    startAppendCluster(hasFloorRounds);
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient clientC = addClient();
@@ -52,13 +57,19 @@ class AppendOrderScenarioTest extends ShardedScenario {
     assertCommitted(startCommit(clientC, createRemoteId(clientC), createAppend("c", otherKey)));
 
     assertCommitted(callA);
-    verifyRecords(Map.of(KEY, createValue(3, "10ab"), otherKey, createValue(3, "10ac")));
+    verifyRecords(
+        Map.of(
+            KEY,
+            createValue(3, hasFloorRounds ? "10ba" : "10ab"),
+            otherKey,
+            createValue(3, hasFloorRounds ? "10ca" : "10ac")));
   }
 
   /** As above, but c follows a only through b, which has all its locks. */
-  @Test
-  void appendWaitsForChainThroughRecordThatItDoesNotTouch() {
-    startClusterWithoutFloorRounds();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendWaitsForChainThroughRecordThatItDoesNotTouch(boolean hasFloorRounds) {
+    startAppendCluster(hasFloorRounds);
     List<SimulatedClient> clients = addClients(4);
     TransactionId idA = createRemoteId(clients.get(0));
     advanceNetworkTime(clients.get(0), 10_000);
@@ -79,11 +90,11 @@ class AppendOrderScenarioTest extends ShardedScenario {
     verifyRecords(
         Map.of(
             KEY,
-            createValue(3, "10ab"),
+            createValue(3, hasFloorRounds ? "10ba" : "10ab"),
             "first",
             createValue(2, "bc"),
             otherKey,
-            createValue(3, "10ad")));
+            createValue(3, hasFloorRounds ? "10da" : "10ad")));
   }
 
   /** The suffixes put a before b, so a read that starts after b has ended must include a. */
@@ -91,7 +102,28 @@ class AppendOrderScenarioTest extends ShardedScenario {
   @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
   void readAfterAppendIncludesOtherWriteOfEarlierAppend(
       String operation, int pendingAddCount, int appendCount) {
-    startClusterWithoutFloorRounds();
+    startAppendCluster(/* hasFloorRounds= */ false);
+
+    assertThat(readAfterAppends(operation, pendingAddCount, appendCount))
+        .isEqualTo(new AppendResult("10-ab", 13));
+  }
+
+  /** The read may omit a only if a floor round has put it after b. */
+  @ParameterizedTest
+  @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
+  void readAfterAppendMatchesOrderOfFloorRound(
+      String operation, int pendingAddCount, int appendCount) {
+    startAppendCluster(/* hasFloorRounds= */ true);
+
+    assertThat(readAfterAppends(operation, pendingAddCount, appendCount))
+        .isIn(
+            new AppendResult("10-ab", 13),
+            new AppendResult("10-ba", 10),
+            new AppendResult("10-ba", 13));
+    auditRecords(List.of(KEY, "second", otherKey));
+  }
+
+  private AppendResult readAfterAppends(String operation, int pendingAddCount, int appendCount) {
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient reader = addClient();
@@ -127,8 +159,9 @@ class AppendOrderScenarioTest extends ShardedScenario {
     VersionedValue otherRecord = reader.readSnapshot(List.of(otherKey)).get(otherKey);
 
     assertCommitted(callA);
-    assertThat(reader.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(4, "10-ab"));
-    assertThat(parseNumber(otherRecord)).isEqualTo(13);
+    VersionedValue ledger = reader.readSnapshot(List.of(KEY)).get(KEY);
+    assertThat(ledger.getVersion()).isEqualTo(4);
+    return new AppendResult(ledger.getString(), parseNumber(otherRecord));
   }
 
   /** Reads of the other record start only at the timestamp with which the append became ready. */
@@ -175,10 +208,12 @@ class AppendOrderScenarioTest extends ShardedScenario {
         .containsOnly(readyRequest.getCommitTimestamp());
   }
 
-  /** A floor round would end the wait, and move the earlier append behind the later one. */
-  private void startClusterWithoutFloorRounds() {
+  /** A floor round ends the wait, and moves the earlier append behind the later one. */
+  private void startAppendCluster(boolean hasFloorRounds) {
     startShardedCluster(createSettings());
-    dropMessages(matchMessage(Message::hasPinRequest));
+    if (!hasFloorRounds) {
+      dropMessages(matchMessage(Message::hasPinRequest));
+    }
   }
 
   private static boolean hasReadyEntry(Message message) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
@@ -36,12 +37,15 @@ class ConcurrentAppendScenarioTest extends Scenario {
         this::addClient, 100, Duration.ofMillis(100), index -> List.of("ledger/a", "ledger/b"));
   }
 
-  /** The floor rounds are dropped, because they would also end a chain on the same ledgers. */
-  @Test
-  void appendsOfWritingMembersToSameLedgersAllCommit() {
+  /** They must not depend on floor rounds, which would also end a chain on the same ledgers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsOfWritingMembersToSameLedgersAllCommit(boolean hasFloorRounds) {
     verifyAllCommit(
         () -> {
-          dropMessages(Messages.matchMessage(Message::hasPinRequest));
+          if (!hasFloorRounds) {
+            dropMessages(Messages.matchMessage(Message::hasPinRequest));
+          }
           return cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*"));
         },
         100,

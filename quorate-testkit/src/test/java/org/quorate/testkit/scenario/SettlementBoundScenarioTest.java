@@ -34,6 +34,9 @@ class SettlementBoundScenarioTest extends ShardedScenario {
   private static final int ORPHAN_COUNT = 20;
   private static final int LOAD_COUNT = 5_000;
 
+  /** The last 3 s of the load, beside which the vanishing client starts more transactions. */
+  private static final int LATE_ORPHAN_LOAD_COUNT = 600;
+
   /** Keeps 3 nodes from serving 200 declines a second with their aborts. */
   private static final double CPU_SLOWDOWN = 30;
 
@@ -68,6 +71,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     List<TransactionId> orphans = leaveOrphansAfterLoad(CPU_SLOWDOWN, (call, key) -> call.cancel());
 
     assertThat(loadIds).hasSizeGreaterThan(LOAD_COUNT / 5);
+    assertThat(orphans).hasSizeGreaterThan(ORPHAN_COUNT);
     assertThat(countLateIds(Stream.concat(orphans.stream(), loadIds.stream()).toList())).isZero();
   }
 
@@ -144,6 +148,9 @@ class SettlementBoundScenarioTest extends ShardedScenario {
                   },
                   () -> {});
       startTransaction(client, id, body);
+      if (locksOrphansFirst && index >= LOAD_COUNT - LATE_ORPHAN_LOAD_COUNT && index % 10 == 0) {
+        startLateOrphan(vanishing, shard, "late/" + index, orphans);
+      }
       cluster.runFor(Duration.ofMillis(5));
     }
     if (!locksOrphansFirst) {
@@ -151,6 +158,17 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     }
     vanishing.crash();
     return orphans;
+  }
+
+  /**
+   * Adds the ID of a new transaction to {@code orphans} if the owners admit it. The locks of the
+   * earlier orphans have ended during the load, and those of this one still need a recovery.
+   */
+  private void startLateOrphan(
+      SimulatedClient client, long decisionShard, String key, List<TransactionId> orphans) {
+    TransactionId id = createIdInShard(client, decisionShard);
+    startTransaction(
+        client, id, call -> call.read(List.of(key), records -> orphans.add(id), () -> {}));
   }
 
   /**

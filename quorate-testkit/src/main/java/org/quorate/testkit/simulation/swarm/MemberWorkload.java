@@ -128,8 +128,8 @@ final class MemberWorkload implements MessageObserver {
   }
 
   /**
-   * Checks each payment, the balances and the secrets, and that the harmed keys work again. A
-   * result that {@code forkFilter} removes counts as unknown.
+   * Checks each payment, the balances and the secrets, and that the harmed keys work again. A wrong
+   * result that {@code forkFilter} removes is counted as a known issue.
    */
   void checkFinalState(AnswerFilter forkFilter) {
     SimulatedClient auditor = cluster.addClient();
@@ -160,10 +160,11 @@ final class MemberWorkload implements MessageObserver {
     }
     for (Payment payment : payments) {
       List<Operation.Call> calls = Lists.transform(payment.calls(), forkFilter::filterCall);
-      if (!calls.equals(payment.calls())) {
-        counters.increment("members_payment_forked");
+      boolean isApplied = checkPayment(payment, calls, records);
+      if (hasWrongResult(payment.calls(), isApplied)) {
+        counters.increment(KnownIssues.FORKED_PAYMENT_COUNTER);
       }
-      if (checkPayment(payment, calls, records)) {
+      if (isApplied) {
         counters.increment("members_payment_applied");
         payment.deltas().forEach((key, delta) -> surpluses.merge(key, -delta, Long::sum));
       }
@@ -194,16 +195,17 @@ final class MemberWorkload implements MessageObserver {
             .distinct()
             .toList();
     int count = counts.get(0);
-    if (counts.size() > 1
-        || count > 1
-        || Iterables.any(
-            calls,
-            call ->
-                count == 0 ? call.result() == CallResult.COMMITTED : call.result().isRefused())) {
+    if (counts.size() > 1 || count > 1 || hasWrongResult(calls, /* isApplied= */ count == 1)) {
       throw new SimulationFailure(
           "member_payment", payment + " is in its logs " + counts + " times");
     }
     return count == 1;
+  }
+
+  private static boolean hasWrongResult(List<Operation.Call> calls, boolean isApplied) {
+    return Iterables.any(
+        calls,
+        call -> isApplied ? call.result().isRefused() : call.result() == CallResult.COMMITTED);
   }
 
   private void startPayment(String payer) {

@@ -1,6 +1,7 @@
 package org.quorate.testkit.simulation.swarm;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -8,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,8 +69,11 @@ final class ProgressCheck {
       List<TransactionId> owedIds =
           unsettledIds.stream()
               .filter(id -> isReceiptOwed(encodeId(id), acknowledgedIds.keySet()))
-              .filter(id -> !overdue || !rollbacks.areAllForked(acknowledgedIds.get(encodeId(id))))
-              .toList();
+              .collect(toCollection(ArrayList::new));
+      if (overdue
+          && owedIds.removeIf(id -> rollbacks.areAllForked(acknowledgedIds.get(encodeId(id))))) {
+        counters.increment(KnownIssues.FORKED_SETTLEMENT_COUNTER);
+      }
       if (lockCount == 0 && owedIds.isEmpty()) {
         break;
       }

@@ -78,6 +78,10 @@ public final class RandomRun {
         knownIssue = null;
       }
     }
+    if (failure == null) {
+      failure = KnownIssues.findCountedViolation(counters);
+      knownIssue = failure == null ? null : KnownIssues.FORK;
+    }
     cluster.sumCounters().forEach(counters::add);
     counters.add("simulated_millis", cluster.getQueue().getMillis());
     String trigger = faults.getKnownIssue();

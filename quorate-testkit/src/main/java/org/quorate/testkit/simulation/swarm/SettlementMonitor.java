@@ -159,7 +159,7 @@ final class SettlementMonitor implements MessageObserver {
             .orElseThrow();
     if (nowMillis - outageMillis > SETTLEMENT_BOUND_MILLIS) {
       if (lockGrants.hasOnlyForkedReceiptLocks(id)) {
-        counters.increment("settlement_forked");
+        counters.increment(KnownIssues.FORKED_SETTLEMENT_COUNTER);
         return true;
       }
       throw new SimulationFailure(

@@ -138,13 +138,16 @@ class KnownIssuesTest {
   }
 
   @Test
-  void requiresNoOutcomeOfIdThatOnlyForkHasLocked() {
+  void attributesMissingOutcomeOfIdThatOnlyForkHasLocked() {
     SimulatedClient forkClient = startFork(/* recordsTrigger= */ true);
     startMonitor();
     dropAborts();
     ByteString id = leaveOrphan(forkClient);
+    assertThat(KnownIssues.findCountedViolation(counters)).isNull();
     stopFork();
 
+    assertThat(KnownIssues.findCountedViolation(counters))
+        .hasMessageStartingWith("settlement_forked");
     assertThat(counters.getCounts()).containsExactly(Map.entry("settlement_forked", 1L));
     assertThat(lockGrants.getAcknowledgedIds(cluster.getRunningNodes()).get(id))
         .isNotEmpty()
