@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -19,16 +21,22 @@ class CorrectedClockScenarioTest extends Scenario {
 
   @Test
   void commitsWhileOtherOwnersAnswer() {
-    assertThat(countCommits(commitAfterCorrection(/* delaysOwner= */ false))).isEqualTo(CALL_COUNT);
+    assertThat(
+            countCommits(
+                commitAfterCorrection(/* delaysOwner= */ false, /* keepsClientTime= */ false)))
+        .isEqualTo(CALL_COUNT);
   }
 
-  @Test
-  void commitsAfterDelayOfThirdOwner() {
-    assertThat(countCommits(commitAfterCorrection(/* delaysOwner= */ true))).isEqualTo(CALL_COUNT);
+  /** A client that takes its time from one of the two commits without the third owner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAfterDelayOfThirdOwner(boolean keepsClientTime) {
+    assertThat(countCommits(commitAfterCorrection(/* delaysOwner= */ true, keepsClientTime)))
+        .isEqualTo(CALL_COUNT);
   }
 
   /** All faults end 12 s after the calls start, which is within their timeout of 20 s. */
-  private List<Call> commitAfterCorrection(boolean delaysOwner) {
+  private List<Call> commitAfterCorrection(boolean delaysOwner, boolean keepsClientTime) {
     startCluster(5);
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     owners.subList(0, 3).forEach(node -> node.setClockOffset(Duration.ofDays(365)));
@@ -42,6 +50,9 @@ class CorrectedClockScenarioTest extends Scenario {
     owners.forEach(node -> node.setClockOffset(Duration.ZERO));
     runSeconds(5);
     cluster.setBootstrapNodes(List.of(nodeB));
+    dropMessages(
+        matchRecipients(owners.get(3), owners.get(4))
+            .and(envelope -> keepsClientTime && envelope.message().hasRouteRequest()));
     List<SimulatedClient> clients = addClients(CALL_COUNT);
     dropMessages(
         matchRecipients(nodeA).and(envelope -> delaysOwner && envelope.message().hasLockRequest()));
