@@ -133,6 +133,9 @@ class HomeNodeTest {
                 Reflection.newProxy(
                     SqliteEngine.class,
                     (proxy, method, arguments) -> {
+                      if (method.getName().equals("tryLockDirectory")) {
+                        return method.invoke(new JdbcSqliteEngine(), arguments);
+                      }
                       throw new IllegalStateException("interrupted");
                     }))
             .build();

@@ -33,10 +33,10 @@ final class StoreMarker {
   /**
    * Returns what a restore into the same directory changes, and the store never does: the marker's
    * modification time, which {@code cp} sets, and the identity of the sequence file, which {@code
-   * rsync} replaces.
+   * rsync} replaces. The time is in seconds, to which a backup tool may truncate it.
    */
   String readFileState() throws IOException {
-    return Files.getLastModifiedTime(file).toMillis()
+    return Files.getLastModifiedTime(file).toInstant().getEpochSecond()
         + " "
         + readIdentity(storeDirectory.resolve(SequenceFile.FILE_NAME));
   }

@@ -103,6 +103,7 @@ class DataDirectoryTest {
         "touch data/store data/store/rows.db data/store/sequence",
         "rsync -a data/ backup && rsync -rc backup/ data",
         "cp -a data backup && cp -a backup/. data",
+        "touch -m -d @$(stat -c %Y data/store/marker) data/store/marker",
         "mv data moved && mv moved data"
       })
   void harmlessChangePasses(String command) throws Exception {
@@ -147,7 +148,7 @@ class DataDirectoryTest {
     commitValue("old");
     store.getStorage().close();
     runShell("cp -a data backup");
-    loop.runFor(Duration.ofMillis(50));
+    loop.runFor(Duration.ofMillis(1_100));
     reopenStore();
 
     commitValue("new");
