@@ -126,7 +126,7 @@ class DataDirectoryTest {
   void rewrittenStoreCountsAsCopyAndKeepsItsRecords(String command) throws Exception {
     commitValue("first");
     store.getStorage().close();
-    loop.runFor(Duration.ofMillis(50));
+    loop.runFor(Duration.ofMillis(1_100));
 
     runShell(command);
 
