@@ -30,10 +30,10 @@ Two more results follow from run 1, because no participant can tell it from run 
 
 - A client reaches the fork of one shard and the real owners of a shard that does not overlap it, and none of them knows the first shard's later route.
   Its transaction commits, and the part in the fork is lost. The chosen chain [never takes that part](bug-fork-locks-commit-on-chosen-chain.md).
-- A client reads version 2 from the fork, and later expects version 2 in the network, where it names another value. So may a function that commits by
-  expected versions: that of a member whom a delegate serves, or of a client with a round trip above 800 ms. For those two a fix is possible, and was not made.
+- A client reads version 2 from the fork, and later expects version 2 in the network, where it names another value.
+  The reads of a Java function [are checked by value](bug-fork-value-commits-on-chosen-chain.md).
 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
-expected to fail. So is `ForkedLockScenarioTest.delegatedFunctionCommitsNoValueFromFork`.
+expected to fail. So is the test of an [incremental export](bug-export-mixes-chains.md) that follows a fork's.
 
 **In the random runs.** About one seed in 600 shows it; see [how a run is attributed](known-issue-attribution.md).

@@ -14,7 +14,8 @@ import org.quorate.protocol.wire.Voter;
 /**
  * The replies of one shard's owners to one request. A quorum is a majority of one configuration,
  * all replying in that epoch and in one term (R3), so a reply from a later epoch or term discards
- * the earlier ones unless they already form a quorum.
+ * the earlier ones unless they already form a quorum. So does a reply from another branch, because
+ * a fork's epoch may be above that of the chosen chain, which the caller admits in its place.
  */
 public final class QuorumTally<T> {
   private final Predicate<T> isPositive;
@@ -45,7 +46,7 @@ public final class QuorumTally<T> {
         ownerCount);
     boolean isLater =
         voter.getEpoch() > epoch || (voter.getEpoch() == epoch && voter.getTerm() > term);
-    if (isLater && !hasQuorum()) {
+    if ((isLater || voter.getBranch() != branch) && !hasQuorum()) {
       epoch = voter.getEpoch();
       term = voter.getTerm();
       branch = voter.getBranch();

@@ -5,11 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +100,18 @@ public final class Records {
     long number = requireNonNull(parseNumber(record), "add on a value that is not an integer");
     return ByteString.copyFromUtf8(
         Long.toString(Math.addExact(number, change.getAdd().getDelta())));
+  }
+
+  /** Returns a hash of the value of {@code record}, or 0 if it has none. */
+  public static long hashValue(Record record) {
+    return record.hasValue()
+        ? Hashing.sipHash24().hashBytes(record.getValue().asReadOnlyByteBuffer()).asLong()
+        : 0;
+  }
+
+  /** Returns a view that computes the {@link #hashValue} of a key's record on each access. */
+  public static Map<ByteString, Long> hashValues(Map<ByteString, Record> records) {
+    return Maps.transformValues(records, Records::hashValue);
   }
 
   /** Returns whether {@code version} is too close to an overflow for any commit to follow it. */

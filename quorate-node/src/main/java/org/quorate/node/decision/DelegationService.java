@@ -206,6 +206,7 @@ public final class DelegationService {
         memberId,
         message.getRequestFingerprint(),
         bounded.build(),
+        DelegationCodec.decodeValueHashes(message.getEntriesList()),
         Longs.constrainToRange(message.getTimeoutMillis(), 0, MAX_TIMEOUT_MILLIS),
         result -> callback.accept(explainResult(member, debitKeys, result)));
   }

@@ -210,10 +210,19 @@ final class ExportService {
 
   private void sendPinReply(Peer sender, Message message, long latestTimestamp) {
     PinReply.Builder reply = PinReply.newBuilder().setLatestTimestamp(latestTimestamp);
-    Role role = context.roles().findLatestRole(Shards.getStart(message.getPinRequest().getRange()));
+    PinRequest request = message.getPinRequest();
+    Role role = context.roles().findLatestRole(Shards.getStart(request.getRange()));
     if (role != null) {
       reply.setRestoreMillis(context.roles().getRestoreMillis(role));
     }
+    // A retransmission is answered even after the pin's role has ended.
+    reply.setIsResumed(
+        !Iterables.any(
+            context.roles().getRoles(),
+            pinned ->
+                pinned.getId().getEpoch() == request.getEpoch()
+                    && Shards.containsShard(pinned.getShard(), request.getRange())
+                    && !pinned.getVoter().getIsResumed()));
     context.peer().sendReply(sender, message, Message.newBuilder().setPinReply(reply));
   }
 

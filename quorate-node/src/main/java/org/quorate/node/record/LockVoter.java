@@ -167,6 +167,11 @@ final class LockVoter {
     if (change.hasReplace() && version > change.getReplace().getExpectedVersion()) {
       return Vote.Kind.STALE;
     }
+    if (entry.hasExpectedValueHash()
+        && version == change.getReplace().getExpectedVersion()
+        && entry.getExpectedValueHash() != Records.hashValue(row.getRecord())) {
+      return Vote.Kind.STALE;
+    }
     if (Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
       return Vote.Kind.RECOVERING;
     }

@@ -178,6 +178,9 @@ final class PinRound {
       replyCount++;
       if (reply != null && reply.hasPinReply() && reply.getPinReply().getLatestTimestamp() == 0) {
         pinnedCount++;
+        if (!isDecided && reply.getPinReply().getIsResumed()) {
+          pin.markResumed();
+        }
       } else {
         pin.demoteOwner(owner);
       }
@@ -200,7 +203,7 @@ final class PinRound {
       // Each owner without the pin is one spare less, so a later timestamp is worth another round.
       if (lateCount > (template.getStep() == PinRequest.Step.PIN ? spareCount / 2 : spareCount)) {
         listener.handleLate(latestTimestamp);
-      } else if (pinnedCount >= pin.getQuorumSize()) {
+      } else if (pinnedCount >= pin.getQuorumSize() && !pin.isReplaced()) {
         unpinnedRanges.remove(range);
         if (unpinnedRanges.isEmpty()) {
           listener.handlePinned();

@@ -9,6 +9,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.QuorumOrigin;
 
 /**
  * A range whose state at one timestamp the owners of one configuration keep. Any majority of them
@@ -24,10 +25,17 @@ final class RangePin {
   /** The owners that may have the pin, the most promising first. */
   private final List<Peer> owners;
 
+  private final QuorumOrigin.Builder origin;
+
   RangePin(PeerContext context, long range, ShardRoute route, PinRequest template) {
     this.context = context;
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
+    this.origin =
+        QuorumOrigin.newBuilder()
+            .setShard(route.getShard())
+            .setEpoch(route.getEpoch())
+            .setBranch(route.getBranch());
     this.request =
         template.toBuilder()
             .setPinId(context.environment().createId())
@@ -42,6 +50,16 @@ final class RangePin {
 
   int getQuorumSize() {
     return quorumSize;
+  }
+
+  /** Notes that an owner in the pin's quorum had resumed its role. */
+  void markResumed() {
+    origin.setIsResumed(true);
+  }
+
+  /** Returns whether the pin's quorum may be a fork's, by the routes known now (R7). */
+  boolean isReplaced() {
+    return context.routes().isReplaced(origin.build());
   }
 
   List<Peer> getOwners() {

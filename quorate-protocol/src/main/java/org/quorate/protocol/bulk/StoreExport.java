@@ -226,7 +226,7 @@ public final class StoreExport {
       activeSliceCount++;
       new SliceReader(slices.remove()).start();
     }
-    if (activeSliceCount == 0) {
+    if (activeSliceCount == 0 && !failIfReplaced(rounds.get(0).getPins())) {
       long timestamp = rounds.get(0).getPins().get(0).getRequest().getTimestamp();
       close();
       listener.handleCompletion(
@@ -245,6 +245,20 @@ public final class StoreExport {
       fail(problem);
     }
     return !isClosed;
+  }
+
+  /** Returns whether the export has failed, because one of {@code pins} may be a fork's (R7). */
+  private boolean failIfReplaced(List<RangePin> pins) {
+    RangePin replaced = Iterables.find(pins, RangePin::isReplaced, null);
+    if (replaced != null) {
+      close();
+      listener.handleFailure(
+          "cannot export shard \""
+              + Shards.formatPrefix(replaced.getRequest().getRange())
+              + "\": a later route shows that the owners of its snapshot may be a fork",
+          /* wasPinned= */ true);
+    }
+    return replaced != null;
   }
 
   private void fail(String problem) {
@@ -271,6 +285,9 @@ public final class StoreExport {
     @Override
     public void handlePage(List<Record> records, long end) {
       reads.remove(read);
+      if (failIfReplaced(ImmutableList.of(slice.pin()))) {
+        return;
+      }
       Map<String, VersionedValue> page = ExportFilter.selectRecords(records, options);
       session.getCoordinator().getWatches().observeRecords(page);
       listener.handlePage(page, () -> continueAt(end));

@@ -333,6 +333,7 @@ public final class Coordinator {
       TransactionId memberId,
       long fingerprint,
       TransactionRequest request,
+      Map<ByteString, Long> valueHashes,
       long timeoutMillis,
       Consumer<TransactionResult> callback) {
     TransactionBody body =
@@ -340,6 +341,11 @@ public final class Coordinator {
           @Override
           public void execute(TransactionContext transaction) {
             transaction.commit(request);
+          }
+
+          @Override
+          public Map<ByteString, Long> getValueHashes() {
+            return valueHashes;
           }
 
           @Override

@@ -16,6 +16,8 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.Write;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.wire.Change;
@@ -27,7 +29,7 @@ import org.quorate.protocol.wire.Record;
 public final class DelegationCodec {
   private DelegationCodec() {}
 
-  /** Returns {@code request}, which also expects the versions of {@code readRecords}. */
+  /** Returns {@code request}, which also expects the versions and values of {@code readRecords}. */
   public static List<DelegationRequest.Entry> encodeRequest(
       TransactionRequest request, Map<ByteString, Record> readRecords) {
     Map<String, Long> versions = new LinkedHashMap<>(request.getExpectedVersions());
@@ -36,6 +38,9 @@ public final class DelegationCodec {
     for (String key : Sets.union(request.getWrites().keySet(), versions.keySet())) {
       DelegationRequest.Entry.Builder entry = DelegationRequest.Entry.newBuilder().setKey(key);
       Optional.ofNullable(versions.get(key)).ifPresent(entry::setExpectedVersion);
+      Optional.ofNullable(readRecords.get(Keys.encodeKey(key)))
+          .map(Records::hashValue)
+          .ifPresent(entry::setExpectedValueHash);
       Optional.ofNullable(request.getWrites().get(key))
           .map(DelegationCodec::encodeWrite)
           .ifPresent(entry::setChange);
@@ -60,6 +65,17 @@ public final class DelegationCodec {
       }
     }
     return request.build();
+  }
+
+  /** Returns the value hashes of the keys with an expected version, which need {@code read}. */
+  public static Map<ByteString, Long> decodeValueHashes(List<DelegationRequest.Entry> entries) {
+    Map<ByteString, Long> hashes = new LinkedHashMap<>();
+    for (DelegationRequest.Entry entry : entries) {
+      if (entry.hasExpectedVersion() && entry.hasExpectedValueHash()) {
+        hashes.put(Keys.encodeKey(entry.getKey()), entry.getExpectedValueHash());
+      }
+    }
+    return hashes;
   }
 
   /** Returns the reply that reports {@code result}. */

@@ -73,6 +73,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public Map<ByteString, Long> getValueHashes() {
+    return body.getValueHashes();
+  }
+
+  @Override
   public void observeStep(CommitStep step) {
     body.observeStep(step);
   }

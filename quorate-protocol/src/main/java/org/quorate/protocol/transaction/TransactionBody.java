@@ -34,6 +34,11 @@ public interface TransactionBody {
     return ImmutableMap.of();
   }
 
+  /** Returns, for a delegate, the hash of each value that the member's function has read. */
+  default Map<ByteString, Long> getValueHashes() {
+    return ImmutableMap.of();
+  }
+
   /** Reports a step of the commit protocol, for measurement and fault injection. */
   default void observeStep(CommitStep step) {}
 }

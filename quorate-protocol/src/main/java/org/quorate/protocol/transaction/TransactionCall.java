@@ -161,7 +161,6 @@ final class TransactionCall implements Attempt.Listener {
     isOptimistic =
         context.requester().getRoundTrip().getMeanMillis() > MAX_LOCKING_ROUND_TRIP_MILLIS
             && !context.requester().hasRecentOverload();
-
     readsWithoutLocks = isOptimistic;
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.
@@ -385,10 +384,12 @@ final class TransactionCall implements Attempt.Listener {
               .setRequestFingerprint(
                   RequestFingerprint.markFixedRequest(
                       RequestFingerprint.computeFingerprint(requireNonNull(request)), body));
+      Map<ByteString, Long> hashes =
+          readRecords.isEmpty() ? body.getValueHashes() : Records.hashValues(readRecords);
       openAttempt(
           changes.keySet(),
           ImmutableSet.of(),
-          open -> open.commit(receipt, changes, valueReferences));
+          open -> open.commit(receipt, changes, valueReferences, hashes));
     }
 
     /** Reads under locks, and continues unless an earlier read is stale. */
@@ -473,7 +474,8 @@ final class TransactionCall implements Attempt.Listener {
      */
     private boolean refuseIfCheckFails(
         TransactionRequest request, Map<ByteString, Record> records) {
-      FailedCondition mismatch = RequestPlanner.findVersionMismatch(request, records);
+      FailedCondition mismatch =
+          RequestPlanner.findVersionMismatch(request, body.getValueHashes(), records);
       FailedCondition failed =
           mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
       if (failed == null) {
@@ -741,7 +743,7 @@ final class TransactionCall implements Attempt.Listener {
   private void commitAbortedReceipt() {
     context.countEvent("abort_attempts");
     attempt = createAttempt();
-    attempt.commit(AbortedReceipts.createReceipt(refusal), ImmutableMap.of(), ImmutableMap.of());
+    attempt.commitAbort(AbortedReceipts.createReceipt(refusal));
   }
 
   private void releaseAttempt(boolean isDeclined) {

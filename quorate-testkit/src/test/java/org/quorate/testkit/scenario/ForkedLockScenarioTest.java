@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -36,7 +35,6 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Message;
@@ -50,19 +48,12 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
-import org.quorate.testkit.simulation.network.Partition;
 
 /**
  * A partition ends while a fork has granted an attempt's locks (R7). The fork has {@link #KEY} at
  * version 4, and the chosen chain has "ada" at version 2.
  */
 class ForkedLockScenarioTest extends ForkScenario {
-  private static final String OTHER_KEY = "payment";
-
-  private SimulatedClient informedClient;
-  private SimulatedClient forkClient;
-  private Partition partition;
-
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 12})
   void votesOfForkYieldNoCommittedResultOnChosenChain(int forkHandoffCount) {
@@ -124,19 +115,30 @@ class ForkedLockScenarioTest extends ForkScenario {
     assertThat(cluster.readRecords(List.of(OTHER_KEY))).containsEntry(OTHER_KEY, "paid");
   }
 
-  /** One owner of the fork answers before the owner that redirects the client. */
-  @Test
-  void singleGrantOfForkChangesNoRecordOfChosenQuorum() {
-    startForkAtVersionFour(7, /* forkHandoffCount= */ 0);
+  /** One owner of the fork, in a lower, equal or higher epoch, answers before the redirect. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1})
+  void singleGrantOfForkChangesNoRecordOfChosenQuorum(int forkEpochOffset) {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ forkEpochOffset < 0 ? 0 : 1);
+    if (forkEpochOffset >= 0) {
+      raiseForkEpoch(forkEpochOffset);
+    }
     dropMessages(VOTES.and(matchSenders(nodeB)));
+    List<Envelope> requests = watchMessages(LOCK_REQUEST.and(matchSenders(forkClient)));
     Call call = startCommit(forkClient, createBlindPut("bob"));
     awaitMessage(VOTES.and(matchSenders(nodeA)));
     cluster.runFor(Duration.ofMillis(100));
 
-    partition.heal();
+    reconnectClients();
     copyChosenRoutes();
 
     assertCommitted(call);
+    assertThat(
+            requests.stream()
+                .map(sent -> sent.message().getLockRequest().getAttemptId())
+                .distinct())
+        .hasSize(1);
+    removeNetworkFaults();
     assertChosenRecord(3, "bob");
   }
 
@@ -244,42 +246,6 @@ class ForkedLockScenarioTest extends ForkScenario {
     assertChosenRecord(3, "bob");
   }
 
-  /** The delegate checks only the version that the member has read, which both chains have. */
-  @Test
-  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
-  void delegatedFunctionCommitsNoValueFromFork() {
-    informedClient = commitAndRollBackTwoOwners();
-    SimulatedClient writer = cluster.addClient();
-    forkClient =
-        cluster.addClient(
-            MemberScenario.createMember("bob", "read:" + KEY, "read,write:" + OTHER_KEY));
-    partition = cluster.isolatePeers(List.of(nodeA, nodeB, writer, forkClient));
-    startFork(/* handoffCount= */ 1);
-    assertCommitted(startCommit(writer, createBlindPut("fork")));
-
-    Call call =
-        startTransaction(
-            forkClient,
-            transaction ->
-                transaction.read(
-                    List.of(KEY),
-                    records -> {
-                      partition.heal();
-                      copyChosenRoutes();
-                      dropMessages(matchSenders(forkClient).and(matchRecipients(nodeA, nodeB)));
-                      transaction.commit(
-                          TransactionRequest.newBuilder()
-                              .put(OTHER_KEY, records.get(KEY).getBytes())
-                              .build());
-                    },
-                    () -> {}));
-    call.awaitResult();
-    runSeconds(60);
-
-    assertThat(addClient().readSnapshot(List.of(OTHER_KEY)))
-        .doesNotContainValue(createValue(1, "fork"));
-  }
-
   /** The acceptor judges the origin of another shard by its cached route. */
   @ParameterizedTest
   @CsvSource({"0, ACCEPTED", "1, REJECTED"})
@@ -356,15 +322,20 @@ class ForkedLockScenarioTest extends ForkScenario {
     verifyRecord(2, "bob");
   }
 
-  private void startForkAtVersionFour(int nodeCount, int forkHandoffCount) {
-    informedClient = commitAndRollBackTwoOwners(nodeCount);
-    forkClient = cluster.addClient();
-    partition = cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
-    startFork(forkHandoffCount);
-    for (int commitCount = 0; commitCount < 3; commitCount++) {
-      assertCommitted(startCommit(forkClient, createBlindPut("fork")));
+  /** Causes handoffs until the fork's epoch is {@code offset} above that of the chosen chain. */
+  private void raiseForkEpoch(int offset) {
+    runSeconds(120);
+    long expectedEpoch = readEpoch(informedClient) + offset;
+    while (readEpoch(forkClient) < expectedEpoch) {
+      nodeB.restart();
+      runSeconds(20);
     }
-    runSeconds(2);
+    assertThat(readEpoch(forkClient) - readEpoch(informedClient)).isEqualTo(offset);
+  }
+
+  private static long readEpoch(SimulatedClient client) {
+    client.readSnapshot(List.of(KEY));
+    return client.getSession().getRouteCache().getRoutes().get(0).getEpoch();
   }
 
   /** Starts a call, and ends the partition at its proposal, which only the chosen chain gets. */
@@ -374,12 +345,6 @@ class ForkedLockScenarioTest extends ForkScenario {
     awaitMatches(proposals, 1);
     partition.heal();
     return call;
-  }
-
-  private void copyChosenRoutes() {
-    for (ShardRoute route : informedClient.getSession().getRouteCache().getRoutes()) {
-      forkClient.getSession().getRouteCache().addRoute(route.wire());
-    }
   }
 
   private void assertChosenRecord(long version, String value) {

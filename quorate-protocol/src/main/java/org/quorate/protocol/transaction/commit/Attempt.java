@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -259,11 +260,17 @@ public final class Attempt implements RegisterCall.Listener {
 
   // Step 2: write and propose.
 
+  /** Commits an aborted {@code receipt} alone. */
+  public void commitAbort(Receipt.Builder receipt) {
+    commit(receipt, ImmutableMap.of(), ImmutableMap.of(), ImmutableMap.of());
+  }
+
   /** Commits {@code changes}, which cover every read-locked key, and {@code receipt}. */
   public void commit(
       Receipt.Builder receipt,
       Map<ByteString, Change> changes,
-      Map<ByteString, ValueReference> references) {
+      Map<ByteString, ValueReference> references,
+      Map<ByteString, Long> valueHashes) {
     checkState(writes == null, "attempt %s has already sent its changes", attemptId);
     checkState(
         Iterables.all(requestedKeys, key -> key.equals(receiptKey) || changes.containsKey(key)),
@@ -272,12 +279,10 @@ public final class Attempt implements RegisterCall.Listener {
     if (readRound != null) {
       readRound.cancel();
     }
-    KeyChange receiptChange =
-        KeyChange.newBuilder()
-            .setKey(receiptKey)
-            .setChange(RequestPlanner.createReceiptChange(receipt))
-            .build();
-    WriteSet writeSet = new WriteSet(receiptChange, changes, references, lockedRecords);
+    Change change = RequestPlanner.createReceiptChange(receipt);
+    KeyChange receiptChange = KeyChange.newBuilder().setKey(receiptKey).setChange(change).build();
+    WriteSet writeSet =
+        new WriteSet(receiptChange, changes, references, valueHashes, lockedRecords);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request = createLockRequest(isReadLocked ? 0 : computeVoteTimestamp());
     if (writeSet.hasConditions()) {
@@ -533,7 +538,6 @@ public final class Attempt implements RegisterCall.Listener {
   public void close() {
     isFinished = true;
     context.requester().unregisterHandler(attemptId);
-
     progressTimer.cancel();
     stepTimer.cancel();
 

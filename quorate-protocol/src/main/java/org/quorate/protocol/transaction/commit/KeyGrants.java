@@ -28,8 +28,9 @@ final class KeyGrants {
   private Record newest;
   private boolean newestLacksValue;
 
-  /** The epoch of the grants so far. */
+  // The configuration of the grants so far.
   private long epoch;
+  private int branch;
 
   KeyGrants(ByteString key, OutcomeSubscriptions outcomes) {
     this.outcomes = outcomes;
@@ -52,8 +53,10 @@ final class KeyGrants {
   /** Adds {@code grant}, and discards the grants of another configuration, which may be a fork. */
   void addGrant(Vote grant) {
     Record record = grant.getRecord();
-    boolean isNewConfiguration = grant.getVoter().getEpoch() != epoch;
+    boolean isNewConfiguration =
+        grant.getVoter().getEpoch() != epoch || grant.getVoter().getBranch() != branch;
     epoch = grant.getVoter().getEpoch();
+    branch = grant.getVoter().getBranch();
     if (isNewConfiguration) {
       predecessorsByAttempt.clear();
     }

@@ -2,7 +2,6 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.atomic.AtomicReference;
 import org.quorate.api.TransactionId;
@@ -62,7 +61,7 @@ public final class ReceiptAbort {
             /* snapshotTimestamp= */ 0,
             Admission.createExempt(context));
     Attempt attempt = new Attempt(context, plan, (outcome, failure) -> onEnd.run());
-    attempt.commit(Receipt.newBuilder().setAborted(true), ImmutableMap.of(), ImmutableMap.of());
+    attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;
   }
 }

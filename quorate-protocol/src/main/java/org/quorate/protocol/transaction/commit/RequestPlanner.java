@@ -66,9 +66,15 @@ public final class RequestPlanner {
     return createChanges(part.build(), ImmutableSet.of(), ImmutableMap.of()).get(key);
   }
 
-  /** Describes an expected version of {@code request} that {@code records} contradict, or null. */
+  /**
+   * Describes an expected version of {@code request} that {@code records} contradict, or null.
+   *
+   * @param valueHashes the {@link Records#hashValue} that some of those versions must have
+   */
   public static @Nullable FailedCondition findVersionMismatch(
-      TransactionRequest request, Map<ByteString, Record> records) {
+      TransactionRequest request,
+      Map<ByteString, Long> valueHashes,
+      Map<ByteString, Record> records) {
     for (Record record : records.values()) {
       if (Keys.isReceiptKey(record.getKey()) && record.getVersion() > 0) {
         return new FailedCondition(
@@ -76,7 +82,8 @@ public final class RequestPlanner {
       }
     }
     for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {
-      Record record = records.get(Keys.encodeKey(expected.getKey()));
+      ByteString key = Keys.encodeKey(expected.getKey());
+      Record record = records.get(key);
       if (record != null && record.getVersion() != expected.getValue()) {
         return new FailedCondition(
             RefusalKind.VERSION_MISMATCH,
@@ -87,6 +94,13 @@ public final class RequestPlanner {
                 expected.getKey(),
                 record.getVersion(),
                 expected.getValue()));
+      }
+      Long valueHash = valueHashes.get(key);
+      if (record != null && valueHash != null && valueHash != Records.hashValue(record)) {
+        return new FailedCondition(
+            RefusalKind.VERSION_MISMATCH,
+            expected.getKey(),
+            "key \"" + expected.getKey() + "\" has another value than the one that was read");
       }
     }
     return null;

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Escrow;
@@ -35,11 +36,13 @@ public final class WriteSet {
    *
    * @param changes the changes other than the receipt
    * @param references the values that a {@code ValueUpload} has brought to their owners
+   * @param valueHashes those of the values that a function has read, which a vote also checks
    */
   WriteSet(
       KeyChange receipt,
       Map<ByteString, Change> changes,
       Map<ByteString, ValueReference> references,
+      Map<ByteString, Long> valueHashes,
       Map<ByteString, LockedRecord> lockedRecords) {
     this.changes = changes;
     Map<ByteString, Change> carried = selectCarriedChanges(changes, references, lockedRecords);
@@ -68,7 +71,12 @@ public final class WriteSet {
                   locked == null ? LockRequest.Mode.VOTE : LockRequest.Mode.UPGRADE,
                   locked != null && locked.isFolded() ? addUnchangedValue(change, locked) : change,
                   references.get(key));
-          entries.put(key, (locked == null ? entry : entry.setLockOrigin(locked.origin())).build());
+          if (locked == null) {
+            Optional.ofNullable(valueHashes.get(key)).ifPresent(entry::setExpectedValueHash);
+          } else {
+            entry.setLockOrigin(locked.origin());
+          }
+          entries.put(key, entry.build());
         });
     proposal = builder.build();
   }

@@ -22,6 +22,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
@@ -123,6 +124,11 @@ public final class OrderedRead {
   /** Returns the timestamp up to which the latest result has every commit. */
   public long getTimestamp() {
     return read.getTimestamp();
+  }
+
+  /** Returns the configuration from which the latest result has {@code key}. */
+  public QuorumOrigin getOrigin(ByteString key) {
+    return read.getOrigin(key);
   }
 
   /** Returns how often concurrent commits have made the read repeat since {@link #start}. */

@@ -32,6 +32,7 @@ import org.quorate.protocol.transaction.value.ValueDownloads;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
@@ -216,6 +217,11 @@ public final class SnapshotRead {
       seenTimestamps.clear();
     }
     return isReplaced;
+  }
+
+  /** Returns the configuration that has answered for {@code key} in the latest round. */
+  QuorumOrigin getOrigin(ByteString key) {
+    return requireNonNull(round).getTarget(key).getTally().getOrigin();
   }
 
   /** Returns whether an owner has reported a busy key. */

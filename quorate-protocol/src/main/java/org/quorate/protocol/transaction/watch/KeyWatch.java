@@ -28,6 +28,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.WatchReply;
 import org.quorate.protocol.wire.WatchRequest;
@@ -73,6 +74,12 @@ public final class KeyWatch {
   /** For each key, the highest commit timestamp that an owner has reported. */
   private final Map<ByteString, Long> reportedTimestamps = new HashMap<>();
 
+  /**
+   * For each key, the configuration of the latest snapshot, or that of its subscription if the
+   * values were too large. The chosen chain reports no commit that is older than a fork's (R7).
+   */
+  private final Map<ByteString, QuorumOrigin> origins = new HashMap<>();
+
   private final Set<ByteString> unsubscribedKeys = new LinkedHashSet<>();
 
   /** The keys for which an owner in the latest quorum has rejected the subscription. */
@@ -97,6 +104,9 @@ public final class KeyWatch {
 
   /** Set during the delay that follows a failure. */
   private @Nullable Timer retryTimer;
+
+  /** True while the latest snapshot that the listener has consumed may be a fork's. */
+  private boolean isReplaced;
 
   private boolean isReading;
   private boolean isDelivering;
@@ -245,6 +255,8 @@ public final class KeyWatch {
 
   private boolean isOutdated() {
     return records.isEmpty()
+        || isReplaced
+        || Iterables.any(origins.values(), context.routes()::isReplaced)
         || Iterables.any(
             encodedKeys, key -> reportedTimestamps.getOrDefault(key, 0L) > getKnownTimestamp(key));
   }
@@ -272,10 +284,18 @@ public final class KeyWatch {
       return;
     }
     Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
-    if (next.equals(records)) {
-      // No quorum has the reported commit, as after a recovery with data loss.
-      reportedTimestamps.clear();
-      scheduleRetry(MIN_RETRY_DELAY_MILLIS);
+    isReplaced |= origins.values().removeIf(context.routes()::isReplaced);
+    snapshot.keySet().forEach(key -> origins.put(key, read.getOrigin(key)));
+    if (isReplaced) {
+      unsubscribedKeys.addAll(encodedKeys);
+    }
+    if (next.equals(records) && !(isReplaced && snapshot.isEmpty())) {
+      isReplaced = false;
+      if (isOutdated()) {
+        // No quorum has the reported commit, as after a recovery with data loss.
+        reportedTimestamps.clear();
+        scheduleRetry(MIN_RETRY_DELAY_MILLIS);
+      }
     } else {
       unsubscribedKeys.addAll(Maps.difference(next, records).entriesDiffering().keySet());
       unsubscribedKeys.removeAll(rejectedKeys);
@@ -287,7 +307,7 @@ public final class KeyWatch {
       Map<String, VersionedValue> decoded =
           snapshot.isEmpty() ? ImmutableMap.of() : Coordinator.decodeRecords(keys, snapshot);
       registry.observeRecords(decoded);
-      listener.handleSnapshot(decoded, this::finishDelivery);
+      listener.handleSnapshot(decoded, this::handleConsumed);
     }
     handleAvailable();
     startNextCall();
@@ -302,6 +322,11 @@ public final class KeyWatch {
                 .setTimestamp(
                     Math.max(getKnownTimestamp(key), reportedTimestamps.getOrDefault(key, 0L)))
                 .build());
+  }
+
+  private void handleConsumed() {
+    isReplaced = false;
+    finishDelivery();
   }
 
   private void finishDelivery() {
@@ -380,7 +405,10 @@ public final class KeyWatch {
       for (QuorumCall.Target<WatchReply.Entry> target : subscriptionCall.getTargets()) {
         if (!target.getTally().hasQuorum()) {
           unsubscribedKeys.add(target.getKey());
-        } else if (target.getTally().countReplies(WatchReply.Entry::getRejected) > 0) {
+          continue;
+        }
+        origins.putIfAbsent(target.getKey(), target.getTally().getOrigin());
+        if (target.getTally().countReplies(WatchReply.Entry::getRejected) > 0) {
           rejectedKeys.add(target.getKey());
         } else {
           rejectedKeys.remove(target.getKey());
