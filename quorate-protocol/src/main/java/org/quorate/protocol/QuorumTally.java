@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Voter;
 
@@ -50,7 +49,7 @@ public final class QuorumTally<T> {
       epoch = voter.getEpoch();
       term = voter.getTerm();
       branch = voter.getBranch();
-      origin = QuorumOrigins.createOrigin(voter);
+      origin = createOrigin(voter);
       positiveCount = 0;
       replies.clear();
       replies.addAll(Collections.nCopies(ownerCount, null));
@@ -63,13 +62,23 @@ public final class QuorumTally<T> {
       return false;
     }
     if (voter.getIsResumed()) {
-      origin = QuorumOrigins.createOrigin(voter);
+      origin = createOrigin(voter);
     }
     T previous = replies.set(voter.getIndex(), reply);
     if (isPositive.test(reply)) {
       positiveCount++;
     }
     return !reply.equals(previous);
+  }
+
+  /** Returns the origin of a quorum that consists of {@code voter}. */
+  public static QuorumOrigin createOrigin(Voter voter) {
+    return QuorumOrigin.newBuilder()
+        .setShard(voter.getShard())
+        .setEpoch(voter.getEpoch())
+        .setBranch(voter.getBranch())
+        .setIsResumed(voter.getIsResumed())
+        .build();
   }
 
   /** Returns the epoch of the recorded replies, or -1 if there is none. */

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
@@ -76,7 +76,7 @@ final class Recovery implements RegisterCall.Listener {
             .setDecision(Records.ABANDON)
             .setPromiseEpoch(promises.get(0).getVoter().getEpoch());
     promises.stream()
-        .map(promise -> QuorumOrigins.createOrigin(promise.getVoter()))
+        .map(promise -> QuorumTally.createOrigin(promise.getVoter()))
         .distinct()
         .forEach(proposal::addOrigins);
     Register adopted = RegisterCall.findHighestAccepted(promises);

@@ -5,7 +5,6 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
-import org.quorate.protocol.wire.Voter;
 
 /**
  * Decides whether a configuration has the state of an earlier quorum (R7). Handoffs pass that state
@@ -16,16 +15,6 @@ import org.quorate.protocol.wire.Voter;
  */
 public final class QuorumOrigins {
   private QuorumOrigins() {}
-
-  /** Returns the origin of a quorum that consists of {@code voter}. */
-  public static QuorumOrigin createOrigin(Voter voter) {
-    return QuorumOrigin.newBuilder()
-        .setShard(voter.getShard())
-        .setEpoch(voter.getEpoch())
-        .setBranch(voter.getBranch())
-        .setIsResumed(voter.getIsResumed())
-        .build();
-  }
 
   /**
    * Returns whether {@code route} overlaps the shard of {@code origin}, and its owners may lack the

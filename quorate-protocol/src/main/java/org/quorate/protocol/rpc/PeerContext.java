@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.ObjLongConsumer;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.routing.QuorumOrigins;
+import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.RouteResolver;
 import org.quorate.protocol.routing.ShardRoute;
@@ -53,7 +53,7 @@ public record PeerContext(
     if (known == null
         || (voter.getEpoch() >= known.getEpoch()
             && voter.getBranch() == known.getBranch()
-            && !routes.isReplaced(QuorumOrigins.createOrigin(voter)))) {
+            && !routes.isReplaced(QuorumTally.createOrigin(voter)))) {
       return true;
     }
     countEvent("replies_of_other_configurations");
