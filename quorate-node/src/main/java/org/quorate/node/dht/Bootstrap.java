@@ -50,6 +50,7 @@ final class Bootstrap {
 
   private Timer timer = Timer.NONE;
   private long retryMillis = MIN_RETRY_MILLIS;
+  private long contactMillis;
   private long mergeCount;
   private int pendingCount;
   private boolean answered;
@@ -96,6 +97,16 @@ final class Bootstrap {
     connected = !table.getEntries().isEmpty();
   }
 
+  /**
+   * Tries the missing addresses before their interval has passed, because a lookup has not found a
+   * peer that this node needs. It may have moved while a partition hid it.
+   */
+  void mergeIfDue() {
+    if (environment.getMonotonicMillis() - contactMillis >= MAX_RETRY_MILLIS) {
+      contactPeers();
+    }
+  }
+
   /** Returns a warning while this node waits for its first answer, or null. */
   @Nullable String getWarning() {
     if (answered || describeOtherAddresses().isEmpty() || !table.getEntries().isEmpty()) {
@@ -123,6 +134,7 @@ final class Bootstrap {
   }
 
   private void contactPeers() {
+    contactMillis = environment.getMonotonicMillis();
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     // Until the first merge interval has passed, the table of a joining node is still filling.
     boolean isTableSmall = mergeCount > 0 && table.getEntries().size() < Shards.OWNER_COUNT - 1;

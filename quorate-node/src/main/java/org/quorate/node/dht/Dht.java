@@ -310,7 +310,7 @@ public final class Dht implements PeerDirectory {
             callback.accept(response.contact().peer());
           }
         });
-    lookup.start(results -> {});
+    lookup.start(results -> bootstrap.mergeIfDue());
   }
 
   @Override

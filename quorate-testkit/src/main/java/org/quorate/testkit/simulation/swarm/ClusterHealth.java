@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class ClusterHealth {
   private final Multiset<SimulatedNode> impairedNodes = HashMultiset.create();
   private final Map<SimulatedNode, Long> lastFaultMillis = new HashMap<>();
   private final Map<SimulatedNode, Integer> startCounts = new HashMap<>();
+
+  /** The repaired nodes that are still in a task that began while they were impaired. */
+  private final Set<SimulatedNode> busyNodes = new HashSet<>();
+
   private int networkFaultCount;
 
   ClusterHealth(SimulatedCluster cluster) {
@@ -40,6 +45,9 @@ final class ClusterHealth {
     return () -> {
       findUsableNodes();
       nodes.forEach(impairedNodes::remove);
+      nodes.stream()
+          .filter(node -> node.isRunning() && node.isInLongTask())
+          .forEach(busyNodes::add);
       repair.run();
     };
   }
@@ -67,11 +75,14 @@ final class ClusterHealth {
    */
   Set<SimulatedNode> findUsableNodes() {
     List<SimulatedNode> running = cluster.getRunningNodes();
+    busyNodes.removeIf(node -> !node.isRunning() || !node.isInLongTask());
     Set<SimulatedNode> usable = new LinkedHashSet<>();
     if (networkFaultCount == 0
         && 2 * running.stream().filter(this::hasWrongClock).count() < running.size()) {
       running.stream()
-          .filter(node -> !node.isPaused() && !impairedNodes.contains(node))
+          .filter(
+              node ->
+                  !node.isPaused() && !impairedNodes.contains(node) && !busyNodes.contains(node))
           .forEach(usable::add);
       removeDisconnectedNodes(usable);
     }

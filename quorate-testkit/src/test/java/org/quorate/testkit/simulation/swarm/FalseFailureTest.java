@@ -82,6 +82,22 @@ class FalseFailureTest {
     assertThat(permitsLoss).as("permitsLoss of a third candidate, with 5 owners").isFalse();
   }
 
+  @Test
+  void countsSlowNodeAsUnusableUntilItsLongTaskEnds() {
+    SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
+    ClusterHealth health = new ClusterHealth(cluster);
+    SimulatedNode node = cluster.getNodes().get(0);
+    node.getHost().setCpuSlowdown(1e6);
+    Runnable repair = health.markImpaired(List.of(node), () -> node.getHost().setCpuSlowdown(1));
+    cluster.waitUntil(node::isInLongTask, TIMEOUT);
+
+    repair.run();
+
+    assertThat(health.findUsableNodes()).doesNotContain(node);
+    cluster.waitUntil(() -> !node.isInLongTask(), TIMEOUT.multipliedBy(10));
+    assertThat(health.findUsableNodes()).contains(node);
+  }
+
   private static boolean isNamedAsOwner(LossBudget budget, SimulatedNode node) {
     return budget.getNeededConfigurations().stream()
         .flatMap(configuration -> configuration.getRoute().getOwnersList().stream())
