@@ -14,6 +14,7 @@ final routes continue from a resumption of that configuration.
   Otherwise the run fails with the violations that remain.
 - Two other violations let the run go on: an ID that only a fork has locked has no receipt (`settlement_forked`), and a fork's result of a member's
   payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass. No other kind of failure is attributed.
+- If the chosen chain locks such an ID later, its 30 s start no earlier than that.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
 `ForkedLockCheck` and `OldEpochCheck` cover two such cases.

@@ -1,8 +1,11 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
+import org.quorate.testkit.simulation.runtime.EventQueue;
 import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
 /** Collects the IDs that the owners must settle unprompted, from the locks that they grant. */
@@ -34,21 +38,23 @@ final class LockGrantObserver implements MessageObserver {
 
   private record Grant(long attemptId, Reply reply) {}
 
+  private final EventQueue queue;
   private final RollbackObserver rollbacks;
   private final SetMultimap<NodeProcess, Grant> grantsByGranter = HashMultimap.create();
   private final SetMultimap<NodeProcess, Long> releasesByRecipient = HashMultimap.create();
   private final QuorumCollector<LockId> grants = new QuorumCollector<>();
   private final Map<Long, ByteString> idsByAttempt = new HashMap<>();
 
-  /** By ID. A delegate locks the receipt of its member's ID too. */
-  private final SetMultimap<ByteString, Reply> receiptQuorums = HashMultimap.create();
+  /** When each quorum locked an ID's receipt. A delegate locks that of its member's ID too. */
+  private final Table<ByteString, Reply, Long> receiptQuorums = HashBasedTable.create();
 
   private final Set<Grant> recordQuorums = new HashSet<>();
 
   /** The attempts whose locks may have ended without a write at a quorum of decision owners. */
   private final Set<Long> releasedAttempts = new HashSet<>();
 
-  LockGrantObserver(RollbackObserver rollbacks) {
+  LockGrantObserver(EventQueue queue, RollbackObserver rollbacks) {
+    this.queue = queue;
     this.rollbacks = rollbacks;
   }
 
@@ -92,7 +98,8 @@ final class LockGrantObserver implements MessageObserver {
               grantsByGranter.get(process),
               grant -> !releasesByRecipient.containsEntry(process, grant.attemptId())));
     }
-    SetMultimap<ByteString, Reply> ids = HashMultimap.create(receiptQuorums);
+    SetMultimap<ByteString, Reply> ids = HashMultimap.create();
+    receiptQuorums.rowMap().forEach((id, quorums) -> ids.putAll(id, quorums.keySet()));
     for (Grant grant : unreleased) {
       ByteString id = idsByAttempt.get(grant.attemptId());
       if (id != null) {
@@ -104,12 +111,20 @@ final class LockGrantObserver implements MessageObserver {
 
   /** Returns whether a quorum has locked the receipt of {@code id}. */
   boolean hasReceiptLock(ByteString id) {
-    return receiptQuorums.containsKey(id);
+    return receiptQuorums.containsRow(id);
   }
 
-  /** Returns whether only a fork, which must have stopped, has locked the receipt of {@code id}. */
-  boolean hasOnlyForkedReceiptLocks(ByteString id) {
-    return rollbacks.areAllForked(receiptQuorums.get(id));
+  /**
+   * Returns 0 unless a fork, which must have stopped, has locked the receipt of {@code id}.
+   * Otherwise returns when the chosen chain first locked it, or infinity.
+   */
+  long findChosenLockMillis(ByteString id) {
+    Map<Reply, Long> millisByQuorum = receiptQuorums.row(id);
+    Map<Reply, Long> chosen =
+        Maps.filterKeys(millisByQuorum, quorum -> !rollbacks.areAllForked(List.of(quorum)));
+    return chosen.size() == millisByQuorum.size()
+        ? 0
+        : chosen.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   private static boolean isRelease(SimulatedHost sender, Message message) {
@@ -128,7 +143,9 @@ final class LockGrantObserver implements MessageObserver {
         grants.addReply(lock, reply);
         for (Reply quorum : grants.getQuorums().get(lock)) {
           if (Keys.isReceiptKey(vote.getKey())) {
-            receiptQuorums.put(Keys.getTransactionId(vote.getKey()), quorum);
+            receiptQuorums
+                .row(Keys.getTransactionId(vote.getKey()))
+                .putIfAbsent(quorum, queue.getMillis());
           } else {
             recordQuorums.add(new Grant(attemptId, quorum));
           }

@@ -95,7 +95,7 @@ public final class RandomRun {
   private void runPhases() {
 
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
-    LockGrantObserver lockGrants = new LockGrantObserver(rollbacks);
+    LockGrantObserver lockGrants = new LockGrantObserver(cluster.getQueue(), rollbacks);
     cluster.getNetwork().addObserver(rollbacks);
     cluster.getNetwork().addObserver(lockGrants);
     cluster.getNetwork().addObserver(forkedLocks);

@@ -158,9 +158,11 @@ final class SettlementMonitor implements MessageObserver {
             .max()
             .orElseThrow();
     if (nowMillis - outageMillis > SETTLEMENT_BOUND_MILLIS) {
-      if (lockGrants.hasOnlyForkedReceiptLocks(id)) {
+      // The chosen chain may first hear of a fork's ID from a node that has rejoined.
+      long lockMillis = lockGrants.findChosenLockMillis(id);
+      if (nowMillis - lockMillis <= SETTLEMENT_BOUND_MILLIS) {
         counters.increment(KnownIssues.FORKED_SETTLEMENT_COUNTER);
-        return true;
+        return lockMillis == Long.MAX_VALUE;
       }
       throw new SimulationFailure(
           "late_settlement",

@@ -30,7 +30,8 @@ class FalseFailureTest {
     SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
     ClusterHealth health = new ClusterHealth(cluster);
     QuorumMonitor quorums = new QuorumMonitor(cluster, health, new LossBudget(cluster, health));
-    LockGrantObserver lockGrants = new LockGrantObserver(new RollbackObserver(cluster));
+    LockGrantObserver lockGrants =
+        new LockGrantObserver(cluster.getQueue(), new RollbackObserver(cluster));
     Counters counters = new Counters();
     SimulatedClient client = cluster.addClient();
     client.readSnapshot(List.of(KEY));

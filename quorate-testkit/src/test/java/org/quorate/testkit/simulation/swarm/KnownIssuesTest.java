@@ -36,7 +36,7 @@ class KnownIssuesTest {
   private final SimulatedNode nodeB = cluster.getNodes().get(1);
   private final SimulatedNode nodeC = cluster.getNodes().get(2);
   private final RollbackObserver rollbacks = new RollbackObserver(cluster);
-  private final LockGrantObserver lockGrants = new LockGrantObserver(rollbacks);
+  private final LockGrantObserver lockGrants = new LockGrantObserver(cluster.getQueue(), rollbacks);
   private final Counters counters = new Counters();
 
   @BeforeEach
@@ -173,6 +173,21 @@ class KnownIssuesTest {
         .isFalse();
   }
 
+  @Test
+  void countsFromLockOfChosenChainIfForkHasLockedIdBefore() {
+    SimulatedClient forkClient = startFork(/* recordsTrigger= */ true);
+    dropAborts();
+    ByteString id = leaveOrphan(forkClient);
+    stopFork();
+    assertThat(lockGrants.findChosenLockMillis(id)).isEqualTo(Long.MAX_VALUE);
+    long startMillis = cluster.getQueue().getMillis();
+
+    leaveOrphan(cluster.addClient(), TransactionId.fromByteArray(id.toByteArray()));
+
+    assertThat(lockGrants.findChosenLockMillis(id))
+        .isBetween(startMillis, cluster.getQueue().getMillis());
+  }
+
   /** Commits version 2 with 7 owners, and returns a client of A and B, which have version 1. */
   private SimulatedClient startFork(boolean recordsTrigger) {
     long captureMicros = cluster.getQueue().getMicros();
@@ -231,7 +246,11 @@ class KnownIssuesTest {
   }
 
   private ByteString leaveOrphan(SimulatedClient client) {
-    TransactionId id = client.createTransactionId();
+    client.createTransactionId();
+    return leaveOrphan(client, client.createPortableTransactionId());
+  }
+
+  private ByteString leaveOrphan(SimulatedClient client, TransactionId id) {
     client.startTransaction(
         id, context -> context.read(List.of(KEY), records -> client.crashAfterTask(), () -> {}));
     cluster.waitUntil(() -> !client.isRunning(), LONG_WAIT);

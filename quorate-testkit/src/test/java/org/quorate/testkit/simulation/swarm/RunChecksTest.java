@@ -130,7 +130,8 @@ class RunChecksTest {
   /** Starts the monitor, and a transaction whose client vanishes after its read. */
   private void leaveOrphan() {
     startNodes(3);
-    LockGrantObserver lockGrants = new LockGrantObserver(new RollbackObserver(cluster));
+    LockGrantObserver lockGrants =
+        new LockGrantObserver(cluster.getQueue(), new RollbackObserver(cluster));
     cluster.getNetwork().addObserver(lockGrants);
     new SettlementMonitor(cluster, new QuorumMonitor(cluster, health, budget), lockGrants, counters)
         .start();
