@@ -125,6 +125,8 @@ public final class RandomRun {
     faults.stopFaults();
     workload.stopFaults();
     waitFor("lingering_fault", () -> !faults.hasLingeringFaults());
+    // The only node that a client knew may have been a clone, which is gone now.
+    workload.refreshStaleAddresses();
     outageEndMicros = cluster.getQueue().getMicros();
     ProgressCheck progress = new ProgressCheck(cluster, workload, counters);
     progress.checkResumption();

@@ -80,14 +80,19 @@ final class RandomWorkload {
     DeclineBurst.startDeclines(cluster, plan.burstDeclineCount(), counters);
   }
 
-  /**
-   * Stops interrupting coordinators. A client that has the address of no running node gets the
-   * current ones, as from the host names in an invite. No client is replaced.
-   */
+  /** Stops interrupting coordinators, and refreshes stale addresses. No client is replaced. */
   void stopFaults() {
     interrupting = false;
+    cluster.getClients().forEach(SimulatedClient::resume);
+    refreshStaleAddresses();
+  }
+
+  /**
+   * Gives each client that has the address of no running node the current ones, as from the host
+   * names in an invite.
+   */
+  void refreshStaleAddresses() {
     for (SimulatedClient client : cluster.getClients()) {
-      client.resume();
       if (client.isRunning() && !client.hasRunningNodeAddress()) {
         counters.increment("workload_stale_addresses_refreshed");
         client.refreshAddresses();
