@@ -19,6 +19,17 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 - Requests of members alone do not speed up a node's agreement on the time.
 - After `pause`, `resume` and `pause` in quick succession, the node may stop before the second handoff has ended.
 
+## Random seeds without a diagnosis
+
+Each fails at 790d3665 with a lack of progress, and has no violation in its history. None has a test.
+
+- 230088, `not_resumed`: three owners restart in turn, and one of them then reports no phase in the next two epochs. The shard waits about 11 s in each,
+  as in [interrupted-handoff-resumes-twice](bug-interrupted-handoff-resumes-twice.md), and commits after 35 s. Why the second wait is not inherited is not known.
+- 231816, `unavailable`: the only owner has moved, and a client knows only the other node. After its restart, that node talks to the owner, but no
+  reply to the client's route requests is delivered in 59 s.
+- 235526, `unavailable`: a client reaches only restored nodes, which 6 s after a partition still name epoch 1 at an old address. Its read fails after about 2 s,
+  although its timeout is 30 s. The stale answers may count as the lookup that shortens a call after an outage.
+
 ## Tests
 
 - `SourceCopy.finishIfSourceIsUnchanged`, the stalled queue of `JobWindow`, and the missing space margin below 7 owners have no
