@@ -21,7 +21,7 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Random seeds without a diagnosis
 
-Each fails at 790d3665 with a lack of progress, and has no violation in its history. None has a test.
+Each in this list fails at 790d3665 with a lack of progress, and has no violation in its history. None has a test.
 
 - 230088, `not_resumed`: three owners restart in turn, and one of them then reports no phase in the next two epochs. The shard waits about 11 s in each,
   as in [interrupted-handoff-resumes-twice](bug-interrupted-handoff-resumes-twice.md), and commits after 35 s. Why the second wait is not inherited is not known.
@@ -29,6 +29,11 @@ Each fails at 790d3665 with a lack of progress, and has no violation in its hist
   reply to the client's route requests is delivered in 59 s.
 - 235526, `unavailable`: a client reaches only restored nodes, which 6 s after a partition still name epoch 1 at an old address. Its read fails after about 2 s,
   although its timeout is 30 s. The stale answers may count as the lookup that shortens a call after an outage.
+- 236783, `late_settlement`, and 237138, `unavailable`, were not examined.
+
+Seed 236533 fails there with `history_partial_commit`. Just after a fork's partition ends, one transaction on 16 keys is reported as committed,
+with votes from configurations of epoch 7 in two shards and of epoch 9 in the others. That fits the partial commit that the
+[guarantees](../docs/guarantees.md#rollbacks-that-are-not-detected) list for a fork of one shard. It was not traced further.
 
 ## Tests
 
