@@ -5,6 +5,13 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
+- A pause of a revival's new owner counts towards the timeout of its `LossCheck`, so a sole survivor can activate on an outdated check.
+- A fenced source still applies the outcome of a lock from before its fence, and the revived shard may abandon that attempt.
+- `LockVoter.lacksReadLock` exempts a fork's write whose timestamp precedes the network's last adoption.
+- After the import of an export from the future, a full restart may lower the ID floor, so that a second import misses IDs.
+- The gateway drops a watch event whose versions are unchanged, so its caller can keep a fork's value.
+- `FloorRound` counts replies outside `QuorumCall`, and was not reviewed for the replies of a fork.
+- After two handoffs of a revived shard with one owner, the sources release their copies.
 
 ## Progress
 
@@ -17,6 +24,9 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 - In one run, `leave` took 123 s beside a slow refill, although a fast spare was free.
 - An export's pinned rows may make a newcomer refuse a shard that fits.
 - Requests of members alone do not speed up a node's agreement on the time.
+- An owner's record of a call's latest message is volatile. With one owner cut off and another restarted, a running call can be aborted.
+- Growth waits up to 120 s while an owner is overloaded.
+- A minority that passes heartbeats but never a page may block a resumption.
 - After `pause`, `resume` and `pause` in quick succession, the node may stop before the second handoff has ended.
 
 ## Random seeds without a diagnosis
@@ -39,4 +49,5 @@ with votes from configurations of epoch 7 in two shards and of epoch 9 in the ot
 
 - `SourceCopy.finishIfSourceIsUnchanged`, the stalled queue of `JobWindow`, and the missing space margin below 7 owners have no
   test of their own.
+- `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
