@@ -102,11 +102,15 @@ final class RecordRepairer {
     scheduleFold(context.rows().getRow(key));
   }
 
-  /** Merges {@code record} if this node has a role that covers it and it is not deleted. */
+  /**
+   * Merges {@code record} if this node has a role that covers it and it is not deleted. A role with
+   * a fence takes no record, because its revival would not merge it and may reuse its version.
+   */
   void mergeOwnedRecord(Record record) {
     ByteString key = record.getKey();
     Role role = context.roles().findLatestRole(context.rows().getPosition(key));
     if (role != null
+        && role.state.getFencesCount() == 0
         && !(Keys.isReceiptKey(key) && role.isBelowDeleteWatermark(Keys.getTransactionId(key)))) {
       context.rows().mergeRecord(record);
     }

@@ -302,6 +302,7 @@ public final class CopyManager {
       copy.close();
     }
     if (copy == null || copy.isClosed()) {
+      context.roles().getFences().invalidateFences(id.shard(), id.source().getEpoch());
       copy = ShardCopy.createJoinCopy(context, request.getSource(), id.shard(), pagePermits);
 
       copies.put(id, copy);

@@ -94,6 +94,12 @@ public final class RevivalFences {
 
   /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
   void fenceRole(Role role, Fence fence) {
+    storeFence(role, fence);
+    role.fencedMillis = context.getMonotonicMillis();
+    roles.setActing(role, role.isActing && !role.isFenced());
+  }
+
+  private void storeFence(Role role, Fence fence) {
     RoleState.Builder state = role.state.toBuilder().clearFences().addFences(fence);
     for (Fence other : role.state.getFencesList()) {
       if (!Shards.overlaps(other.getRoute().getShard(), fence.getRoute().getShard())) {
@@ -101,20 +107,63 @@ public final class RevivalFences {
       }
     }
     roles.updateState(role, state);
-    role.fencedMillis = context.getMonotonicMillis();
-    roles.setActing(role, role.isActing && !role.isFenced());
+  }
+
+  /**
+   * Invalidates the unconfirmed fences that a copy of {@code shard} from {@code sourceEpoch}
+   * precedes. That copy may add versions that their revival has not merged, and will use again.
+   */
+  public void invalidateFences(long shard, long sourceEpoch) {
+    for (Role role : roles.findOverlappingRoles(shard)) {
+      for (Fence fence : role.state.getFencesList()) {
+        if (!fence.getMerged()
+            && !fence.getInvalidated()
+            && sourceEpoch < fence.getRoute().getEpoch()
+            && Shards.overlaps(fence.getRoute().getShard(), shard)) {
+          storeFence(role, fence.toBuilder().setInvalidated(true).build());
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code role} has a fence for {@code revived} that is not invalidated. */
+  static boolean hasValidFence(Role role, Route revived) {
+    return Iterables.any(
+        role.state.getFencesList(),
+        fence -> fence.getRoute().equals(revived) && !fence.getInvalidated());
+  }
+
+  /** Returns whether the fence of a role or a pointer shows that the lost chain has a quorum. */
+  boolean isOvertaken(Route revived) {
+    for (RoleState state : roles.listStates()) {
+      for (Fence fence : state.getFencesList()) {
+        if (fence.getRoute().equals(revived)
+            && (fence.getInvalidated() || hasLostChainContinued(fence))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hasLostChainContinued(Fence fence) {
+    long knownEpoch = roles.getKnownEpoch(Shards.getStart(fence.getRoute().getShard()));
+    return fence.getLostEpoch() > 0
+        && knownEpoch > fence.getLostEpoch()
+        && Epochs.getGeneration(knownEpoch) == Epochs.getGeneration(fence.getLostEpoch());
   }
 
   /**
    * Returns whether a revival may still need the rows of {@code role}: it is unfinished, or has not
-   * yet been active at a majority of more owners than its first one. A revival that another has
-   * replaced needs nothing.
+   * yet been active at a majority of more owners than its first one. A revival needs nothing if
+   * another has replaced it, or if the lost chain has continued.
    */
   public boolean isHeldForRevival(Role role, boolean isDraining) {
     for (Fence fence : role.state.getFencesList()) {
       Route revived = fence.getRoute();
       long knownEpoch = roles.getKnownEpoch(Shards.getStart(revived.getShard()));
       if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)
+          && !hasLostChainContinued(fence)
           && !context.routes().isFork(revived)) {
         return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
       }

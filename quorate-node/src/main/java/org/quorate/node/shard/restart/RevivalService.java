@@ -72,7 +72,8 @@ public final class RevivalService {
         switch (request.getStep()) {
           case CHECK -> pollLossCheck(request);
           case FENCE ->
-              isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceRoles(route);
+              isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceRoles(request);
+          case VERIFY -> pollVerification(request);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
           case OPEN -> requestOpening(request.getConfiguration());
@@ -133,6 +134,18 @@ public final class RevivalService {
     return result;
   }
 
+  /** A role without a valid fence shows that the lost chain has appointed this node since. */
+  private Result pollVerification(ReviveRequest request) {
+    Route route = request.getConfiguration().getRoute();
+    boolean hasValidFences =
+        Iterables.all(
+            roles.findOverlappingRoles(route.getShard()),
+            role -> RevivalFences.hasValidFence(role, route));
+    return hasValidFences || checkRevival(route) != Result.DONE
+        ? pollLossCheck(request)
+        : Result.OWNER_RUNNING;
+  }
+
   private Result checkRevival(Route route) {
     if (roles.getKnownEpoch(Shards.getStart(route.getShard())) >= route.getEpoch()) {
       return Result.SUPERSEDED;
@@ -150,16 +163,22 @@ public final class RevivalService {
         }
       }
     }
-    return Result.DONE;
+    return roles.getFences().isOvertaken(route) ? Result.OWNER_RUNNING : Result.DONE;
   }
 
-  private Result fenceRoles(Route route) {
+  private Result fenceRoles(ReviveRequest request) {
+    Route route = request.getConfiguration().getRoute();
     Result result = checkRevival(route);
     if (result == Result.DONE) {
       copies.closeEarlierCopies(route);
       context.readMarks().restoreMarks();
+      long lostEpoch =
+          Math.max(
+              request.getLostRoute().getEpoch(),
+              roles.getKnownEpoch(Shards.getStart(route.getShard())));
+      Fence fence = Fence.newBuilder().setRoute(route).setLostEpoch(lostEpoch).build();
       for (Role role : roles.findOverlappingRoles(route.getShard())) {
-        roles.getFences().fenceRole(role, Fence.newBuilder().setRoute(route).build());
+        roles.getFences().fenceRole(role, fence);
       }
     }
     return result;
@@ -185,7 +204,7 @@ public final class RevivalService {
 
   private Result confirmMerge(Route route) {
     for (Role role : roles.findOverlappingRoles(route.getShard())) {
-      if (Iterables.any(role.state.getFencesList(), fence -> fence.getRoute().equals(route))) {
+      if (RevivalFences.hasValidFence(role, route)) {
         roles
             .getFences()
             .fenceRole(role, Fence.newBuilder().setRoute(route).setMerged(true).build());
@@ -236,8 +255,9 @@ public final class RevivalService {
     Configuration configuration = request.getConfiguration();
     if (sourceIndex == sources.size()) {
       // The merge may have taken minutes, in which the lost owners may have returned and committed.
-      new LossCheck(
-          context, request, result -> activateConfiguration(configuration, sources, result));
+      new MergeVerification(
+              context, request, result -> activateConfiguration(request, sources, result))
+          .start(sources);
       return;
     }
     Consumer<@Nullable RoleState> onEnd =
@@ -253,10 +273,10 @@ public final class RevivalService {
         .start();
   }
 
-  private void activateConfiguration(
-      Configuration configuration, List<Peer> sources, Result lossResult) {
+  private void activateConfiguration(ReviveRequest request, List<Peer> sources, Result lossResult) {
+    Configuration configuration = request.getConfiguration();
     Route route = configuration.getRoute();
-    Result result = lossResult == Result.DONE ? fenceRoles(route) : lossResult;
+    Result result = lossResult == Result.DONE ? fenceRoles(request) : lossResult;
     if (result != Result.DONE) {
       mergeResults.put(route, result);
       return;
