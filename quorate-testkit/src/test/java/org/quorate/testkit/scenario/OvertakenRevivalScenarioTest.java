@@ -150,8 +150,12 @@ class OvertakenRevivalScenarioTest extends Scenario {
   /** Lets the lost owners return and commit versions 2 and 3. */
   private void commitOnLostChain() {
     healPartitionExceptForNewOwner();
+    // A node applies a request that follows its outcome, also with a suspended role.
+    MessageRule lateRequests = holdMessages(Messages.LOCK_REQUEST.and(matchRecipients(source)));
     assertCommitted(startCommit(client, createCheckedPut("ada")));
     assertCommitted(startCommit(client, createBlindPut("bob")));
+    runSeconds(1);
+    lateRequests.release();
     runSeconds(1);
   }
 
