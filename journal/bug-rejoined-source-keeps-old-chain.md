@@ -1,6 +1,6 @@
 # A source brought commits of the lost chain into the revived shard
 
-**Found** while fixing [the check after a merge](bug-survivor-reaches-returned-majority.md). Reproduced in the simulator.
+**Found by** an independent, model-run test of the fixes to revival. The variant with a repair was found in the simulator.
 
 **How it showed.** The lost majority returned after the activation, before a source had its confirmation, and committed version 3 of
 a record. The source stored it. The revived shard committed version 2, and the source later joined it with version 3.
@@ -15,5 +15,6 @@ fence, so the node sets its rows aside before it joins the revived shard.
 
 **Left.** From the code, not reproduced: a source still applies the outcome of a lock that it held before the fence. If the lost
 chain commits that attempt after the merge and the revived shard abandons it, the source has a version that the others lack.
+The timeout of a `LossCheck` also runs while its process is paused, so a paused sole survivor can activate on an outdated check.
 
 **Test.** `OvertakenRevivalScenarioTest.sourceAddsNoCommitOfLostChainToRevivedShard`.
