@@ -56,17 +56,21 @@ class OvertakenRevivalScenarioTest extends Scenario {
   void refusesActivationIfSourceHasCopiedFromLostChain(boolean dropsElection) {
     MessageRule verification = startRevival(Step.VERIFY);
     MessageRule staging = dropMessages(STAGE_REQUEST);
-    dropMessages(ELECTION.and(envelope -> dropsElection));
+    MessageRule elections = dropMessages(ELECTION);
     long epoch = getRoute().getEpoch();
     commitOnLostChain();
     staging.remove();
     awaitCopyOnSource();
-    waitUntil(() -> dropsElection || hasOnlyRolesAfter(source, epoch));
+    if (!dropsElection) {
+      elections.remove();
+      waitUntil(() -> hasOnlyRolesAfter(source, epoch));
+    }
     lostOwners.forEach(SimulatedNode::crash);
 
     verification.release();
 
-    assertThat(revival.awaitResult()).isEqualTo(Result.OWNER_RUNNING);
+    // A source that has rejoined does not suspect the crashed owners yet.
+    assertThat(revival.awaitResult()).isIn(Result.OWNER_RUNNING, Result.HAS_QUORUM);
   }
 
   @ParameterizedTest
