@@ -12,4 +12,4 @@ dates its IDs without one.
 **Status.** Open; no fix was tried. The owners cannot tell these IDs from those that the export may include. A fix needs either a
 request before each new ID, or a refusal in place of the expired result for the first call of a bound ID.
 
-**Test.** `FutureExportScenarioTest`, an expected failure.
+**Test.** `ImportExpiryScenarioTest`, an expected failure.

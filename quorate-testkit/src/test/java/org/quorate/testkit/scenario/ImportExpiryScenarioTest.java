@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Outcome;
@@ -121,6 +122,20 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
         .isEqualTo(new TransactionResult.Expired(id));
     assertCommitted(startCommit(addClient(), APPEND));
     verifyRecord(3, "10xx");
+  }
+
+  @Test
+  @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = AssertionError.class)
+  void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
+    startCluster(3);
+    SimulatedClient idleClient = addClient();
+    long nowMillis = getCreationMillis(idleClient.createTransactionId());
+
+    markImport((nowMillis + Duration.ofHours(1).toMillis()) * 1_000);
+    runSeconds(15);
+
+    assertThat(startCommit(idleClient, APPEND).awaitResult())
+        .isNotInstanceOf(TransactionResult.Expired.class);
   }
 
   @Test
