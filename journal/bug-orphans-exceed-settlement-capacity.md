@@ -17,8 +17,8 @@ closed after 3 s. The other two had no finished job that had waited, and 1,327 I
 second.
 
 **Its fix.** A decision owner predicts the work when it suspects a coordinator. It adds the time of 5 keys at its estimated capacity to a
-backlog that drains in real time. Above 4 s the backlog counts as a wait of jobs, so the crash of one gateway limits nobody. It is
-at most 15 s. The factor 5 is the ratio of that run's admitted and settled rates. In 15 runs with 80 to 500 orphans a second and slowdowns of
+backlog that drains in real time. Above 4 s the backlog counts as a wait of jobs. It is
+at most 15 s, and [a later fix](bug-killed-client-closes-idle-network.md) bounds it further. The factor 5 is the ratio of that run's admitted and settled rates. In 15 runs with 80 to 500 orphans a second and slowdowns of
 15 and 30, no ID was late. The factor was not measured on real nodes.
 
 **Failed attempts.** One kept the windows at their size, or growing, up to a delay of 400 ms. More was admitted, and all six runs at a

@@ -85,6 +85,9 @@ final class OpenAttempt {
   private int rejectionCount;
   private long highestBallot;
 
+  /** The time from this attempt's start to the coordinator's latest progress. */
+  private long activeMillis;
+
   // The highest recovery ballots whose prepare and accept requests have restarted the timer.
   private long observedPrepareBallot;
   private long observedAcceptBallot;
@@ -128,6 +131,7 @@ final class OpenAttempt {
   /** Postpones recovery. Once a value is accepted, recovery can only help. */
   void handleProgress(Peer sender, int requestedDelayMillis, ByteString encodedLearner) {
     coordinator = sender;
+    activeMillis = peer.getMonotonicMillis() - startMillis;
     if (!hasAccepted && conditionalRequest == null) {
       updateLearner(encodedLearner);
     }
@@ -374,7 +378,7 @@ final class OpenAttempt {
     state = State.SUSPECTED;
     // A backlog that other nodes report, as after an outage, says nothing about the admitted rate.
     if (coordinator != null) {
-      peer.environment().load().addOrphan();
+      peer.environment().load().addOrphan(activeMillis);
     }
     owesAnnouncement |= isLearner();
     if (hasAcceptedValue || (isKnownOnlyByLock && coordinator == null)) {

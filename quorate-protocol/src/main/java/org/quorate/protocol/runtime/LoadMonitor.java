@@ -32,6 +32,9 @@ public final class LoadMonitor {
   /** Bounds how long a wrong prediction limits admission. */
   private static final long MAX_ORPHAN_BACKLOG_MILLIS = 15_000;
 
+  /** The time constant of the loop's mean utilization. */
+  private static final double UTILIZATION_MILLIS = 4_000;
+
   private static final long INTERVAL_MILLIS = 100;
 
   /** After this much idle time in one interval, the load has ended. */
@@ -57,6 +60,7 @@ public final class LoadMonitor {
   private long jobSampleMillis;
   private double capacityPerMilli = Double.POSITIVE_INFINITY;
   private double orphanBacklogEndMillis = Double.NEGATIVE_INFINITY;
+  private double meanUtilization;
   private long intervalStartBusyMillis;
   private @Nullable Peer mostDelayedSender;
 
@@ -100,12 +104,22 @@ public final class LoadMonitor {
   /**
    * Records that the coordinator of an attempt has gone silent. Its recovery and its abort start
    * seconds later, too late for their wait to limit a surge, so their work is predicted now.
+   *
+   * <p>The capacity includes all rounds of a call, and the orphans of one crash grow with the
+   * duration of its attempts. The cost therefore falls with {@code activeMillis}, so that one crash
+   * stays within {@link #TOLERATED_ORPHAN_BACKLOG_MILLIS} at any steady load.
+   *
+   * @param activeMillis the time from the attempt's first to its last message
    */
-  public void addOrphan() {
+  public void addOrphan(long activeMillis) {
+    double costKeyCount =
+        Math.min(
+            ORPHAN_COST_KEY_COUNT,
+            (double) TOLERATED_ORPHAN_BACKLOG_MILLIS / Math.max(activeMillis, 1));
     double nowMillis = (double) scheduler.getMonotonicMillis();
     orphanBacklogEndMillis =
         Math.min(
-            Math.max(orphanBacklogEndMillis, nowMillis) + ORPHAN_COST_KEY_COUNT / capacityPerMilli,
+            Math.max(orphanBacklogEndMillis, nowMillis) + costKeyCount / capacityPerMilli,
             nowMillis + MAX_ORPHAN_BACKLOG_MILLIS);
   }
 
@@ -114,8 +128,13 @@ public final class LoadMonitor {
    * no budget, so that those jobs get the capacity that is freed (promise 4).
    */
   public long getAdmissionDelayMillis() {
-    double excessMillis =
-        orphanBacklogEndMillis - scheduler.getMonotonicMillis() - TOLERATED_ORPHAN_BACKLOG_MILLIS;
+    advanceInterval();
+    // The orphans' first rounds were part of the measured work, so an idle node has no backlog.
+    double backlogMillis =
+        Math.min(
+            orphanBacklogEndMillis - scheduler.getMonotonicMillis(),
+            ORPHAN_COST_KEY_COUNT * meanUtilization * UTILIZATION_MILLIS);
+    double excessMillis = backlogMillis - TOLERATED_ORPHAN_BACKLOG_MILLIS;
     return Longs.max(
         getDelayMillis(), getJobDelayMillis(), convertJobWait((long) Math.max(excessMillis, 0)));
   }
@@ -164,6 +183,10 @@ public final class LoadMonitor {
       return;
     }
     long idleMillis = elapsedMillis - (scheduler.getBusyMillis() - intervalStartBusyMillis);
+    double utilization = 1 - (double) idleMillis / elapsedMillis;
+    meanUtilization =
+        utilization
+            + (meanUtilization - utilization) * StrictMath.exp(-elapsedMillis / UTILIZATION_MILLIS);
     // On a slow node, timers or one sender can fill an interval, while all others keep waiting.
     if (delaysBySender.size() > 1 || idleMillis > elapsedMillis / 4) {
       delayMillis = 0;
