@@ -9,7 +9,7 @@ calls at 2% loss, and 26 of 40 when one node restarted.
 2 s. A call that holds no lock renews its ID only every 6 s.
 
 **Fix.** Such an owner waits at least 8 s, which `ReceiptTimers` derives from the interval of `IdRenewal`. An owner
-that misses the renewal too can still abort the call, which is a safe outcome.
+that misses the renewal too is [refused by the others](bug-one-cut-off-owner-aborts-running-call.md).
 
 **Cost.** After a restart, an abandoned ID gets its outcome up to 6 s later. Its locks end as soon as before.
 

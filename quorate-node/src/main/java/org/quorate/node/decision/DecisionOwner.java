@@ -93,6 +93,11 @@ public final class DecisionOwner {
     }
   }
 
+  /** Returns whether {@code request} is a timer's abort of an ID whose call still runs. */
+  public boolean isPrematureAbort(LockRequest request, ByteString key) {
+    return request.getUnprompted() && receiptTimers.hasRecentActivity(key);
+  }
+
   public void handleProgress(Peer sender, Message message) {
     Progress progress = message.getProgress();
     OpenAttempt attempt = attemptsById.get(progress.getAttemptId());

@@ -21,7 +21,8 @@ import org.quorate.protocol.transaction.read.CommittedRead;
  *
  * <p>Concurrent attempts split the receipt's locks, so that none gets a quorum. The owners
  * therefore make one attempt each, in rank order, and none starts while it holds a lock on the
- * receipt.
+ * receipt. Owners that have recently heard from the ID's call refuse the attempt, since its owner
+ * may only be cut off from the client.
  */
 final class ReceiptTimers {
   /** Leaves half of the 30 s of promise 4 for handoffs, failed owners and abandoned attempts. */
@@ -45,6 +46,9 @@ final class ReceiptTimers {
   /** For each key of timersByReceiptKey, the monotonic time at which its ID went quiet. */
   private final Map<ByteString, Long> prioritiesByReceiptKey = new HashMap<>();
 
+  /** For keys of timersByReceiptKey, the monotonic time of their call's latest message. */
+  private final Map<ByteString, Long> activityMillisByReceiptKey = new HashMap<>();
+
   ReceiptTimers(OwnerContext context) {
     this.context = context;
     this.resolvers = new JobWindow(context.peer(), MAX_RESOLVER_COUNT, RESOLVER_SLICE_MILLIS);
@@ -52,7 +56,15 @@ final class ReceiptTimers {
 
   /** Restarts the timer after a lock request. */
   void restartTimer(Role role, ByteString receiptKey) {
+    activityMillisByReceiptKey.put(receiptKey, context.peer().getMonotonicMillis());
     startTimer(role, receiptKey, QUIET_MILLIS);
+  }
+
+  /** Returns whether the call of {@code receiptKey} has sent a message within its renewal time. */
+  boolean hasRecentActivity(ByteString receiptKey) {
+    Long activityMillis = activityMillisByReceiptKey.get(receiptKey);
+    return activityMillis != null
+        && context.peer().getMonotonicMillis() - activityMillis < MIN_QUIET_MILLIS;
   }
 
   /** Restarts the timer, if it runs, after progress or a lock request that got no lock. */
@@ -91,6 +103,7 @@ final class ReceiptTimers {
 
   void cancelTimer(ByteString receiptKey) {
     prioritiesByReceiptKey.remove(receiptKey);
+    activityMillisByReceiptKey.remove(receiptKey);
     Timer timer = timersByReceiptKey.remove(receiptKey);
     if (timer != null) {
       timer.cancel();
@@ -141,9 +154,14 @@ final class ReceiptTimers {
         context.peer(),
         Keys.getTransactionId(receiptKey),
         OwnerContext.clampRecoveryDelay((int) delayMillis),
-        () ->
+        isRefused ->
             replaceTimer(
-                receiptKey, context.peer().schedule(POLL_MILLIS, () -> fetchReceipt(receiptKey))));
+                receiptKey,
+                context
+                    .peer()
+                    .schedule(
+                        isRefused ? IdRenewal.INTERVAL_MILLIS : POLL_MILLIS,
+                        () -> fetchReceipt(receiptKey))));
   }
 
   /** The receipt normally arrives with the outcome; this covers its loss. */

@@ -145,12 +145,7 @@ final class LockService {
       if (isUnlocked
           || (exceedsSenderLimit && !isWrite)
           || !memberLocks.admitLock(sender, request.getAttemptId(), entry)) {
-        votes.add(
-            Vote.newBuilder()
-                .setKey(entry.getKey())
-                .setVoter(role.getVoter())
-                .setKind(isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED)
-                .build());
+        votes.add(createVote(role, entry, isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED));
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
@@ -158,9 +153,16 @@ final class LockService {
       if (keyRequest.answerIfDecided(role, row)) {
         return;
       }
-      votes.add(keyRequest.answerOrQueue(role, row));
+      votes.add(
+          decisions.isPrematureAbort(request, entry.getKey())
+              ? createVote(role, entry, Vote.Kind.LATE)
+              : keyRequest.answerOrQueue(role, row));
     }
     sendVotes(sender, message, votes, budget);
+  }
+
+  private static Vote createVote(Role role, LockRequest.Entry entry, Vote.Kind kind) {
+    return Vote.newBuilder().setKey(entry.getKey()).setVoter(role.getVoter()).setKind(kind).build();
   }
 
   private boolean isDecisionShard(Role role, LockRequest request) {

@@ -562,18 +562,17 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private Attempt createAttempt() {
-    long delayMillis =
-        Math.max(context.getSlowRoundTripMillis(), MIN_RECOVERY_DELAY_MILLIS)
-            << Math.min(recoveryCount, 4);
+    long delayMillis = Math.max(context.getSlowRoundTripMillis(), MIN_RECOVERY_DELAY_MILLIS);
     AttemptPlan plan =
         new AttemptPlan(
             ByteString.copyFrom(id.toByteArray()),
             priority,
             context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis(),
-            (int) Math.min(delayMillis, MAX_RECOVERY_DELAY_MILLIS),
+            (int) Math.min(delayMillis << Math.min(recoveryCount, 4), MAX_RECOVERY_DELAY_MILLIS),
             abandonedAttemptNonce,
             snapshotTimestamp,
-            admission);
+            admission,
+            /* isUnprompted= */ false);
     return new Attempt(context, plan, this);
   }
 

@@ -1,10 +1,14 @@
 package org.quorate.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.Outcome;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -19,17 +23,18 @@ class IdRenewalScenarioTest extends Scenario {
     TransactionId id = createOldId();
     MessageRule loss =
         dropMessages(matchRecipients(nodeA).and(envelope -> envelope.message().hasLockRequest()));
-    Call call = startSlowFunction(id);
+    Call call = startSlowFunction(id, 12_000);
     runSeconds(1);
 
     loss.remove();
 
     assertCommitted(call);
+    assertThat(cluster.sumCounters()).doesNotContainKey("receipts_resolved_unprompted");
   }
 
   @Test
   void commitsAlthoughOneOwnerRestarts() {
-    Call call = startSlowFunction(createOldId());
+    Call call = startSlowFunction(createOldId(), 12_000);
     runSeconds(1);
 
     nodeA.restart();
@@ -46,6 +51,60 @@ class IdRenewalScenarioTest extends Scenario {
 
     assertCommitted(
         startTransaction(client, transaction -> readUntil(transaction, readEndMillis, 0)));
+  }
+
+  @Test
+  void commitsAlthoughOneOwnerMissesEveryRenewal() {
+    Call call = startLongFunction();
+
+    dropMessages(matchSenders(client).and(matchRecipients(nodeA)));
+
+    assertCommitted(call);
+    assertThat(cluster.sumCounters().get("receipts_resolved_unprompted")).isBetween(1L, 4L);
+  }
+
+  @Test
+  void commitsAlthoughOneOwnerIsPartitioned() {
+    Call call = startLongFunction();
+
+    MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
+    runSeconds(18);
+    partition.remove();
+
+    assertCommitted(call);
+  }
+
+  @Test
+  void resolvesIdOfRunningCall() {
+    Call call = startLongFunction();
+    runSeconds(5);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertRefused(call, RefusalReason.ABORTED);
+  }
+
+  @Test
+  void settlesIdWhoseCoordinatorCrashesAfterRefusedAbort() {
+    Call call = startLongFunction();
+    dropMessages(matchSenders(client).and(matchRecipients(nodeA)));
+    waitUntil(() -> cluster.sumCounters().containsKey("receipts_resolved_unprompted"));
+    awaitMessage(Messages.LOCK_REQUEST.and(matchSenders(client)).and(matchRecipients(nodeB)));
+    SimulatedClient observer = addClient();
+
+    client.crash();
+    runSeconds(SETTLE_BOUND.toSeconds() - 1);
+
+    assertThat(observer.startPeekOutcome(call.id()).awaitResult()).isEqualTo(Outcome.ABORTED);
+  }
+
+  /** Starts a function of 35 s, and returns once all owners have its first lock request. */
+  private Call startLongFunction() {
+    startCluster(3);
+    client = addClient();
+    client.setTimeout(Duration.ofSeconds(60));
+    Call call = startSlowFunction(client.createTransactionId(), 35_000);
+    runSeconds(1);
+    return call;
   }
 
   /** Reads a new key every 500 ms, and then pauses long enough to lose its locks. */
@@ -72,8 +131,8 @@ class IdRenewalScenarioTest extends Scenario {
     return id;
   }
 
-  private Call startSlowFunction(TransactionId id) {
-    long endMillis = cluster.getQueue().getMillis() + 12_000;
+  private Call startSlowFunction(TransactionId id, long durationMillis) {
+    long endMillis = cluster.getQueue().getMillis() + durationMillis;
     return startTransaction(
         client,
         id,

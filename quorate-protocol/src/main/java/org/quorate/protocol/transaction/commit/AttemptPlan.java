@@ -9,6 +9,7 @@ import org.quorate.protocol.rpc.Admission;
  * @param abandonedAttemptNonce that of the previous attempt of this call, or 0
  * @param snapshotTimestamp see {@code LockRequest.snapshot_timestamp}
  * @param admission gives the first round's requests their shedding rank
+ * @param isUnprompted see {@code LockRequest.unprompted}
  */
 public record AttemptPlan(
     ByteString transactionId,
@@ -17,4 +18,5 @@ public record AttemptPlan(
     int recoveryDelayMillis,
     long abandonedAttemptNonce,
     long snapshotTimestamp,
-    Admission admission) {}
+    Admission admission,
+    boolean isUnprompted) {}

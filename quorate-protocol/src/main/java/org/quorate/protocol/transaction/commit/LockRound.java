@@ -103,7 +103,8 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   @Override
   protected final Message.Builder buildRequest(List<Target<Vote>> owned) {
-    LockRequest.Builder request = createRequest().setTentative(isTentative);
+    LockRequest.Builder request =
+        createRequest().setTentative(isTentative).setUnprompted(attempt.getPlan().isUnprompted());
     for (Target<Vote> target : owned) {
       request.addEntries(
           createEntry(target.getKey())

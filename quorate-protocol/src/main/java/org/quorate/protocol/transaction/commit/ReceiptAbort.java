@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
@@ -30,18 +31,34 @@ public final class ReceiptAbort {
         context.schedule(LOCK_EXPIRY_MILLIS, () -> requireNonNull(attempt.get()).cancel());
     attempt.set(
         startAttempt(
-            context, transactionId, recoveryDelayMillis, abandonedAttemptNonce, timeout::cancel));
+            context,
+            transactionId,
+            recoveryDelayMillis,
+            abandonedAttemptNonce,
+            /* isUnprompted= */ false,
+            (outcome, failure) -> timeout.cancel()));
   }
 
   /**
-   * Starts the attempt, and returns a handle that stops it.
+   * Starts the attempt of an owner whose timer has expired, and returns a handle that stops it.
    *
-   * @param onEnd runs when the attempt has committed or was abandoned
+   * @param onEnd runs when the attempt has committed or was abandoned, with true if owners have
+   *     refused it as {@code LATE}
    */
   public static Timer startAttempt(
-      PeerContext context, ByteString transactionId, int recoveryDelayMillis, Runnable onEnd) {
+      PeerContext context,
+      ByteString transactionId,
+      int recoveryDelayMillis,
+      Consumer<Boolean> onEnd) {
     return startAttempt(
-        context, transactionId, recoveryDelayMillis, /* abandonedAttemptNonce= */ 0, onEnd);
+        context,
+        transactionId,
+        recoveryDelayMillis,
+        /* abandonedAttemptNonce= */ 0,
+        /* isUnprompted= */ true,
+        (outcome, failure) ->
+            onEnd.accept(
+                failure.kind() == AttemptFailure.Kind.CONFLICT && !failure.key().isEmpty()));
   }
 
   private static Timer startAttempt(
@@ -49,7 +66,8 @@ public final class ReceiptAbort {
       ByteString transactionId,
       int recoveryDelayMillis,
       long abandonedAttemptNonce,
-      Runnable onEnd) {
+      boolean isUnprompted,
+      Attempt.Listener listener) {
     context.countEvent("abort_attempts");
     AttemptPlan plan =
         new AttemptPlan(
@@ -59,8 +77,9 @@ public final class ReceiptAbort {
             recoveryDelayMillis,
             abandonedAttemptNonce,
             /* snapshotTimestamp= */ 0,
-            Admission.createExempt(context));
-    Attempt attempt = new Attempt(context, plan, (outcome, failure) -> onEnd.run());
+            Admission.createExempt(context),
+            isUnprompted);
+    Attempt attempt = new Attempt(context, plan, listener);
     attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;
   }
