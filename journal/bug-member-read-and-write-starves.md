@@ -1,6 +1,7 @@
 # A member's read-and-write starved on a busy key
 
-Found by an independent, model-run test of credentials. **Fixed** for a function that fits in a barrier's 4 s.
+Found by an independent, model-run test of credentials. **Fixed** for a short function; a
+[slow one still starves](bug-slow-function-starves.md).
 
 **Symptom.** A member with `read,debit` on a key reads and debits it, while the key gets 2 credits a
 second at delays of 100 to 300 ms. Every call was refused as `conflict` at its timeout. Nothing was lost or
