@@ -40,7 +40,8 @@ Until the first handoff after a resumption, round 2 takes one more one-way delay
 Latency was not measured.
 
 **What is left** belongs to [fork-deletes-commits](bug-fork-deletes-commits.md): a fork that nobody in the transaction can recognize, and a version
-number that was read from one.
+number that was read from one. A refused write [does not stop its commit](bug-fork-commits-refused-write.md), and a revived shard
+[can refuse one in error](bug-revival-refuses-postdated-write.md).
 
 **Tests.** `ForkedLockScenarioTest`, `QuorumOriginsTest` and `mutations/forks.toml`. In a random run, `ForkedLockCheck` fails with
 `forked_lock_committed`, which no known issue excuses.

@@ -41,9 +41,7 @@ Each in this list fails at 790d3665 with a lack of progress, and has no violatio
   although its timeout is 30 s. The stale answers may count as the lookup that shortens a call after an outage.
 - 236783, `late_settlement`, and 237138, `unavailable`, were not examined.
 
-Seed 236533 fails there with `history_partial_commit`. Just after a fork's partition ends, one transaction on 16 keys is reported as committed,
-with votes from configurations of epoch 7 in two shards and of epoch 9 in the others. That fits the partial commit that the
-[guarantees](../docs/guarantees.md#rollbacks-that-are-not-detected) list for a fork of one shard. It was not traced further.
+Seed 236533, which fails there with `history_partial_commit`, has a diagnosis: [fork-commits-refused-write](bug-fork-commits-refused-write.md).
 
 ## Tests
 
