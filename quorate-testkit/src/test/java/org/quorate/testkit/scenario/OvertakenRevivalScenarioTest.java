@@ -73,6 +73,21 @@ class OvertakenRevivalScenarioTest extends Scenario {
     assertThat(revival.awaitResult()).isIn(Result.OWNER_RUNNING, Result.HAS_QUORUM);
   }
 
+  @Test
+  void refusesActivationIfSourceKnowsLaterEpochOfLostChain() {
+    MessageRule activation = startRevival(Step.ACTIVATE);
+    // The source copies nothing, so its fence stays valid.
+    dropMessages(STAGE_REQUEST.and(matchRecipients(source)));
+    commitOnLostChain();
+    waitUntil(() -> !cluster.getOwners(KEY).contains(source));
+    runSeconds(2);
+    lostOwners.forEach(SimulatedNode::crash);
+
+    activation.release();
+
+    assertThat(revival.awaitResult()).isEqualTo(Result.OWNER_RUNNING);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sourceAddsNoCommitOfLostChainToRevivedShard(boolean startsCopy) {

@@ -91,7 +91,10 @@ class RevivalSourceScenarioTest extends Scenario {
     runSeconds(2);
     List.of(nodeA, nodeB).forEach(node -> node.setArchiveFailing(true));
     removeNetworkFaults();
+    // The fork could otherwise choose a successor before it hears of the network.
+    MessageRule elections = dropMessages(ELECTION.and(envelope -> state == ForkState.RESUMED));
     runSeconds(15);
+    elections.remove();
 
     reviveShard();
 
