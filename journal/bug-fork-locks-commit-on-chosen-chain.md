@@ -26,7 +26,7 @@ A fork that has had no handoff has the name of a true ancestor, so an origin wit
 locks of a real resumption, which must not cost a chosen `COMMIT` its writes. Such a write therefore stays out of the proposal, and is a condition of it.
 A write that recovery delivers is refused only by its branch, which is exact.
 
-A revived shard refuses proposals with locks from before the revival. It still takes the writes of a `COMMIT` that is older than its revival or
+A revived shard refuses proposals with locks from before the revival. It still [takes the writes](bug-revival-refuses-postdated-write.md) of a `COMMIT` that is older than its revival or
 adoption, because other shards may have applied theirs.
 
 **Rejected.**
@@ -40,8 +40,7 @@ Until the first handoff after a resumption, round 2 takes one more one-way delay
 Latency was not measured.
 
 **What is left** belongs to [fork-deletes-commits](bug-fork-deletes-commits.md): a fork that nobody in the transaction can recognize, and a version
-number that was read from one. A refused write [does not stop its commit](bug-fork-commits-refused-write.md), and a revived shard
-[can refuse one in error](bug-revival-refuses-postdated-write.md).
+number that was read from one. A refused write [does not stop its commit](bug-fork-commits-refused-write.md).
 
 **Tests.** `ForkedLockScenarioTest`, `QuorumOriginsTest` and `mutations/forks.toml`. In a random run, `ForkedLockCheck` fails with
 `forked_lock_committed`, which no known issue excuses.

@@ -1,20 +1,33 @@
-# A revived shard refuses the write of an earlier commit with a future timestamp
+# A revived shard refused the write of an earlier commit with a future timestamp
 
-Open. Suspected by an independent, model-run test of the commit protocol, and confirmed in the simulator.
+Suspected by an independent, model-run test of the commit protocol, and confirmed in the simulator.
 
-**Symptom.** A shard loses its quorum while a transaction's write is on the way to it, and is revived. The transaction's timestamp is later than the
-time of the revival, as after the correction of fast clocks. Its ID resolves as `COMMITTED` and the other shards apply their writes, but the revived shard does not.
+**Symptom.** A shard lost its quorum while a transaction's write was on the way to it, and was revived. The transaction's timestamp was later than the
+time of the revival, as after the correction of fast clocks. Its ID resolved as `COMMITTED` and the other shards applied their writes, but the revived shard did not.
 Unlike in [revival-half-applies](bug-revival-half-applies.md), the write was not lost with the owners: the decision shard had it.
 
-**Cause.** A revived shard [takes the writes](bug-fork-locks-commit-on-chosen-chain.md) of a `COMMIT` that is older than its revival.
-`LockVoter.lacksReadLock` decides that by comparing the commit timestamp with the network time of the revival. A commit timestamp exceeds those of the
-records that it writes, so it can be ahead of the network time. The owner then answers `LATE`. `WriteDelivery` takes every `LATE` for the refusal of a fork's write,
-counts it as a delivery, and reports the outcome. The same comparison applies after an adoption, which was not tested.
+An adopted shard had the same fault, and the opposite one: it took a fork's write whose timestamp preceded the adoption.
 
-**Design of a fix.** Not implemented. Retransmission is no fix, because the answer never changes and the other locks would stay.
-The comparison needs a time that no record can raise. The proposal can carry the coordinator's network time, which the register stores and `WriteDelivery` sends.
-That covers a record with a future timestamp, but not a clock that is corrected between the commit and the revival. Only dropping the comparison for a revival covers both.
-Its cost is that a revived shard takes the chosen writes of a majority that was only cut off, so that change needs its own test against rival commits.
+**Cause.** A restored shard [takes the writes](bug-fork-locks-commit-on-chosen-chain.md) of a `COMMIT` from before its revival or adoption.
+`LockVoter.lacksReadLock` decided that by comparing the commit timestamp with the network time of the restore. A commit timestamp exceeds those of the
+records that it writes, so it can be ahead of the network time. Nor does a time tell the original network from its fork.
 
-**Tests.** `RevivedWriteScenarioTest.revivedShardTakesWriteOfEarlierCommitWithFutureTimestamp` is expected to fail. It installs a record whose timestamp is 5 minutes ahead.
-`revivedShardTakesWriteOfEarlierCommit` is the same run without that offset, and passes.
+**Fix.**
+
+| The write's lock is from | The owner takes the write if |
+|---|---|
+| The same generation | The lock's branch is the owner's, or one that an adoption in its route has left. No clock is involved, and a fork's branch is neither. |
+| An earlier generation | The revival has merged the attempt's lock on that key, or the ID or the commit timestamp precedes the revival. |
+
+**Rejected.** Taking every write of an earlier generation. A majority that is only cut off could then overwrite the revived shard's commits at any later time.
+
+**Cost.** No message or format changed. The revived shard now also takes a write that a cut-off majority has locked after the revival, if its ID is older than the revival.
+An adopted shard no longer takes a write whose lock follows a resumption that only a later copy has seen.
+
+**What is left.** Both cases belong to `revival-half-applies`, and come from reading the code.
+
+- The write is refused if no survivor had its lock, and its ID is dated after the revival too. The revived shard then sees what a cut-off majority's later commit would show it.
+- A revived route lists no resumptions of the lost chain, so it takes an earlier write of that chain's fork.
+
+**Tests.** `RevivedWriteScenarioTest`, `ForkedLockScenarioTest.adoptedShardTakesWriteOfOriginalNetworkAndNotOfFork` and
+`revivedShardRefusesWriteOfLaterTransactionOnLostChain`, and `mutations/writes.toml`.

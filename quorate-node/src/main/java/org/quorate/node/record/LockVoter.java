@@ -17,17 +17,20 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 
@@ -155,7 +158,7 @@ final class LockVoter {
 
   private Vote.Kind classifyRequest(
       Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    if (lacksReadLock(role, request, entry)) {
+    if (lacksReadLock(role, row, request, entry)) {
       return Vote.Kind.LATE;
     }
     if (entry.getMode() == LockRequest.Mode.WRITE) {
@@ -211,13 +214,39 @@ final class LockVoter {
 
   /**
    * Returns whether the read lock of {@code entry} may not have reached {@code role} (R7). A write
-   * from before an adoption or a revival is exempt, because other shards may have applied its
-   * COMMIT.
+   * that an adoption or a revival has separated from its lock is exempt, because other shards may
+   * have applied its COMMIT.
    */
-  private boolean lacksReadLock(Role role, LockRequest request, LockRequest.Entry entry) {
-    return QuorumOrigins.lacksState(role.route.wire(), entry.getLockOrigin())
-        && (entry.getMode() != LockRequest.Mode.WRITE
-            || request.getTimestamp() / 1_000 >= context.roles().getRestoreMillis(role));
+  private boolean lacksReadLock(
+      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    QuorumOrigin origin = entry.getLockOrigin();
+    if (!QuorumOrigins.lacksState(role.route.wire(), origin)) {
+      return false;
+    }
+    if (entry.getMode() != LockRequest.Mode.WRITE) {
+      return true;
+    }
+    return isBeforeGenerationOf(role, origin.getEpoch())
+        ? !precedesRevival(role, row, request)
+        : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
+  }
+
+  /**
+   * Returns whether the attempt of {@code request} began before the revival of {@code role}. A
+   * merged lock shows that without a clock. The commit timestamp can be ahead of the network time,
+   * because it exceeds those of the records, so the time of the ID counts too.
+   */
+  private boolean precedesRevival(Role role, LiveRow row, LockRequest request) {
+    Lock stored = row.getLock(request.getAttemptId());
+    long startMillis =
+        Math.min(
+            request.getTimestamp() / 1_000, Keys.getCreationMillis(request.getTransactionId()));
+    return (stored != null && isBeforeGenerationOf(role, stored.getGrantEpoch()))
+        || startMillis < context.roles().getRestoreMillis(role);
+  }
+
+  private static boolean isBeforeGenerationOf(Role role, long epoch) {
+    return Epochs.getGeneration(epoch) < Epochs.getGeneration(role.getId().getEpoch());
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */

@@ -97,6 +97,17 @@ public final class Branches {
     return adoptionMillis;
   }
 
+  /**
+   * Returns whether {@code route} is on {@code branch}, or has left it by an adoption. Neither
+   * holds for the branch of a fork's successors, which names the fork's own resumption.
+   */
+  public static boolean continuesBranch(Route route, int branch) {
+    return computeBranch(route, route.getEpoch()) == branch
+        || route.getResumptionsList().stream()
+            .anyMatch(
+                entry -> entry.getIsAdoption() && computeBranch(route, entry.getEpoch()) == branch);
+  }
+
   /** Returns the network time of the latest adoption or revival that {@code route} lists, or 0. */
   public static long getRestoreMillis(Route route) {
     boolean listsRevival =

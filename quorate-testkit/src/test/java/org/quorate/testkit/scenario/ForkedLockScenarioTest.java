@@ -33,6 +33,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Change;
@@ -285,20 +286,69 @@ class ForkedLockScenarioTest extends ForkScenario {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
-    Proposal.Builder proposal =
-        Proposal.newBuilder()
-            .setDecision(Records.createCommit(1_000 * getCreationMillis(id)))
-            .addWrites(createWrite(getReceiptKey(id), 0, ""))
-            .addWrites(
-                createWrite(ByteString.copyFromUtf8(KEY), 1, "bob")
-                    .setLockOrigin(createOrigin(branchOffset)));
 
-    for (SimulatedNode owner : List.of(nodeA, nodeB)) {
-      callRegister(client, owner, id, RegisterRequest.newBuilder().setProposal(proposal));
-    }
+    acceptCommit(client, id, getCreationMillis(id), createOrigin(branchOffset));
 
     assertChosenRecord(expectedVersion, expectedValue);
     assertThat(cluster.countLocks()).isZero();
+  }
+
+  /**
+   * The lock is from the epoch after the adopted one: of the original network, whose commit has a
+   * future timestamp, or of a fork, whose commit precedes the adoption.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, 300000, 2, bob",
+    "true, 0, 300000, 2, bob",
+    "false, 1, 0, 1, 10",
+    "true, 1, 0, 1, 10"
+  })
+  void adoptedShardTakesWriteOfOriginalNetworkAndNotOfFork(
+      boolean hasHandoff,
+      int branchOffset,
+      long timestampOffsetMillis,
+      long expectedVersion,
+      String expectedValue) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    TransactionId id = client.createTransactionId();
+    long epoch = getRoute().getEpoch();
+    QuorumOrigin origin = createOrigin(branchOffset).toBuilder().setEpoch(epoch + 1).build();
+    dropMessages(ELECTION.and(envelope -> !hasHandoff));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    runSeconds(5);
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+    assertThat(getRoute().getEpoch() > epoch).isEqualTo(hasHandoff);
+
+    acceptCommit(client, id, getCreationMillis(id) + timestampOffsetMillis, origin);
+
+    assertChosenRecord(expectedVersion, expectedValue);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** The lost owners are only cut off, and have granted the lock after the revival. */
+  @Test
+  void revivedShardRefusesWriteOfLaterTransactionOnLostChain() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    QuorumOrigin origin = createOrigin(/* branchOffset= */ 0);
+    List.of(nodeB, nodeC).forEach(SimulatedNode::crash);
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(30);
+    SimulatedClient operator = cluster.addClient();
+    operator
+        .startRevival(RevivalPlan.createPlans(operator.getNetworkStatus()).get(0))
+        .awaitResult();
+    runSeconds(5);
+    SimulatedClient client = addClient();
+    TransactionId id = client.createTransactionId();
+
+    acceptCommit(client, id, getCreationMillis(id), origin);
+
+    assertChosenRecord(1, "10");
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 
   /** The locks of resumed owners end with their epoch, and the call takes new ones. */
@@ -345,6 +395,19 @@ class ForkedLockScenarioTest extends ForkScenario {
     awaitMatches(proposals, 1);
     partition.heal();
     return call;
+  }
+
+  /** Has A and B, if it runs, accept a COMMIT that writes "bob" under a lock of {@code origin}. */
+  private void acceptCommit(
+      SimulatedClient client, TransactionId id, long commitMillis, QuorumOrigin origin) {
+    Proposal.Builder proposal =
+        Proposal.newBuilder()
+            .setDecision(Records.createCommit(1_000 * commitMillis))
+            .addWrites(createWrite(getReceiptKey(id), 0, ""))
+            .addWrites(createWrite(ByteString.copyFromUtf8(KEY), 1, "bob").setLockOrigin(origin));
+    for (SimulatedNode owner : Stream.of(nodeA, nodeB).filter(SimulatedNode::isRunning).toList()) {
+      callRegister(client, owner, id, RegisterRequest.newBuilder().setProposal(proposal));
+    }
   }
 
   private void assertChosenRecord(long version, String value) {

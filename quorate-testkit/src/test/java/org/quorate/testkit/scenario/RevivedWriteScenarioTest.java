@@ -3,13 +3,15 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
@@ -23,26 +25,39 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class RevivedWriteScenarioTest extends ShardedScenario {
   @Test
   void revivedShardTakesWriteOfEarlierCommit() {
-    commitAcrossRevival(Duration.ZERO);
+    startWithTimestampOffset(Duration.ZERO);
 
-    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
-        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+    commitAcrossRevival(addClient());
   }
 
-  @Test
-  @ExpectedToFail(value = "revival-refuses-postdated-write", withExceptions = AssertionError.class)
-  void revivedShardTakesWriteOfEarlierCommitWithFutureTimestamp() {
-    commitAcrossRevival(Duration.ofMinutes(5));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivedShardTakesWriteOfEarlierCommitWithFutureTimestamp(boolean survivorsLackLock) {
+    startWithTimestampOffset(Duration.ofMinutes(5));
+    SimulatedClient client = addClient();
+    dropMessages(
+        matchSenders(client)
+            .and(matchRecipients(keyOwners.subList(4, 7)))
+            .and(envelope -> survivorsLackLock));
 
-    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
-        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+    commitAcrossRevival(client);
+  }
+
+  /** The ID is also dated after the revival, as by clocks that are corrected between the two. */
+  @Test
+  void revivedShardTakesWriteUnderMergedLockWithFutureId() {
+    startWithTimestampOffset(Duration.ofMinutes(5));
+    SimulatedClient client = addClient();
+    advanceNetworkTime(client, Duration.ofMinutes(5).toMillis());
+
+    commitAcrossRevival(client);
   }
 
   /**
    * The timestamp of {@link #otherKey}, and so that of the commit, is {@code timestampOffset} ahead
    * of the network time, as after the correction of fast clocks.
    */
-  private void commitAcrossRevival(Duration timestampOffset) {
+  private void startWithTimestampOffset(Duration timestampOffset) {
     startShardedCluster(createSettings().withoutInvariantChecks());
     long nowMillis = getCreationMillis(addClient().createTransactionId());
     installRecords(
@@ -53,7 +68,10 @@ class RevivedWriteScenarioTest extends ShardedScenario {
                 .setVersion(2)
                 .setTimestamp(1_000 * (nowMillis + timestampOffset.toMillis()))
                 .build()));
-    SimulatedClient client = addClient();
+  }
+
+  /** Asserts that a transfer is whole after the shard of {@link #KEY} has missed its write. */
+  private void commitAcrossRevival(SimulatedClient client) {
     MessageRule writes = dropMessages(CHANGE.and(matchRecipients(keyOwners)));
     TransactionRequest transfer =
         TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
@@ -70,5 +88,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     writes.remove();
     runSeconds(60);
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
   }
 }
