@@ -23,7 +23,7 @@ The import of a network's own export raises the ID floor, and so the watermark, 
 timestamp is ahead of the clocks, a running client's next ID is expired too, until it has asked for the time again.
 
 **Left open.** An unmarked ID still passes if it is dated after both the import and the export's timestamp: an earlier release dated
-it by a fast local clock, the ID floor dated it, or nothing committed before the fast clocks were corrected. The import has no timestamp if the
+it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the
 file lacks its last line, or if a Java caller passes no `ExportSummary`.
 
 **Tests.** `ImportExpiryScenarioTest#importExpiresIdThatLocalClockDatedAfterIt`, its member's variant and

@@ -1,39 +1,28 @@
-# A slow function starves on a key with guarded updates
+# A slow function starved on a key with guarded updates
 
-Open. Two leads from an independent, model-run test of the commit protocol, both reproduced in the simulator.
+Open in part. Two leads from an independent, model-run test of the commit protocol, both reproduced in the simulator.
 
-**Symptom.** A function reads a key that gets 3 credits a second, computes, and writes another key. It reruns until its timeout of 20 s and is
-refused. Nothing is lost or answered wrongly. The [changelog](../CHANGELOG.md) says that a read-and-write does not starve against guarded updates, and the
-[Java API](../docs/java-api.md#snapshots-of-busy-records) that a member's function gets a turn of up to 4 s. Four consecutive calls on 3 simulated nodes gave:
+**Symptom.** A function reads a key that gets 3 credits a second, computes, and writes another key. It reran until its timeout of 20 s and was
+refused. Nothing was lost or answered wrongly. On 3 simulated nodes that took 1.5 s of computation on a LAN, 1 s for a member, and 3 s on a wide-area network.
 
-| Invite | Delay | Computation | Commits | Refusal |
-|---|---|---|---|---|
-| Full | 3 to 10 ms | 0.5 s, 1 s | 4 each | |
-| Full | 3 to 10 ms | 1.5 s, 3 s | 0 | `UNAVAILABLE` |
-| Full | 100 to 300 ms | 1 s | 4 | |
-| Full | 100 to 300 ms | 3 s | 0 | `UNAVAILABLE` or `CONFLICT` |
-| Member | 3 to 10 ms | 0 s, 0.5 s | 4 each | |
-| Member | 3 to 10 ms | 1 s | 1 | `CONFLICT` |
-| Member | 3 to 10 ms | 3 s | 0 | `CONFLICT` |
-| Member | 100 to 300 ms | 1.5 s | 4, each after 16 s | |
-| Member | 100 to 300 ms | 3 s | 0 | `UNAVAILABLE` or `CONFLICT` |
+**Cause with a full invite.** `Attempt.finishRead` releases the read locks after 3 recovery delays, which is 1.2 s on a LAN. A credit then changes the
+record, so the function reruns. The delay doubled after a recovery, but not after such a release, so each rerun had the same limit.
 
-**Cause with a full invite,** by the code. `Attempt.finishRead` releases the read locks after `getMaxWaitMillis`, which is 1.2 s on a LAN. A credit then changes the
-record, so the function reruns, under the same limit.
+**Cause for a member.** The [barrier](bug-member-read-and-write-starves.md) starts at 8 round trips and doubles once for each rerun,
+and the rerun did not wait for its start. The barriers that were too short or too late used up the member's quota. Beyond it,
+`MemberBarriers` covered only a key that had a pending lock when the request arrived, which is rare on a LAN.
 
-**Cause for a member on a LAN,** by the code. The [barrier](bug-member-read-and-write-starves.md) starts at 8 round trips and doubles once for each rerun
-(`ReadBarrier.createLease`), and the rerun does not wait for its start. The barriers that are too short or too late use up the member's quota. Beyond it,
-`MemberBarriers` covers only a key that has a pending lock when the request arrives, which is rare on a LAN. The member's wide-area refusals came after one execution, and are not diagnosed.
+**Fix.** All three parts affect progress only, since the commit validates its reads.
 
-**Design for a fix.** Not implemented.
+- `RecoveryDelay` also doubles after such a release, until a function has at least 4.5 s.
+- After its second conflict, a member's slow function gets a barrier that is sized from its measured time, and reruns when that starts.
+- Beyond the quota, a key with a commit in the last 4 s counts as busy.
 
-1. After an `IDLE` failure that led to a rerun, the call gives its next attempt twice the measured time of the function as its limit, up to 4 s, as for a barrier.
-   It sends progress messages meanwhile, so that owners recover only a vanished coordinator. A call whose function exceeds that is refused as `CONFLICT`, with the key.
-2. A member's call sizes its first barrier from the measured time of its function, and starts the rerun when the barrier starts. Beyond the quota, a key
-   that was written in the last period counts as busy, as one with a pending lock does.
+**Cost.** A slow function delays the other writers of its keys for its own time: for 4.8 s at most on a LAN, and under 9 s on any network that had a lower limit.
+If its client vanishes, the recovery starts up to 2.3 s later. Both figures are from the constants.
 
-Both affect progress only, since the commit validates its reads. Both delay the key's other writers by the time of the function.
+**What is left.** A function that outlasts those limits still starves, because its rivals must commit too. On a wide-area network, a member's first read
+of the busy key took 8 to 13 s in four calls, so a function of 3 s had no time for a rerun. Compute before the transaction, and keep the function short.
 
-**Way out.** Compute before the transaction, and keep the function short.
-
-**Tests.** In `SlowFunctionScenarioTest`, `slowFunctionCommitsAmongCredits` and `slowMemberFunctionCommitsAmongCredits` are expected to fail. Each has a control with a short function.
+**Tests.** In `SlowFunctionScenarioTest`, `functionCommitsAmongCredits` and `memberFunctionCommitsAmongCredits` failed without the fix, and the member's
+case of 3 s fails without its third part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` is expected to fail.

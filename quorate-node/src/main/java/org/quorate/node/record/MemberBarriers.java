@@ -23,9 +23,9 @@ import org.quorate.protocol.wire.BarrierRequest;
  * Limits for how long each member's barriers defer writers: to a tenth of the time, after a burst
  * of 5 s. A member needs only the right to read for a barrier, so it must not block a key with one.
  *
- * <p>A key that is never quiet needs a barrier for every read. Beyond the quota, keys with a
- * pending lock therefore get one in the <em>shared interval</em>: the first half of each longest
- * barrier period. It is the same for all subjects, so writers keep the other half.
+ * <p>A key that is never quiet needs a barrier for every read. Beyond the quota, <em>busy</em> keys
+ * therefore get one in the <em>shared interval</em>: the first half of each longest barrier period.
+ * It is the same for all subjects, so writers keep the other half.
  */
 final class MemberBarriers {
   private static final long BURST_MILLIS = 5_000;
@@ -116,8 +116,8 @@ final class MemberBarriers {
   }
 
   /**
-   * Limits {@code request} to the current or next shared interval, and to the keys that have a
-   * pending lock or that {@code previous} covered in that interval. Returns null if no key is left.
+   * Limits {@code request} to the current or next shared interval, and to the keys that are busy or
+   * that {@code previous} covered in that interval. Returns null if no key is left.
    */
   private @Nullable BarrierRequest limitToSharedInterval(
       Usage usage, BarrierRequest request, @Nullable SharedBarrier previous) {
@@ -130,7 +130,7 @@ final class MemberBarriers {
         previous != null && previous.endMillis() == endMillis ? previous.keys() : ImmutableSet.of();
     Set<ByteString> keys =
         FluentIterable.from(request.getKeysList())
-            .filter(key -> coveredKeys.contains(key) || hasPendingLock(key))
+            .filter(key -> coveredKeys.contains(key) || isBusy(key))
             .toSet();
     if (keys.isEmpty()) {
       return null;
@@ -148,8 +148,11 @@ final class MemberBarriers {
         .build();
   }
 
-  private boolean hasPendingLock(ByteString key) {
-    LiveRow row = rows.findPendingRow(key);
-    return row != null && Iterables.any(row.getLocks(), lock -> lock.getCommitTimestamp() == 0);
+  /** Returns whether {@code key} has a pending lock, or a commit within one interval's length. */
+  private boolean isBusy(ByteString key) {
+    LiveRow row = rows.getRow(key);
+    long ageMillis = context.clock().getMillis() - row.getRecord().getTimestamp() / 1_000;
+    return Math.abs(ageMillis) < SHARED_INTERVAL_MILLIS
+        || Iterables.any(row.getLocks(), lock -> lock.getCommitTimestamp() == 0);
   }
 }

@@ -41,6 +41,7 @@ final class Delegation {
   private static final int MAX_SILENT_ROUND_TRIP_COUNT = 3;
   private static final long MIN_SILENT_MILLIS = 1_500;
   private static final int MAX_DOUBLING_COUNT = 4;
+  private static final long MIN_SLOW_FUNCTION_MILLIS = 250;
 
   private final PeerContext context;
   private final TransactionId id;
@@ -51,6 +52,9 @@ final class Delegation {
   private @Nullable TicketCall ticketCall;
   private @Nullable Peer delegate;
   private long ticket;
+  private int staleReadCount;
+  private long firstReadMillis;
+  private long functionMillis;
   private @Nullable Submission submission;
   private int unansweredCount;
   private boolean hasReplacedUnavailableDelegate;
@@ -81,12 +85,31 @@ final class Delegation {
         : null;
   }
 
+  /** Records that the function has received records. Its time counts from its first read. */
+  void startFunctionTimer(boolean isFirstRead) {
+    if (isFirstRead) {
+      firstReadMillis = context.getMonotonicMillis();
+    }
+  }
+
+  /** Records that the function has submitted its request. */
+  void stopFunctionTimer() {
+    functionMillis = context.getMonotonicMillis() - firstReadMillis;
+  }
+
   /**
-   * Makes the owners defer other writers of {@code readKeys}, which the member cannot lock. The
-   * lease is periodic, because a member gets those beyond its quota too.
+   * Makes the owners defer other writers of {@code readKeys}, which the member cannot lock, and
+   * returns the delay of the function's rerun. The lease is periodic, because a member gets those
+   * beyond its quota too. A slow function fits in a lease only once, so after its second conflict
+   * it waits for the start of one.
    */
-  void requestBarrier(Set<ByteString> readKeys) {
+  long requestBarrier(Set<ByteString> readKeys) {
+    long slowMillis = Math.max(context.getSlowRoundTripMillis(), MIN_SLOW_FUNCTION_MILLIS);
+    if (staleReadCount++ > 0 && functionMillis > slowMillis) {
+      return barrier.reserveLease(readKeys, functionMillis);
+    }
     barrier.requestLease(readKeys, /* isPeriodic= */ true);
+    return 0;
   }
 
   void releaseBarrier() {

@@ -58,8 +58,6 @@ import org.quorate.protocol.wire.ValueReference;
  * again only if a record that it has read has changed.
  */
 final class TransactionCall implements Attempt.Listener {
-  private static final int MIN_RECOVERY_DELAY_MILLIS = 400;
-  private static final int MAX_RECOVERY_DELAY_MILLIS = 6_000;
   private static final int MAX_BACKOFF_FACTOR = 4;
 
   /** Rivals would wait for seconds behind the read locks of a client with a longer round trip. */
@@ -71,6 +69,7 @@ final class TransactionCall implements Attempt.Listener {
   private final Principal principal;
   private final Delegation delegation;
   private final IdRenewal renewal;
+  private final RecoveryDelay recoveryDelay;
   private final Consumer<TransactionResult> callback;
   private final long deadlineMillis;
 
@@ -84,7 +83,6 @@ final class TransactionCall implements Attempt.Listener {
 
   private long priority;
   private int conflictCount;
-  private int recoveryCount;
   private long abandonedAttemptNonce;
 
   private long snapshotTimestamp;
@@ -132,6 +130,7 @@ final class TransactionCall implements Attempt.Listener {
     this.principal = context.environment().network().getLocalPrincipal();
     this.delegation = new Delegation(context, id, body);
     this.renewal = new IdRenewal(context, this::lockReceipt);
+    this.recoveryDelay = new RecoveryDelay(context);
     this.admission = Admission.createExempt(context);
   }
 
@@ -219,6 +218,7 @@ final class TransactionCall implements Attempt.Listener {
       Consumer<Map<ByteString, Record>> deliverRecords =
           records -> {
             pendingStep = null;
+            delegation.startFunctionTimer(readRecords.isEmpty());
             this.onDiscarded = () -> {};
             allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
             onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
@@ -243,6 +243,7 @@ final class TransactionCall implements Attempt.Listener {
     public void commit(TransactionRequest submitted) {
       if (execution == this && request == null) {
         request = submitted;
+        delegation.stopFunctionTimer();
         declaredKeys.retainAll(RequestPlanner.findGuardedKeys(submitted));
         readsWithoutLocks = false;
         if (!refuseIfForbidden(MemberRights.findViolation(principal, submitted))) {
@@ -297,8 +298,8 @@ final class TransactionCall implements Attempt.Listener {
       } else if (hasStaleRead) {
         conflictCount++;
         renewal.restartInterval();
-        delegation.requestBarrier(readRecords.keySet());
-        executeBody();
+        long delayMillis = delegation.requestBarrier(readRecords.keySet());
+        operation = context.schedule(delayMillis, TransactionCall.this::executeBody);
       } else if (result instanceof TransactionResult.Committed) {
         finish(result);
       } else {
@@ -562,13 +563,12 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private Attempt createAttempt() {
-    long delayMillis = Math.max(context.getSlowRoundTripMillis(), MIN_RECOVERY_DELAY_MILLIS);
     AttemptPlan plan =
         new AttemptPlan(
             ByteString.copyFrom(id.toByteArray()),
             priority,
             context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis(),
-            (int) Math.min(delayMillis << Math.min(recoveryCount, 4), MAX_RECOVERY_DELAY_MILLIS),
+            recoveryDelay.getMillis(),
             abandonedAttemptNonce,
             snapshotTimestamp,
             admission,
@@ -605,9 +605,7 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void retryAfterFailure(AttemptFailure failure) {
-    if (failure.kind() == Kind.RECOVERED) {
-      recoveryCount++;
-    }
+    recoveryDelay.recordFailure(failure.kind());
     if (refusal != null) {
       retryAfterBackoff();
       return;
@@ -728,7 +726,7 @@ final class TransactionCall implements Attempt.Listener {
       if (abandonedAttemptNonce != 0
           && refused instanceof TransactionResult.Refused result
           && result.reason() != RefusalReason.UNAVAILABLE) {
-        ReceiptAbort.abortRefusedId(context, id, MIN_RECOVERY_DELAY_MILLIS, abandonedAttemptNonce);
+        ReceiptAbort.abortRefusedId(context, id, RecoveryDelay.MIN_MILLIS, abandonedAttemptNonce);
       }
       finish(refused);
       return;

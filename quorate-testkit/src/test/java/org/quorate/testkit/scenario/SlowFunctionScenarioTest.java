@@ -1,15 +1,18 @@
 package org.quorate.testkit.scenario;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
-/** A function reads a key that gets 3 credits a second on a LAN, computes, and writes a booking. */
+/** A function reads a key that gets 3 credits a second, computes, and writes a booking. */
 class SlowFunctionScenarioTest extends MemberScenario {
   private static final int CALL_COUNT = 4;
   private static final Duration CREDIT_INTERVAL = Duration.ofMillis(333);
@@ -18,43 +21,42 @@ class SlowFunctionScenarioTest extends MemberScenario {
   private static final TransactionRequest BOOKING =
       TransactionRequest.newBuilder().put(CALENDAR, "ada").build();
 
-  @Test
-  void shortFunctionCommitsAmongCredits() {
+  /** The first executions of a slow function outlast their read lock. */
+  @ParameterizedTest
+  @CsvSource({"3, 10, 500", "3, 10, 1500", "3, 10, 3000", "100, 300, 3000"})
+  void functionCommitsAmongCredits(int minDelayMillis, int maxDelayMillis, int computeMillis) {
     startLendingCluster(3);
 
-    assertFunctionsCommit(addClient(), Duration.ofMillis(500));
-  }
-
-  /** Each execution outlasts its read lock, so a credit changes the record before the commit. */
-  @Test
-  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
-  void slowFunctionCommitsAmongCredits() {
-    startLendingCluster(3);
-
-    assertFunctionsCommit(addClient(), Duration.ofSeconds(3));
-  }
-
-  @Test
-  void shortMemberFunctionCommitsAmongCredits() {
-    startLendingCluster(3);
-
-    assertFunctionsCommit(addMember("ada"), Duration.ZERO);
+    assertFunctionsCommit(addClient(), minDelayMillis, maxDelayMillis, computeMillis);
   }
 
   /** The member cannot lock the record, and its function fits in the 4 s of a barrier. */
-  @Test
-  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
-  void slowMemberFunctionCommitsAmongCredits() {
+  @ParameterizedTest
+  @CsvSource({"3, 10, 0", "3, 10, 1000", "3, 10, 2000", "3, 10, 3000"})
+  void memberFunctionCommitsAmongCredits(
+      int minDelayMillis, int maxDelayMillis, int computeMillis) {
     startLendingCluster(3);
 
-    assertFunctionsCommit(addMember("ada"), Duration.ofSeconds(2));
+    assertFunctionsCommit(addMember("ada"), minDelayMillis, maxDelayMillis, computeMillis);
   }
 
-  private void assertFunctionsCommit(SimulatedClient client, Duration computeTime) {
+  /** The member's first read of the busy record takes about half of the timeout. */
+  @Test
+  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
+  void slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork() {
+    startLendingCluster(3);
+
+    assertFunctionsCommit(addMember("ada"), 100, 300, 3_000);
+  }
+
+  private void assertFunctionsCommit(
+      SimulatedClient client, int minDelayMillis, int maxDelayMillis, int computeMillis) {
     SimulatedClient payer = addClient();
     cluster
         .getNetwork()
-        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(3), Duration.ofMillis(10)));
+        .setLinkModel(
+            LinkModel.createUniform(
+                Duration.ofMillis(minDelayMillis), Duration.ofMillis(maxDelayMillis)));
     TransactionBody body =
         transaction ->
             transaction.read(
@@ -63,17 +65,20 @@ class SlowFunctionScenarioTest extends MemberScenario {
                     client
                         .getSession()
                         .getContext()
-                        .schedule(computeTime.toMillis(), () -> transaction.commit(BOOKING)),
+                        .schedule(computeMillis, () -> transaction.commit(BOOKING)),
                 () -> {});
+    List<Call> credits = new ArrayList<>();
 
     for (int index = 0; index < CALL_COUNT; index++) {
       Call call = startTransaction(client, body);
       while (!call.result().isDone()) {
-        startCommit(payer, CREDIT);
+        credits.add(startCommit(payer, CREDIT));
         cluster.runFor(CREDIT_INTERVAL);
       }
       assertCommitted(call);
     }
+
+    credits.forEach(credit -> assertCommitted(credit));
     cluster.checkHistory();
   }
 }

@@ -64,6 +64,19 @@ public final class ReadBarrier {
     }
   }
 
+  /**
+   * Replaces the current lease by a periodic one that outlasts {@code functionMillis}, as far as
+   * the longest period allows, and returns the delay until its start.
+   */
+  public long reserveLease(Collection<ByteString> keys, long functionMillis) {
+    long previousPeriodMillis = periodMillis;
+    releaseLease(/* delayMillis= */ 0);
+    // The new period is twice this value, and the lease is its first half.
+    periodMillis = Math.max(previousPeriodMillis, LongMath.ceilingPowerOfTwo(2 * functionMillis));
+    requestLease(keys, /* isPeriodic= */ true);
+    return Math.max(getTimestamp() / 1_000 - context.clock().getMillis(), 0);
+  }
+
   /** Makes the owners end the current lease, if there is one, after {@code delayMillis}. */
   public void releaseLease(long delayMillis) {
     sendTimer.cancel();
