@@ -22,7 +22,7 @@ Ordinary handoffs then grow the shard to 3, 5 and 7 owners.
 The route becomes known only after step 3 is durable. The rules that infer "the successors were
 active" from a later epoch therefore stay true, and needed no exception for revivals. A fenced role
 is held back from them for another reason: its rows are the only other copy until the shard has
-grown. It stays until epoch +2 is known, until the lost chain continues, or for 10 minutes after its last use.
+grown. It stays until a route of epoch +2 or later with several owners is known, until the lost chain continues, or for 10 minutes after its last use.
 
 | Option | Why not |
 |---|---|

@@ -161,13 +161,22 @@ public final class RevivalFences {
   public boolean isHeldForRevival(Role role, boolean isDraining) {
     for (Fence fence : role.state.getFencesList()) {
       Route revived = fence.getRoute();
-      long knownEpoch = roles.getKnownEpoch(Shards.getStart(revived.getShard()));
-      if (knownEpoch < revived.getEpoch() + (isDraining ? 0 : 2)
+      long position = Shards.getStart(revived.getShard());
+      if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : 2)
+              || (!isDraining && hasSoleOwner(position, revived)))
           && !hasLostChainContinued(fence)
           && !context.routes().isFork(revived)) {
         return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
       }
     }
     return false;
+  }
+
+  /** A restart of a sole owner raises the epoch of the {@code revived} shard, and adds no copy. */
+  private boolean hasSoleOwner(long position, Route revived) {
+    ShardRoute known = context.routes().findRoute(position);
+    return known != null
+        && known.owners().size() == 1
+        && Epochs.getGeneration(known.getEpoch()) == Epochs.getGeneration(revived.getEpoch());
   }
 }
