@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
@@ -31,11 +32,7 @@ final class RangePin {
     this.context = context;
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
-    this.origin =
-        QuorumOrigin.newBuilder()
-            .setShard(route.getShard())
-            .setEpoch(route.getEpoch())
-            .setBranch(route.getBranch());
+    this.origin = QuorumOrigins.createOrigin(route.wire()).toBuilder();
     this.request =
         template.toBuilder()
             .setPinId(context.environment().createId())

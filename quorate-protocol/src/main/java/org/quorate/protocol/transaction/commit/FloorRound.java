@@ -1,5 +1,7 @@
 package org.quorate.protocol.transaction.commit;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,11 +10,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.QuorumOrigin;
 
 /**
  * Raises the read marks of all keys to one timestamp. Every lock that is granted afterwards, and
@@ -20,7 +24,7 @@ import org.quorate.protocol.wire.PinRequest;
  * for earlier ones. See journal/append-floor.md.
  *
  * <p>It needs every owner: after a mere quorum, an earlier append could still complete its locks
- * behind a read lock that was taken later.
+ * behind a read lock that was taken later. The owners of a fork do not count (R7).
  */
 final class FloorRound {
   private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
@@ -29,6 +33,10 @@ final class FloorRound {
   private final long timestamp;
   private final Consumer<Boolean> callback;
   private final List<Timer> calls = new ArrayList<>();
+
+  /** The configuration of each range's replies. */
+  private final Map<Long, QuorumOrigin.Builder> originsByRange = new LinkedHashMap<>();
+
   private int replyCount;
 
   /** Creates a round whose {@code callback} gets whether every owner has raised its marks. */
@@ -84,6 +92,8 @@ final class FloorRound {
             .setEpoch(route.getEpoch())
             .setTimestamp(timestamp)
             .build();
+    QuorumOrigin.Builder origin = QuorumOrigins.createOrigin(route.wire()).toBuilder();
+    originsByRange.put(range, origin);
     for (Peer owner : route.owners()) {
       calls.add(
           context
@@ -92,14 +102,18 @@ final class FloorRound {
                   owner,
                   Message.newBuilder().setPinRequest(request).addRouteBranches(route.getBranch()),
                   TIMEOUT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
-                  reply -> handleReply(request, reply)));
+                  reply -> handleReply(request, origin, reply)));
     }
   }
 
-  private void handleReply(PinRequest request, @Nullable Message reply) {
+  private void handleReply(
+      PinRequest request, QuorumOrigin.Builder origin, @Nullable Message reply) {
     if (reply != null && reply.hasPinReply()) {
+      if (reply.getPinReply().getIsResumed()) {
+        origin.setIsResumed(true);
+      }
       if (++replyCount == calls.size()) {
-        callback.accept(true);
+        finishRound();
       }
       return;
     }
@@ -113,5 +127,17 @@ final class FloorRound {
       reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
     }
     callback.accept(false);
+  }
+
+  /** Fails if a cached route contradicts the origin of some range, and looks up that range. */
+  private void finishRound() {
+    Map<Long, QuorumOrigin.Builder> replaced =
+        ImmutableMap.copyOf(
+            Maps.filterValues(
+                originsByRange, origin -> context.routes().isReplaced(origin.build())));
+    replaced.forEach(
+        (range, origin) ->
+            context.resolver().resolveRoute(Shards.getStart(range), origin.getEpoch(), () -> {}));
+    callback.accept(replaced.isEmpty());
   }
 }
