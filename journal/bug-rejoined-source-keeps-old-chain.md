@@ -15,6 +15,5 @@ fence, so the node sets its rows aside before it joins the revived shard.
 
 **Left.** From the code, not reproduced: a source still applies the outcome of a lock that it held before the fence. If the lost
 chain commits that attempt after the merge and the revived shard abandons it, the source has a version that the others lack.
-The timeout of a `LossCheck` also runs while its process is paused, so a paused sole survivor can activate on an outdated check.
 
 **Test.** `OvertakenRevivalScenarioTest.sourceAddsNoCommitOfLostChainToRevivedShard`.

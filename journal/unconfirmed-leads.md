@@ -5,11 +5,8 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
-- A pause of a revival's new owner counts towards the timeout of its `LossCheck`, so a sole survivor can activate on an outdated check.
 - A fenced source still applies the outcome of a lock from before its fence, and the revived shard may abandon that attempt.
 - The gateway drops a watch event whose versions are unchanged, so its caller can keep a fork's value.
-- `FloorRound` counts replies outside `QuorumCall`, and was not reviewed for the replies of a fork.
-- After two handoffs of a revived shard with one owner, the sources release their copies.
 
 ## Progress
 
