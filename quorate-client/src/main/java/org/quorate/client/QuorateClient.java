@@ -549,8 +549,8 @@ public final class QuorateClient implements AutoCloseable {
   }
 
   /**
-   * Returns the outcome of {@code id} if it is recorded, and otherwise {@link Outcome#UNKNOWN}.
-   * Unlike {@link #resolveOutcome}, it changes nothing, so it is safe for a running transaction.
+   * Returns the outcome of {@code id} if it has one, and otherwise {@link Outcome#UNKNOWN}. Unlike
+   * {@link #resolveOutcome}, it changes nothing, so it is safe for a running transaction.
    */
   public Outcome peekOutcome(TransactionId id) {
     return tryPeekOutcome(id).orElse(Outcome.UNKNOWN);
@@ -581,7 +581,7 @@ public final class QuorateClient implements AutoCloseable {
             (session, callback) ->
                 session
                     .getCoordinator()
-                    .peekOutcome(
+                    .peekDecidedOutcome(
                         id, timeoutMillis, callback::accept, () -> callback.accept(null))));
   }
 

@@ -119,7 +119,7 @@ final class TransactionStarter {
             coordinator.resolveOutcome(
                 id, remainingMillis, outcome -> callback.accept(() -> outcome)),
         remainingMillis ->
-            coordinator.peekOutcome(
+            coordinator.peekDecidedOutcome(
                 id,
                 remainingMillis,
                 outcome ->

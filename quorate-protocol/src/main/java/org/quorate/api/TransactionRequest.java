@@ -86,8 +86,9 @@ public final class TransactionRequest {
     /** Applies {@code write} to {@code key}. */
     public Builder write(String key, Write write) {
       Limits.checkHashedKeyUse(key, write instanceof Write.Delete);
-      addKey(key);
+      int keyBytes = addKey(key);
       checkArgument(!writes.containsKey(key), "key \"%s\" has more than one write", key);
+      byteCount += keyBytes;
       if (write instanceof Write.Put put) {
         addValue(key, put.getSize());
       } else if (write instanceof Write.Append append) {
@@ -115,12 +116,12 @@ public final class TransactionRequest {
       return new TransactionRequest(this);
     }
 
-    private void addKey(String key) {
+    /** Returns the size of {@code key}, which counts towards the limit only if it is written. */
+    private int addKey(String key) {
       int length = Limits.checkKey(key);
-      if (keys.add(key)) {
-        byteCount += length;
-        Limits.checkRecordCount(keys.size());
-      }
+      keys.add(key);
+      Limits.checkRecordCount(keys.size());
+      return length;
     }
 
     private void addValue(String key, int valueBytes) {

@@ -97,11 +97,10 @@ final class ReadService {
           request.getOmitValues()
               ? row.getRecord().toBuilder().clearValue().build()
               : row.getRecord();
-      Lock lock = row.getLock(request.getAttemptId());
       return ReadReply.Entry.newBuilder()
           .setVoter(role.getVoter())
           .setRecord(sender.principal().isMember() ? hideFingerprint(record) : record)
-          .setIncomplete(lock != null && lock.hasChange())
+          .setIncomplete(hasPendingChange(row, request.getAttemptId()))
           .build();
     }
     // The ID is even, so that no reader can displace an attempt from the queue.
@@ -147,6 +146,14 @@ final class ReadService {
       locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
     }
     return hold;
+  }
+
+  /** Returns whether {@code row} has a change of {@code attemptId}. On a receipt, 0 names any. */
+  private static boolean hasPendingChange(LiveRow row, long attemptId) {
+    boolean matchesAny = attemptId == 0 && Keys.isReceiptKey(row.getKey());
+    return Iterables.any(
+        row.getLocks(),
+        lock -> lock.hasChange() && (matchesAny || lock.getAttemptId() == attemptId));
   }
 
   /** A receipt's fingerprint would confirm guesses of the values that its request wrote. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -407,7 +408,8 @@ public final class Coordinator {
         result -> callback.accept(getOutcome(result)),
         remainingMillis -> {
           if (isForeignId(id)) {
-            peekOutcome(id, remainingMillis, callback);
+            peekDecidedOutcome(
+                id, remainingMillis, callback, () -> callback.accept(Outcome.UNKNOWN));
           } else {
             abortId(id, remainingMillis, callback);
           }
@@ -431,7 +433,10 @@ public final class Coordinator {
     connect(ImmutableList.of(), timeoutMillis, call::start);
   }
 
-  /** Passes the outcome in the receipt of {@code id}, or UNKNOWN. Prompts no recovery. */
+  /**
+   * Passes the outcome in the receipt of {@code id}, or UNKNOWN. It neither prompts nor awaits a
+   * recovery, so it shows when an ID has settled, and may miss a commit that was just reported.
+   */
   public void peekOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
     peekOutcome(id, timeoutMillis, callback, () -> callback.accept(Outcome.UNKNOWN));
   }
@@ -439,14 +444,38 @@ public final class Coordinator {
   /** Peeks at the outcome, but runs {@code onUnavailable} if no quorum answers. */
   public void peekOutcome(
       TransactionId id, long timeoutMillis, Consumer<Outcome> callback, Runnable onUnavailable) {
+    readOutcome(
+        id,
+        timeoutMillis,
+        (key, onReceipt) -> CommittedRead.fetchRecord(context, key, onReceipt),
+        callback,
+        onUnavailable);
+  }
+
+  /** Peeks, but waits for a proposed outcome, so that it misses none that was reported. */
+  public void peekDecidedOutcome(
+      TransactionId id, long timeoutMillis, Consumer<Outcome> callback, Runnable onUnavailable) {
+    readOutcome(
+        id,
+        timeoutMillis,
+        (key, onReceipt) -> CommittedRead.fetchDecidedReceipt(context, key, onReceipt),
+        callback,
+        onUnavailable);
+  }
+
+  private void readOutcome(
+      TransactionId id,
+      long timeoutMillis,
+      BiFunction<ByteString, Consumer<@Nullable Record>, CommittedRead> starter,
+      Consumer<Outcome> callback,
+      Runnable onUnavailable) {
     if (isForeignId(id) && id.belongsToMember()) {
       callback.accept(Outcome.UNKNOWN);
       return;
     }
     Deadline deadline = new Deadline(timeoutMillis, onUnavailable);
     CommittedRead read =
-        CommittedRead.fetchRecord(
-            context,
+        starter.apply(
             Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray())),
             receipt -> {
               deadline.timer.cancel();

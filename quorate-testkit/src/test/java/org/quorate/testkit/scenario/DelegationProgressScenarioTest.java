@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
@@ -30,6 +31,20 @@ final class DelegationProgressScenarioTest extends MemberScenario {
     delayed.release();
 
     assertCommitted(call);
+  }
+
+  /** The keys that the function has read become expected versions of the delegated request. */
+  @Test
+  void readKeysDoNotCountTowardsSizeOfDelegatedRequest() {
+    startLendingCluster(3);
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    int keyCount = Limits.MAX_TRANSACTION_BYTES / Limits.MAX_VALUE_BYTES;
+    for (int index = 0; index < keyCount; index++) {
+      String key = "calendar/" + index;
+      request.put(key, new byte[Limits.MAX_VALUE_BYTES - key.length()]);
+    }
+
+    assertCommitted(startTransaction(addMember("ada"), createReadAndCommit(BAN, request.build())));
   }
 
   @Test
