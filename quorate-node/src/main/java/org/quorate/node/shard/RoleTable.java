@@ -426,6 +426,8 @@ public final class RoleTable {
         || getPhase(id) != RolePhase.ROLE_ABSENT
         || fences.isReplacedByRevival(id)
         || !lineage.contains(configuration.getIncarnations(index))
+        // A resumption of the role would pass the rows of the fork to its co-owners.
+        || forks.hasFork(id.getShard())
         // A role of a fork may occupy the storage key.
         || store
             .getMessage(createKey(NodeStore.Table.ROLES, id), RoleState.parser())

@@ -154,7 +154,9 @@ public final class ShardManager {
   }
 
   private void handleHandoff(Peer sender, Handoff handoff) {
-    if (!context.roles().learnHandoff(handoff)) {
+    if (context.roles().learnHandoff(handoff)) {
+      prober.reportForks(sender, handoff);
+    } else {
       context
           .roles()
           .getForks()

@@ -1,13 +1,23 @@
 package org.quorate.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.TransactionRequest;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 
-/** After a full stop, A runs with B and then with C, and B returns. No client writes meanwhile. */
+/**
+ * After a full stop, A runs with B and then with C, and B returns. If A is rolled back in between,
+ * both pairs resume one epoch. B alone has the chosen successor, and A and C the fork.
+ */
 class MajorityForkScenarioTest extends Scenario {
+  private static final String FORK_KEY = "stock/saw";
+
   @Test
   void commitsAfterOwnerReturns() {
     runBothPairs(/* isRolledBack= */ false);
@@ -15,20 +25,81 @@ class MajorityForkScenarioTest extends Scenario {
     assertCommitsAfterReturnOfB();
   }
 
-  /** Both pairs have resumed one epoch. B alone has the chosen successor, and A and C the fork. */
   @Test
-  @ExpectedToFail(value = "fork-of-majority-stops-shard", withExceptions = AssertionError.class)
   void commitsAfterOwnerReturnsToForkOfMajority() {
     runBothPairs(/* isRolledBack= */ true);
 
     assertCommitsAfterReturnOfB();
   }
 
-  private void runBothPairs(boolean isRolledBack) {
+  /** The chains end in different epochs, unless they have the same number of handoffs. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "1, 2", "1, 3"})
+  void keepsChosenCommitAndSetsForkAside(int chosenHandoffCount, int forkHandoffCount) {
+    commitOnBothChains(chosenHandoffCount, forkHandoffCount);
+
+    nodeB.start();
+
+    verifyChosenChain();
+  }
+
+  @Test
+  void chosenChainServesWhileRolledBackOwnerIsDown() {
+    commitOnBothChains(1, 1);
+    nodeA.crash();
+
+    nodeB.start();
+
+    verifyChosenChain();
+  }
+
+  @Test
+  void chosenChainServesAfterRestartDuringDeletionOfFork() {
+    commitOnBothChains(1, 1);
+    nodeB.start();
+    waitUntil(() -> countDeletedForks() > 0);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+
+    verifyChosenChain();
+  }
+
+  /** A revival needs the fork if B has no copy that can serve. */
+  @Test
+  void keepsForkIfChosenOwnerIsRestored() {
+    commitOnBothChains(1, 1);
+    nodeB.restoreFiles(nodeB.captureDisk());
+
+    nodeB.start();
+
+    assertKeepsStoppedFork();
+  }
+
+  /**
+   * The chosen epoch names an incarnation of C that has voted in it, and C has lost those votes.
+   */
+  @Test
+  void keepsForkIfChosenOwnerHasWitnessedLostWrites() {
     startCluster(3, createSettings().withoutInvariantChecks());
     cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
     long epoch = getRoute().getEpoch();
+    DiskImage imageA = nodeA.captureDisk();
+    DiskImage imageC = nodeC.captureDisk();
+    restartThroughHandoff(nodeB);
+    writeRecords(Map.of(KEY, "ada"));
     cluster.getNodes().forEach(SimulatedNode::crash);
+    isolateClients();
+    nodeA.rollBackDisk(imageA);
+    nodeC.rollBackDisk(imageC);
+    startPair(nodeC, epoch);
+
+    nodeB.start();
+
+    assertKeepsStoppedFork();
+  }
+
+  private void runBothPairs(boolean isRolledBack) {
+    long epoch = startAndStopCluster();
     DiskImage image = nodeA.captureDisk();
     startPair(nodeB, epoch);
     nodeA.crash();
@@ -39,14 +110,74 @@ class MajorityForkScenarioTest extends Scenario {
     startPair(nodeC, epoch);
   }
 
+  /** Leaves A and C running. Their fork has a higher version of {@link #KEY} than B. */
+  private void commitOnBothChains(int chosenHandoffCount, int forkHandoffCount) {
+    long epoch = startAndStopCluster();
+    DiskImage image = nodeA.captureDisk();
+    runHandoffs(nodeB, epoch, chosenHandoffCount);
+    writeRecords(Map.of(KEY, "ada"));
+    nodeA.crash();
+    nodeB.crash();
+    isolateClients();
+    nodeA.rollBackDisk(image);
+    runHandoffs(nodeC, epoch, forkHandoffCount);
+    writeRecords(Map.of(KEY, "bob"));
+    writeRecords(Map.of(KEY, "eve", FORK_KEY, "eve"));
+  }
+
+  private long startAndStopCluster() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    long epoch = getRoute().getEpoch();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    return epoch;
+  }
+
+  /** A client that reports the chosen route would prevent the fork. */
+  private void isolateClients() {
+    cluster.isolatePeers(cluster.getClients());
+  }
+
+  private void runHandoffs(SimulatedNode coOwner, long epoch, int handoffCount) {
+    startPair(coOwner, epoch);
+    for (int index = 1; index < handoffCount; index++) {
+      nodeA.crash();
+      coOwner.crash();
+      startPair(coOwner, epoch + index);
+    }
+  }
+
   /** Starts A and {@code coOwner}, and waits until they serve an epoch above {@code epoch}. */
   private void startPair(SimulatedNode coOwner, long epoch) {
     nodeA.start();
     coOwner.start();
     cluster.runFor(SETTLE_BOUND);
-    // Not an assertion, which the expected failure would accept.
     cluster.waitUntil(
         () -> getRoute().getEpoch() > epoch && cluster.getOwners(KEY).size() == 2, SETTLE_BOUND);
+  }
+
+  private long countDeletedForks() {
+    return cluster.sumCounters().getOrDefault("forks_deleted", 0L);
+  }
+
+  private void assertKeepsStoppedFork() {
+    runSeconds(60);
+
+    assertThat(countDeletedForks()).isZero();
+    assertThat(nodeC.getStatus().getWarningsList())
+        .anyMatch(warning -> warning.startsWith("Restored nodes forked"));
+  }
+
+  private void verifyChosenChain() {
+    cluster.runFor(SETTLE_BOUND);
+
+    assertThat(cluster.addClient().startSnapshot(List.of(KEY, FORK_KEY)).awaitResult()).isPresent();
+    assertThat(cluster.readRecords(List.of(KEY, FORK_KEY))).isEqualTo(Map.of(KEY, "ada"));
+    assertCommitted(
+        startCommit(TransactionRequest.newBuilder().expect(KEY, 2).put(KEY, "cy").build()));
+    assertThat(nodeC.getArchivedRecords())
+        .extracting(record -> record.getValue().toStringUtf8())
+        .contains("eve");
   }
 
   private void assertCommitsAfterReturnOfB() {

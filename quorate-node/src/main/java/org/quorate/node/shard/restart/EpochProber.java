@@ -2,6 +2,7 @@ package org.quorate.node.shard.restart;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
@@ -22,6 +23,7 @@ import org.quorate.protocol.wire.EpochProbe;
 import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -86,6 +88,14 @@ public final class EpochProber {
   public void handleProbe(Peer sender, EpochProbe probe) {
     RoleId id = probe.getRole();
     checkArgument(Shards.isValid(id.getShard()), "invalid shard %s", id.getShard());
+    if (probe.getHasFork()) {
+      answerForkedOwner(sender, id);
+      return;
+    }
+    if (probe.getNamedIncarnation() != 0) {
+      deleteForksIfNamed(probe);
+      return;
+    }
     Handoff handoff = roles.findSealingHandoff(id);
     if (handoff != null) {
       context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
@@ -109,6 +119,63 @@ public final class EpochProber {
           .peer()
           .send(sender, Message.newBuilder().setEpochProbe(createProbe(known).setIsReply(true)));
     }
+  }
+
+  /** Tells {@code sender} which successors in {@code handoff} a fork keeps this node out of. */
+  public void reportForks(Peer sender, Handoff handoff) {
+    for (Configuration successor : handoff.getSuccessors().getConfigurationsList()) {
+      RoleId id = Configurations.getRoleId(successor);
+      if (isBlockedByFork(id)
+          && Iterables.any(Configurations.decodeOwners(successor), context::isSelf)) {
+        context
+            .peer()
+            .send(sender, Message.newBuilder().setEpochProbe(createProbe(id).setHasFork(true)));
+      }
+    }
+  }
+
+  private void answerForkedOwner(Peer sender, RoleId id) {
+    Role role = roles.findRole(id);
+    int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), sender);
+    if (role == null || index < 0 || !hasIntactCopy(role)) {
+      return;
+    }
+    EpochProbe.Builder reply =
+        createProbe(id)
+            .setIsReply(true)
+            .setNamedIncarnation(role.getConfiguration().getIncarnations(index))
+            .setWitnessed(role.witnessed.getMarks(index));
+    context.peer().send(sender, Message.newBuilder().setEpochProbe(reply));
+  }
+
+  /**
+   * An owner that was absent from a chosen configuration may have joined a fork since, and that
+   * configuration may have no quorum without it. If it passes both rollback checks, it has lost no
+   * vote there, and takes the role like any owner that has missed the handoff.
+   */
+  private void deleteForksIfNamed(EpochProbe reply) {
+    RoleId id = reply.getRole();
+    long named = reply.getNamedIncarnation();
+    ShardRoute route = context.peer().routes().findRoute(Shards.getStart(id.getShard()));
+    if (route != null
+        && Branches.mayDescendFrom(route.wire(), id)
+        && isBlockedByFork(id)
+        && context.lineage().isTrusted(named)
+        && !context.lineage().isContradicted(named, reply.getWitnessed())) {
+      roles.getForks().deleteForks(route.wire().toBuilder().setShard(id.getShard()).build());
+    }
+  }
+
+  private boolean isBlockedByFork(RoleId id) {
+    return roles.getPhase(id) == RolePhase.ROLE_ABSENT && roles.getForks().hasFork(id.getShard());
+  }
+
+  private boolean hasIntactCopy(Role role) {
+    return role.state.getActivated()
+        && role.state.getLostRegionsCount() == 0
+        && !role.isFenced()
+        && context.lineage().isTrusted(role.getNamedIncarnation())
+        && !roles.getForks().isFork(role.state);
   }
 
   private void sendProbes(Role role, List<Peer> peers) {

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the state of a fork out of the chosen chain (R7). A fork's roles stop as soon as the chosen
- * route is known, and are deleted once that route is known to have a quorum. The {@code
- * RowCollector} then sets their records aside.
+ * route is known, and are deleted once that route is known to have a quorum, or to name this node
+ * and have an intact copy. The {@code RowCollector} then sets their records aside.
  */
 public final class ForkGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForkGuard.class);
@@ -61,6 +61,15 @@ public final class ForkGuard {
             successor -> context.routes().isFork(successor.getRoute()));
   }
 
+  /** Returns whether a role or a pointer of a known fork overlaps {@code shard}. */
+  public boolean hasFork(long shard) {
+    return Iterables.any(roles.listStates(), state -> isOverlappingFork(state, shard));
+  }
+
+  private boolean isOverlappingFork(RoleState state, long shard) {
+    return Shards.overlaps(state.getConfiguration().getRoute().getShard(), shard) && isFork(state);
+  }
+
   /** Returns a route that has replaced {@code role} by handoffs that it has not seen, or null. */
   @Nullable ShardRoute findReplacingRoute(Role role) {
     for (long position :
@@ -87,11 +96,11 @@ public final class ForkGuard {
     }
   }
 
-  /** Deletes the roles and rows of the forks of {@code chosen}, which has a quorum. */
+  /** Deletes the roles and rows of the forks of {@code chosen}. */
   public void deleteForks(Route chosen) {
     for (RoleState state : roles.listStates()) {
       Route route = state.getConfiguration().getRoute();
-      if (Shards.overlaps(route.getShard(), chosen.getShard()) && isFork(state)) {
+      if (isOverlappingFork(state, chosen.getShard())) {
         context.countEvent("forks_deleted");
         LOGGER.warn(
             "Deleting epoch {} of shard \"{}\", which restored nodes forked from the network. Its commits are not in the network, and its records are set aside",
