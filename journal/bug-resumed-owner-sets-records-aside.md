@@ -11,7 +11,9 @@ accepted. `ForkGuard.mayHaveDiverged` therefore has no proof that the chosen cha
 
 **Why it is open.** Having accepted the successor is no proof: owners that are restored to an image from after that vote
 resume with it too, and their commits are in no successor. The records would then be deleted with the only copy of those
-commits. A fix has to compare the rows with the chosen owners', or record that the resumed role has applied no write.
-Neither was tried.
+commits. Comparing the rows with the chosen owners' is no proof either, because a higher version there need not follow this one.
+
+**Attempt.** A prototype stored the digest of the shard's rows before the merge for the first resumption, and set nothing aside if the role retired
+with that digest and no lock. It passed the test below, but one commit after the resumption brought the symptom back. It is not merged.
 
 **Test.** `ResumedOwnerScenarioTest.ownerThatResumesWithAcceptedSuccessorSetsNothingAside`, expected to fail.
