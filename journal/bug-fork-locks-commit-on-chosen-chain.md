@@ -40,7 +40,7 @@ Until the first handoff after a resumption, round 2 takes one more one-way delay
 Latency was not measured.
 
 **What is left** belongs to [fork-deletes-commits](bug-fork-deletes-commits.md): a fork that nobody in the transaction can recognize, and a version
-number that was read from one. A refused write [does not stop its commit](bug-fork-commits-refused-write.md).
+number that was read from one. A refused write [does not undo a chosen commit](bug-fork-commits-refused-write.md).
 
 **Tests.** `ForkedLockScenarioTest`, `QuorumOriginsTest` and `mutations/forks.toml`. In a random run, `ForkedLockCheck` fails with
 `forked_lock_committed`, which no known issue excuses.

@@ -257,9 +257,9 @@ public final class DecisionOwner {
         context.rows().getPosition(receiptKey), receiptTimers.getPriority(receiptKey), starter);
   }
 
-  /** Delivers the writes of a chosen COMMIT, and then applies its {@code outcome}. */
-  Timer submitWrites(AttemptOutcome outcome, List<KeyChange> writes) {
-    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, this::applyOutcome);
+  /** Delivers the writes of a chosen COMMIT, and then passes it to {@code refusals}. */
+  Timer submitWrites(AttemptOutcome outcome, List<KeyChange> writes, RefusedWriteCheck refusals) {
+    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, refusals);
     delivery.submitJobs(
         writePushes,
         receiptTimers.getPriority(Keys.getReceiptKey(outcome.getTransactionId())),

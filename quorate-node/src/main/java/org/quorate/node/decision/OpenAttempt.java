@@ -76,6 +76,7 @@ final class OpenAttempt {
   private final OutcomeProof proof;
   private final Subscribers subscribers;
   private final ConditionVotes conditionVotes = new ConditionVotes();
+  private final RefusedWriteCheck refusals;
 
   /** The record owners that expect the outcome from this node, and their keys. */
   private final Map<Peer, Set<ByteString>> keysByVoter = new LinkedHashMap<>();
@@ -121,6 +122,10 @@ final class OpenAttempt {
     this.position = context.rows().getPosition(receiptKey);
     this.proof = new OutcomeProof(transactionId, peer::admitVoter);
     this.subscribers = new Subscribers(peer);
+    // The holders of an unconfirmed attempt's locks ask the current owners.
+    this.refusals =
+        new RefusedWriteCheck(
+            context, position, owner::applyOutcome, () -> owner.forgetAttempt(attemptId));
     this.startMillis = peer.getMonotonicMillis();
     // News from a third peer has taken several hops, so the coordinator's own request is late.
     scheduleTimeout(recoveryDelayMillis / 3);
@@ -196,6 +201,9 @@ final class OpenAttempt {
               && peer.admitVoter(Keys.computePosition(vote.getKey()), vote.getVoter())
               && conditionVotes.addVote(vote, votes.getOfferedTimestamp());
       proof.addVote(vote);
+      if (vote.getRefusesWrite()) {
+        refusals.addRefusal(sender);
+      }
     }
     if (coordinator == null) {
       handleActivity(votes.getRecoveryDelayMillis());
@@ -251,7 +259,7 @@ final class OpenAttempt {
   private void evaluateProof() {
     Decision decision = proof.findDecision();
     if (decision != null) {
-      owner.applyOutcome(
+      refusals.submitOutcome(
           addressOutcome(
               Records.createOutcome(transactionId, attemptId, decision),
               Sets.union(
@@ -428,7 +436,7 @@ final class OpenAttempt {
   /** Frees the recovery's part of the window, because a record shard may have no quorum. */
   private void deliverWrites(AttemptOutcome outcome, List<KeyChange> writes) {
     recovery.cancel();
-    recovery = owner.submitWrites(outcome, writes);
+    recovery = owner.submitWrites(outcome, writes, refusals);
   }
 
   private void backOff(long promisedBallot) {
@@ -460,6 +468,7 @@ final class OpenAttempt {
   void close() {
     timer.cancel();
     recovery.cancel();
+    refusals.close();
   }
 
   /** Tells the peers that depend on this node for {@code outcome}. */

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -30,13 +29,13 @@ final class WriteDelivery {
 
   private final PeerContext context;
   private final AttemptOutcome outcome;
-  private final Consumer<AttemptOutcome> onOutcome;
+  private final RefusedWriteCheck refusals;
   private final Map<Long, Timer> jobsByShard = new LinkedHashMap<>();
 
-  WriteDelivery(PeerContext context, AttemptOutcome outcome, Consumer<AttemptOutcome> onOutcome) {
+  WriteDelivery(PeerContext context, AttemptOutcome outcome, RefusedWriteCheck refusals) {
     this.context = context;
     this.outcome = outcome;
-    this.onOutcome = onOutcome;
+    this.refusals = refusals;
   }
 
   /** Submits the jobs for {@code writes}, which is not empty, to {@code window}. */
@@ -74,7 +73,7 @@ final class WriteDelivery {
     requireNonNull(jobsByShard.remove(shard)).cancel();
     if (isOutcomeKnown || jobsByShard.isEmpty()) {
       close();
-      onOutcome.accept(outcome);
+      refusals.submitOutcome(outcome);
     }
   }
 
@@ -86,8 +85,8 @@ final class WriteDelivery {
       super(
           WriteDelivery.this.context,
           changes.keySet(),
-          // LATE shows that the write belongs to a fork, so no retransmission can deliver it.
-          vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED || vote.getKind() == Vote.Kind.LATE);
+          // A refused write belongs to a fork, so no retransmission can deliver it.
+          vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED || vote.getRefusesWrite());
       this.changes = changes;
       this.shard = shard;
     }
@@ -120,6 +119,9 @@ final class WriteDelivery {
     protected void handleReply(Peer sender, Message reply) {
       for (Vote vote : reply.getVotes().getVotesList()) {
         addReply(getTarget(vote.getKey()), vote.getVoter(), vote);
+        if (vote.getRefusesWrite()) {
+          refusals.addRefusal(sender);
+        }
       }
       if (isComplete() || reply.getOutcomeReply().hasDecision()) {
         finishJob(shard, reply.getOutcomeReply().hasDecision());

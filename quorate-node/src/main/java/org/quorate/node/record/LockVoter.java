@@ -140,6 +140,7 @@ final class LockVoter {
                           && !lock.getUnconditional()
                           && !isOlder(request, lock)));
     }
+    vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       storeLock(row, createLock(row, request, entry).build());
     } else if (kind == Vote.Kind.GRANTED) {

@@ -2,9 +2,14 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
+import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
+import static org.quorate.testkit.scenario.Messages.OUTCOME;
+import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
+import static org.quorate.testkit.scenario.Messages.VOTES;
 import static org.quorate.testkit.scenario.Messages.containsHost;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -16,6 +21,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
@@ -26,51 +32,143 @@ import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /**
- * A fork of the shard of {@link #KEY} decides a transfer that also writes {@link #otherKey}, whose
+ * A transfer has its lock on {@link #KEY} from a fork, and also writes {@link #otherKey}, whose
  * shard has no fork (R7).
  */
 class ForkedOutcomeScenarioTest extends ShardedScenario {
-  /** The learner has the LATE votes of a quorum of the chosen chain before the first accept. */
-  @Test
-  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = AssertionError.class)
-  void learnerOfForkAnnouncesNoCommitAfterChosenOwnersRefusedItsWrite() {
-    startShardedCluster(createSettings().withoutInvariantChecks());
-    SimulatedClient client = addClient();
-    client.readSnapshot(List.of(KEY, otherKey));
-    List<SimulatedNode> forkOwners = keyOwners.subList(0, 4);
-    Predicate<Envelope> fromFork = envelope -> containsHost(forkOwners, envelope.sender());
-    Predicate<Envelope> toFork = matchRecipients(forkOwners);
-    Route chosenRoute = replaceAndRollBackOwners(forkOwners);
-    Predicate<Envelope> voteCopy = matchMessage(Message::hasVoteCopy);
-    dropMessages(
-        FROM_NODE
-            .and(TO_NODE)
-            .and(envelope -> fromFork.test(envelope) != toFork.test(envelope))
-            .and(voteCopy.or(ANNOUNCEMENT).negate()));
-    MessageRule chosenOwners =
-        dropMessages(matchSenders(client).and(toFork.or(matchRecipients(otherOwners)).negate()));
-    forkOwners.forEach(SimulatedNode::start);
-    runSeconds(30);
-    client.readSnapshot(List.of(KEY));
-    dropMessages(REGISTER_REQUEST.and(matchSenders(client)).and(toFork.negate()));
-    MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(client)).and(toFork));
-    List<Envelope> lateVotes =
-        watchMessages(matchMessage(ForkedOutcomeScenarioTest::isCopyOfLateVote).and(toFork));
-    TransactionRequest transfer =
-        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
-    startCommit(client, createIdInShardOf(client, KEY), transfer);
-    awaitMatches(proposals, forkOwners.size());
-    chosenOwners.remove();
-    client.execute(() -> client.getSession().getRouteCache().addRoute(chosenRoute));
-    waitUntil(() -> lateVotes.stream().map(Envelope::sender).distinct().count() >= 4);
-    cluster.runFor(Duration.ofMillis(50));
+  private List<SimulatedNode> forkOwners;
+  private Predicate<Envelope> toFork;
+  private Route chosenRoute;
+  private SimulatedClient client;
 
-    proposals.release();
+  /** Drops the client's messages to all but the fork and the owners of {@link #otherKey}. */
+  private MessageRule chosenOwners;
+
+  /** What passes between the fork and the other nodes. */
+  private Predicate<Envelope> crossingMessages =
+      matchMessage(Message::hasVoteCopy).or(ANNOUNCEMENT);
+
+  @Test
+  void learnerOfForkAnnouncesNoCommitAfterChosenOwnersRefusedItsWrite() {
+    startFork();
+    proposeToForkAfterRefusal();
+
     runSeconds(1);
     client.crash();
     forkOwners.forEach(SimulatedNode::crash);
     runSeconds(60);
 
+    assertTransferIsWhole();
+  }
+
+  /** The fork could recover the attempt and deliver its writes. */
+  @Test
+  void forkStopsAfterItsLookupAtRefusingOwner() {
+    startFork();
+    Predicate<Envelope> fromClient = matchSenders(client);
+    crossingMessages =
+        crossingMessages
+            .or(LOCK_REQUEST.or(VOTES))
+            .or(matchMessage(message -> message.hasRouteRequest() || message.hasRouteUpdate()));
+    proposeToForkAfterRefusal();
+    dropMessages(fromClient);
+
+    runSeconds(60);
+
+    client.crash();
+    assertTransferIsWhole();
+  }
+
+  /** The real decision shard has chosen the COMMIT, and the fork has acknowledged its write. */
+  @Test
+  void clientThatKnowsChosenRouteReportsNoCommit() {
+    startFork();
+    MessageRule outcomes = holdMessages(REGISTER_REPLY.or(OUTCOME).and(matchRecipients(client)));
+    Call call = startTransferDecidedBy(otherKey);
+    awaitMatches(outcomes, otherOwners.size());
+    cluster.runFor(Duration.ofMillis(100));
+
+    client.execute(() -> client.getSession().getRouteCache().addRoute(chosenRoute));
+    outcomes.release();
+
+    assertUnknown(call);
+  }
+
+  @Test
+  void clientReportsNoCommitWhoseWriteRecoveryCouldNotDeliver() {
+    Call call = recoverRefusedWrite();
+
+    assertUnknown(call);
+    assertThat(cluster.readRecords(List.of(otherKey))).containsEntry(otherKey, "13");
+  }
+
+  /** The receipt is part of the chosen value, so it cannot show the refusal. */
+  @Test
+  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = AssertionError.class)
+  void idWithRefusedWriteDoesNotResolveAsCommitted() {
+    Call call = recoverRefusedWrite();
+    call.awaitResult();
+
+    assertThat(resolveOutcome(call.id())).isNotEqualTo(Outcome.COMMITTED);
+  }
+
+  /** The real decision shard chooses the COMMIT, and delivers its write to the chosen chain. */
+  private Call recoverRefusedWrite() {
+    startFork();
+    dropMessages(CHANGE.and(toFork));
+    MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(client)));
+    Call call = startTransferDecidedBy(otherKey);
+    awaitMatches(proposals, otherOwners.size());
+    forkOwners.forEach(SimulatedNode::crash);
+    // The client learns no route from now on.
+    dropMessages(matchMessage(Message::hasRouteUpdate).and(matchRecipients(client)));
+    proposals.release();
+    return call;
+  }
+
+  private void startFork() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    client = addClient();
+    client.readSnapshot(List.of(KEY, otherKey));
+    forkOwners = keyOwners.subList(0, 4);
+    Predicate<Envelope> fromFork = envelope -> containsHost(forkOwners, envelope.sender());
+    toFork = matchRecipients(forkOwners);
+    chosenRoute = replaceAndRollBackOwners(forkOwners);
+    dropMessages(
+        FROM_NODE
+            .and(TO_NODE)
+            .and(envelope -> fromFork.test(envelope) != toFork.test(envelope))
+            .and(envelope -> !crossingMessages.test(envelope)));
+    chosenOwners =
+        dropMessages(matchSenders(client).and(toFork.or(matchRecipients(otherOwners)).negate()));
+    forkOwners.forEach(SimulatedNode::start);
+    runSeconds(30);
+    client.readSnapshot(List.of(KEY));
+  }
+
+  /** The learner has the LATE votes of a quorum of the chosen chain before the first accept. */
+  private void proposeToForkAfterRefusal() {
+    dropMessages(REGISTER_REQUEST.and(matchSenders(client)).and(toFork.negate()));
+    MessageRule proposals = holdMessages(REGISTER_REQUEST.and(matchSenders(client)).and(toFork));
+    List<Envelope> lateVotes =
+        watchMessages(matchMessage(ForkedOutcomeScenarioTest::isCopyOfLateVote).and(toFork));
+    startTransferDecidedBy(KEY);
+    awaitMatches(proposals, forkOwners.size());
+    chosenOwners.remove();
+    client.execute(() -> client.getSession().getRouteCache().addRoute(chosenRoute));
+    waitUntil(() -> lateVotes.stream().map(Envelope::sender).distinct().count() >= 4);
+    cluster.runFor(Duration.ofMillis(50));
+    proposals.release();
+  }
+
+  /** Starts the transfer with its decision record in the shard of {@code key}. */
+  private Call startTransferDecidedBy(String key) {
+    TransactionRequest transfer =
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();
+    return startCommit(client, createIdInShardOf(client, key), transfer);
+  }
+
+  private void assertTransferIsWhole() {
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))
         .isIn(Map.of(KEY, "10", otherKey, "10"), Map.of(KEY, "7", otherKey, "13"));
   }

@@ -118,7 +118,6 @@ public final class Attempt implements RegisterCall.Listener {
 
   private @Nullable QueueRound queueRound;
   private @Nullable ReadRound readRound;
-
   private @Nullable WritePhase writes;
 
   /** Null until the first proposal. */
@@ -449,6 +448,9 @@ public final class Attempt implements RegisterCall.Listener {
       return;
     }
     close();
+    if (writes != null && writes.isPartialCommit(outcome, origins)) {
+      return; // R7: neither result is true, so the call ends as unknown at its timeout.
+    }
     if (outcome.hasDecision()) {
       // The learner knows only the owners that have a change, and a voted key's next vote is faster
       // once the lock is gone.
@@ -540,7 +542,6 @@ public final class Attempt implements RegisterCall.Listener {
     context.requester().unregisterHandler(attemptId);
     progressTimer.cancel();
     stepTimer.cancel();
-
     for (QuorumCall<?> call : Arrays.asList(queueRound, registerCall, recovery)) {
       if (call != null) {
         call.close();
@@ -724,9 +725,7 @@ public final class Attempt implements RegisterCall.Listener {
         >= Shards.getQuorumSize(context.routes().findOwners(receiptKey).size());
   }
 
-  /**
-   * Two messages fit in a recovery delay, so that one loss or a stalled link starts no recovery.
-   */
+  /** Two messages fit in a recovery delay, so one loss or a stalled link starts no recovery. */
   private void scheduleProgress() {
     progressTimer = context.schedule(getRecoveryDelayMillis() * 2L / 5, this::sendProgress);
   }

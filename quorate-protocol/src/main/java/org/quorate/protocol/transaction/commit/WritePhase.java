@@ -20,6 +20,7 @@ import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Vote;
 
 /**
@@ -106,6 +107,19 @@ final class WritePhase {
   /** Returns whether a confirmation has had to wait for another attempt's shared lock. */
   boolean waitsForSharedLock() {
     return waitsForSharedLock;
+  }
+
+  /**
+   * Returns whether {@code outcome} is a COMMIT that the chosen chain may apply only in part (R7):
+   * an owner has refused a write, or a cached route contradicts one of {@code origins}. That shows
+   * nothing for a quorum with a resumed owner, which any handoff replaces.
+   */
+  boolean isPartialCommit(AttemptOutcome outcome, Set<QuorumOrigin> origins) {
+    return Records.isCommit(outcome.getDecision())
+        && !writeSet.getChanges().isEmpty()
+        && (outcome.getHasRefusedWrite()
+            || Iterables.any(
+                origins, origin -> !origin.getIsResumed() && context.routes().isReplaced(origin)));
   }
 
   /** Returns what the owners of {@code key} need in order to apply {@code decision}. */
