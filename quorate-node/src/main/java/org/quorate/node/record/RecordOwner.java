@@ -222,7 +222,8 @@ public final class RecordOwner {
       return;
     }
     Decision decision = outcome.getDecision();
-    boolean isNew = context.recentDecisions().put(attemptId, decision) == null;
+    boolean isNew =
+        hasFence(receiptKey) || context.recentDecisions().put(attemptId, decision) == null;
     if (isNew && Records.isCommit(decision)) {
       measureCommit(lockedKeys, attemptId, heldMillis);
     }
@@ -250,7 +251,8 @@ public final class RecordOwner {
     entries.forEach(
         (key, entry) -> {
           queues.removeWaiter(key, attemptId);
-          if (context.roles().findLatestRole(context.rows().getPosition(key)) != null) {
+          if (context.roles().findLatestRole(context.rows().getPosition(key)) != null
+              && !hasFence(key)) {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
         });
@@ -259,6 +261,16 @@ public final class RecordOwner {
     if (isOverdue && !repairer.hasBacklog()) {
       lockedKeys.forEach(key -> dropUnwrittenLock(key, attemptId));
     }
+  }
+
+  /**
+   * Returns whether a revival has fenced the role of {@code key}. The revived shard may decide an
+   * attempt differently from the lost owners, so that role neither applies nor caches an outcome.
+   * Its locks stay until an activation watches them.
+   */
+  private boolean hasFence(ByteString key) {
+    Role role = context.roles().findLatestRole(context.rows().getPosition(key));
+    return role != null && role.state.getFencesCount() > 0;
   }
 
   /** Ends the lock of a COMMIT whose dishonest coordinator has written nothing to {@code key}. */
