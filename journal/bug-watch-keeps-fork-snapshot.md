@@ -12,6 +12,6 @@ One snapshot does not mix the two chains of a shard. It is an `OrderedRead`, whi
 
 **Cost.** One more read and subscription at the first handoff after a resumption.
 
-**What is left.** By its code, the gateway sends no event whose versions all equal those of the previous one.
+The gateway needed [a fix of its own](bug-gateway-watch-keeps-fork-value.md).
 
 **Tests.** `ForkedReadScenarioTest.watchReplacesSnapshotOfFork`, its mutation, and `watchAboveValueLimitReportsChangeOfChain`.

@@ -44,6 +44,12 @@ function raiseVersions(minVersions: Map<string, Version>, snapshot: Snapshot): v
   }
 }
 
+function areBytesEqual(first: Uint8Array | null, second: Uint8Array | null | undefined): boolean {
+  return (
+    first?.length === second?.length && !first?.some((byte, index) => byte !== second?.[index])
+  );
+}
+
 /** Reads `source` at its own pace, and yields the latest value whenever the consumer is ready. */
 async function* skipToLatest<T>(source: AsyncIterable<T>): AsyncGenerator<T, void> {
   let latest: T[] = [];
@@ -148,8 +154,10 @@ export class Watches {
       for await (const snapshot of this.#receiveSnapshots(keys, watch, options)) {
         const records = [...snapshot];
         // A new connection starts with the current state, which may be the previous one.
+        // After a fork or a revival, an equal version can have another value.
         if (
-          records.some(([key, { version }]) => version !== previous.get(key)?.version) &&
+          (records.some(([key, { version }]) => version !== previous.get(key)?.version) ||
+            records.some(([key, { bytes }]) => !areBytesEqual(bytes, previous.get(key)?.bytes))) &&
           records.every(([key, { version }]) => version >= (minVersions.get(key) ?? 0))
         ) {
           previous = new Map(snapshot);

@@ -3,11 +3,13 @@ package org.quorate.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -70,6 +72,13 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
     }
   }
 
+  /** After a fork or a revival, an equal version can have another value. */
+  private static HashCode computeDigest(VersionedValue record) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putLong(record.getVersion());
+    byte[] value = record.getBytes();
+    return (value == null ? hasher : hasher.putBoolean(true).putBytes(value)).hash();
+  }
+
   /** The watch's listeners send the events, and the request's thread the comments. */
   private final class EventStream {
     private final Exchange exchange;
@@ -79,7 +88,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
     private final CountDownLatch end = new CountDownLatch(1);
 
     // Only the listeners use these two, and their calls never overlap.
-    private final Map<String, Long> sentVersions = new HashMap<>();
+    private Map<String, HashCode> sentDigests = Map.of();
     private WatchState sentState = WatchState.CONNECTING;
 
     // Guarded by this.
@@ -154,11 +163,12 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
 
     /** JSON escapes line breaks, so no value can end its event. */
     private void sendSnapshot(Map<String, VersionedValue> snapshot) {
-      Map<String, Long> versions = Maps.transformValues(snapshot, VersionedValue::getVersion);
-      if (versions.equals(sentVersions)) {
+      Map<String, HashCode> digests =
+          Map.copyOf(Maps.transformValues(snapshot, WatchEndpoint::computeDigest));
+      if (digests.equals(sentDigests)) {
         return;
       }
-      sentVersions.putAll(versions);
+      sentDigests = digests;
       sendPart(
           output -> {
             output.write("data: ".getBytes(UTF_8));

@@ -1,0 +1,89 @@
+package org.quorate.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.gateway.TestGateway.LOOPBACK;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Invite;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.QuorateClient;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+import org.quorate.node.storage.JdbcSqliteEngine;
+
+/** Two copies of one store have committed different values under the same version. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
+class ForkedWatchTest {
+  @Test
+  void sendsChosenValueThatHasVersionOfFork(@TempDir Path directory) throws Exception {
+    Path fork = directory.resolve("fork");
+    Path chosen = directory.resolve("chosen");
+    Invite invite;
+    InetSocketAddress address;
+    try (QuorateNode node = TestGateway.startNode(fork)) {
+      invite = node.getInvite();
+      address = new InetSocketAddress(LOOPBACK.getAddress(), node.getListenPort());
+      putValue(node, "initial");
+    }
+    copyDirectory(fork, chosen);
+    QuorateNode.adopt(chosen, new JdbcSqliteEngine(), invite.getGeneration());
+    // Of two resumptions of one epoch, the later one is the fork.
+    try (QuorateNode node = startNode(chosen, address)) {
+      putValue(node, "chosen");
+      waitForHandoff(node);
+    }
+
+    try (QuorateNode forkNode = startNode(fork, address);
+        TestGateway gateway = new TestGateway(invite)) {
+      putValue(forkNode, "fork");
+      Iterator<String> events =
+          gateway.openWatch("key=drill").filter(line -> line.startsWith("data:")).iterator();
+      assertThat(events.next()).contains("\"version\":2,\"value\":\"fork\"");
+      forkNode.close();
+
+      try (QuorateNode node = startNode(chosen, address)) {
+        assertThat(events.next()).contains("\"version\":2,\"value\":\"chosen\"");
+      }
+    }
+  }
+
+  private static QuorateNode startNode(Path directory, InetSocketAddress address)
+      throws IOException {
+    return QuorateNode.start(
+        NodeConfig.newBuilder().setDataDirectory(directory).setListenAddress(address).build());
+  }
+
+  private static void waitForHandoff(QuorateNode node) throws Exception {
+    TestGateway.waitUntil(
+        () ->
+            node.getStatus().getRolesList().stream()
+                .anyMatch(role -> role.getConfiguration().getRoute().getResumptionsCount() > 0));
+  }
+
+  private static void putValue(QuorateNode node, String value) throws IOException {
+    try (QuorateClient client = QuorateClient.connect(node.getInvite())) {
+      TransactionRequest request = TransactionRequest.newBuilder().put("drill", value).build();
+      assertThat(client.commit(client.createTransactionId(), request))
+          .isInstanceOf(TransactionResult.Committed.class);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
