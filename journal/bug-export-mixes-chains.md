@@ -13,7 +13,6 @@ An export that has begun to pass pages then starts over.
 
 **Cost.** An export that resumed owners have pinned starts over if its client learns of their first handoff. Not measured.
 
-**What is left.** An export's summary does not name its chain, so `--since` in the network accepts the export of a fork, and omits the network's older commits.
-The summary would have to list the branch of each shard. That was not tried, and `incrementalExportDoesNotContinueExportOfFork` is expected to fail.
+An increment [checks the chain of its base](bug-since-continues-fork-export.md) too.
 
 **Tests.** `ForkedReadScenarioTest.exportHasNoPageOfForkBesidePagesOfChosenChain`, `exportOfForkFailsOnceChosenRouteIsKnown` and their mutations.

@@ -21,6 +21,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.wire.QuorumOrigin;
 
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
@@ -42,6 +43,7 @@ final class RecordExporter {
   private long timestamp;
   private List<String> missingShards = ImmutableList.of();
   private Set<String> restoreIds = ImmutableSet.of();
+  private Set<QuorumOrigin> pinOrigins = ImmutableSet.of();
 
   RecordExporter(ClientConnection connection, ExportOptions options) {
     this.options = options;
@@ -112,7 +114,7 @@ final class RecordExporter {
       throw new UnavailableException(failure.get());
     }
     return new ExportSummary(
-        new ExportOrigin(network, restoreIds).encode(),
+        new ExportOrigin(network, restoreIds, pinOrigins).encode(),
         timestamp,
         options.prefix(),
         missingShards,
@@ -134,7 +136,11 @@ final class RecordExporter {
 
               @Override
               public void handleCompletion(
-                  long pinnedTimestamp, List<String> omittedShards, Set<String> pinnedRestoreIds) {
+                  long pinnedTimestamp,
+                  List<String> omittedShards,
+                  Set<String> pinnedRestoreIds,
+                  Set<QuorumOrigin> origins) {
+                pinOrigins = origins;
                 restoreIds = pinnedRestoreIds;
                 timestamp = pinnedTimestamp;
                 missingShards = omittedShards;

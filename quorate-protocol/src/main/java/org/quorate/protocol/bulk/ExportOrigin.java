@@ -1,10 +1,16 @@
 package org.quorate.protocol.bulk;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.quorate.api.ExportSummary;
+import org.quorate.protocol.wire.QuorumOrigin;
 
 /**
  * The content of {@link ExportSummary#network}. It is one string, so that every release imports it.
@@ -12,21 +18,49 @@ import org.quorate.api.ExportSummary;
  * @param network the ID and generation of the network
  * @param restoreIds name the latest adoption or revival of each shard. The halves of a split
  *     inherit theirs, and every adoption or revival makes a new one
+ * @param pinOrigins the configurations that the records came from. Earlier releases listed none
  */
-public record ExportOrigin(String network, Set<String> restoreIds) {
+public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
   private static final String SEPARATOR = "+";
+  private static final String PIN_ORIGIN_PREFIX = "@";
+  private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 
-  /** Parses the result of {@link #encode}. */
+  /**
+   * Parses the result of {@link #encode}.
+   *
+   * @throws IllegalArgumentException if a pin origin in {@code text} is malformed
+   */
   public static ExportOrigin parse(String text) {
     List<String> parts = Splitter.on(SEPARATOR).splitToList(text);
-    return new ExportOrigin(
-        parts.get(0), ImmutableSortedSet.copyOf(parts.subList(1, parts.size())));
+    ImmutableSortedSet.Builder<String> restoreIds = ImmutableSortedSet.naturalOrder();
+    ImmutableSet.Builder<QuorumOrigin> pinOrigins = ImmutableSet.builder();
+    for (String part : Iterables.skip(parts, 1)) {
+      if (part.startsWith(PIN_ORIGIN_PREFIX)) {
+        pinOrigins.add(parsePinOrigin(part.substring(PIN_ORIGIN_PREFIX.length())));
+      } else {
+        restoreIds.add(part);
+      }
+    }
+    return new ExportOrigin(parts.get(0), restoreIds.build(), pinOrigins.build());
   }
 
-  /** Returns {@code network}, followed by each restore ID. */
+  /** Returns {@code network}, followed by each restore ID and each pin origin. */
   public String encode() {
-    return restoreIds.isEmpty()
-        ? network
-        : network + SEPARATOR + String.join(SEPARATOR, restoreIds);
+    List<String> parts = new ArrayList<>();
+    parts.add(network);
+    parts.addAll(restoreIds);
+    pinOrigins.forEach(
+        origin -> parts.add(PIN_ORIGIN_PREFIX + ENCODING.encode(origin.toByteArray())));
+    return String.join(SEPARATOR, parts);
+  }
+
+  private static QuorumOrigin parsePinOrigin(String text) {
+    try {
+      return QuorumOrigin.parseFrom(ENCODING.decode(text));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "the field \"network\" of the earlier export is malformed; make a full export",
+          exception);
+    }
   }
 }

@@ -11,6 +11,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Route;
 
 /**
  * A range whose state at one timestamp the owners of one configuration keep. Any majority of them
@@ -26,12 +27,14 @@ final class RangePin {
   /** The owners that may have the pin, the most promising first. */
   private final List<Peer> owners;
 
+  private final Route route;
   private final QuorumOrigin.Builder origin;
 
   RangePin(PeerContext context, long range, ShardRoute route, PinRequest template) {
     this.context = context;
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
+    this.route = route.wire();
     this.origin = QuorumOrigins.createOrigin(route.wire()).toBuilder();
     this.request =
         template.toBuilder()
@@ -43,6 +46,14 @@ final class RangePin {
 
   PinRequest getRequest() {
     return request;
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  QuorumOrigin getOrigin() {
+    return origin.build();
   }
 
   int getQuorumSize() {

@@ -3,6 +3,7 @@ package org.quorate.protocol.bulk;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -41,7 +43,11 @@ public final class StoreExport {
     void handlePage(Map<String, VersionedValue> records, Runnable onConsumed);
 
     /** Every page has been consumed. Only a partial export has {@code missingShards}. */
-    void handleCompletion(long timestamp, List<String> missingShards, Set<String> restoreIds);
+    void handleCompletion(
+        long timestamp,
+        List<String> missingShards,
+        Set<String> restoreIds,
+        Set<QuorumOrigin> pinOrigins);
 
     /** The pages so far are not the whole store. If it {@code wasPinned}, a retry may succeed. */
     void handleFailure(String problem, boolean wasPinned);
@@ -63,6 +69,7 @@ public final class StoreExport {
   private final PeerContext context;
   private final long timeoutMillis;
   private final ExportOptions options;
+  private final @Nullable ExportBase base;
   private final Listener listener;
   private final Set<Long> missingRanges = new TreeSet<>();
 
@@ -88,6 +95,8 @@ public final class StoreExport {
   public StoreExport(
       ClientSession session, long timeoutMillis, ExportOptions options, Listener listener) {
     this.options = options;
+    ExportSummary since = options.since();
+    this.base = since == null ? null : new ExportBase(since);
     this.session = session;
     this.context = session.getContext();
     this.timeoutMillis = timeoutMillis;
@@ -182,14 +191,15 @@ public final class StoreExport {
   }
 
   private void finishStep(PinRequest request, long leadMillis) {
-    ExportSummary since = options.since();
     restoreIds = rounds.get(0).listRestoreIds();
-    if (since != null
-        && !ExportOrigin.parse(since.network()).restoreIds().containsAll(restoreIds)) {
-      close();
-      listener.handleInvalidSince(
-          "a shard was restored or revived after the earlier export, and may have lost its commits;"
-              + " make a full export");
+    if (base != null && !base.followsRestores(restoreIds)) {
+      refuseBase(
+          "a shard was restored or revived after the earlier export, and may have lost its commits");
+      return;
+    }
+    if (base != null && !base.precedesPins(rounds.get(0).getPins())) {
+      refuseBase(
+          "a shard's owners do not succeed those of the earlier export, so one of them may be a fork");
       return;
     }
     if (request.getStep() == PinRequest.Step.VALIDATE) {
@@ -200,6 +210,19 @@ public final class StoreExport {
     PinRequest.Builder next = request.toBuilder().setStepValue(request.getStepValue() + 1);
     int leaseMillis = next.getStep() == PinRequest.Step.DEFER ? (int) (3 * leadMillis) : 0;
     startStep(next.setLeaseMillis(leaseMillis).build(), leadMillis);
+  }
+
+  private void refuseBase(String cause) {
+    close();
+    listener.handleInvalidSince(cause + "; make a full export");
+  }
+
+  /** Returns the origins of the pins, and those of the base for the missing ranges. */
+  private Set<QuorumOrigin> listPinOrigins() {
+    return ImmutableSet.<QuorumOrigin>builder()
+        .addAll(Lists.transform(rounds.get(0).getPins(), RangePin::getOrigin))
+        .addAll(base == null ? ImmutableSet.of() : base.selectOrigins(missingRanges))
+        .build();
   }
 
   private void startScan() {
@@ -228,13 +251,15 @@ public final class StoreExport {
     }
     if (activeSliceCount == 0 && !failIfReplaced(rounds.get(0).getPins())) {
       long timestamp = rounds.get(0).getPins().get(0).getRequest().getTimestamp();
+      Set<QuorumOrigin> pinOrigins = listPinOrigins();
       close();
       listener.handleCompletion(
           timestamp,
           ImmutableList.copyOf(
               Iterables.transform(
                   Iterables.concat(missingRanges, unsettledRanges), Shards::formatPrefix)),
-          restoreIds);
+          restoreIds,
+          pinOrigins);
     }
   }
 

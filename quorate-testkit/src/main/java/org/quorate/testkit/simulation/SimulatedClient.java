@@ -37,6 +37,7 @@ import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.KeyWatch;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.HistoryRecorder;
@@ -256,14 +257,17 @@ public final class SimulatedClient extends SimulatedPeer {
 
           @Override
           public void handleCompletion(
-              long timestamp, List<String> missingShards, Set<String> restoreIds) {
+              long timestamp,
+              List<String> missingShards,
+              Set<String> restoreIds,
+              Set<QuorumOrigin> pinOrigins) {
             Map<String, VersionedValue> snapshot = new LinkedHashMap<>(records);
             knownKeys.forEach(key -> snapshot.putIfAbsent(key, new VersionedValue(0, null)));
             recorder.recordSnapshot(
                 getHost().getIndex(), startMicros, cluster.selectRecordedKeys(snapshot));
             onCompletion.accept(
                 new ExportSummary(
-                    new ExportOrigin("", restoreIds).encode(),
+                    new ExportOrigin("", restoreIds, pinOrigins).encode(),
                     timestamp,
                     options.prefix(),
                     missingShards,

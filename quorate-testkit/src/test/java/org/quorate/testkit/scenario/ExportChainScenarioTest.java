@@ -16,10 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The changes since an export are refused if the network may have lost commits of that export. */
 class ExportChainScenarioTest extends Scenario {
@@ -80,6 +82,74 @@ class ExportChainScenarioTest extends Scenario {
     runSeconds(60);
 
     assertThat(exportChanges()).isNull();
+  }
+
+  @Test
+  void exportsChangesSinceExportOfResumedOwners() {
+    startCluster(3);
+    MessageRule elections = dropMessages(Messages.ELECTION);
+    long epoch = getRoute().getEpoch();
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(20);
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+    assertThat(exportChanges()).isNull();
+
+    elections.remove();
+    waitUntil(() -> getRoute().getEpoch() > epoch);
+
+    assertThat(exportChanges()).isNull();
+  }
+
+  @Test
+  void refusesChangesSinceExportOfLaterResumptionOfSameEpoch() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Map<SimulatedNode, DiskImage> images =
+        Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(30);
+    Map<SimulatedNode, DiskImage> chosenImages =
+        Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
+    MessageRule elections = dropMessages(Messages.ELECTION);
+    rollBackCluster(images);
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+    elections.remove();
+
+    rollBackCluster(chosenImages);
+
+    verifyNewChain();
+  }
+
+  @Test
+  void exportsChangesAcrossSplitsAndHandoffs() {
+    startCluster(3);
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+    cluster.addNodes(17);
+    cluster.waitUntilSettled();
+    assertThat(cluster.getShardMap().getEntries()).hasSizeGreaterThan(1);
+    assertThat(exportChanges()).isNull();
+
+    restartThroughHandoff(cluster.getOwners(KEY).get(0));
+
+    assertThat(exportChanges()).isNull();
+  }
+
+  @Test
+  void exportsChangesSinceExportOfEarlierRelease() {
+    startCluster(3);
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+    ExportSummary summary = requireNonNull(latestSummary);
+    String network = ExportOrigin.parse(summary.network()).network();
+    latestSummary = new ExportSummary(network, summary.timestamp(), "", List.of(), 1);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(30);
+
+    assertThat(exportChanges()).isNull();
+  }
+
+  private void rollBackCluster(Map<SimulatedNode, DiskImage> images) {
+    images.forEach(SimulatedNode::rollBackDisk);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
   }
 
   private void restoreCluster(Map<SimulatedNode, DiskImage> images, Duration clockOffset) {

@@ -19,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
@@ -131,11 +132,27 @@ class ForkedReadScenarioTest extends ForkScenario {
     assertThat(export.awaitResult().records()).isEmpty();
   }
 
-  /** The chosen chain's commit is older than the fork's export, which does not name its chain. */
+  /** The request is the same as that of a caller who has read version 2 in the network. */
   @Test
   @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
-  void incrementalExportDoesNotContinueExportOfFork() {
-    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
+  void versionFromForkIsNoExpectedVersionInNetwork() {
+    informedClient = commitAndRollBackTwoOwners();
+    forkClient = cluster.addClient();
+    startForkAtVersionTwo(/* forkHandoffCount= */ 1);
+    long version = forkClient.readSnapshot(List.of(KEY)).get(KEY).getVersion();
+
+    TransactionResult result =
+        informedClient.commit(
+            TransactionRequest.newBuilder().expect(KEY, version).put(KEY, "bob").build());
+
+    assertThat(result).isInstanceOf(TransactionResult.Refused.class);
+  }
+
+  /** The chosen chain's commit is older than the fork's export. */
+  @ParameterizedTest
+  @CsvSource({"7, 0", "7, 1", "7, 12", "20, 1"})
+  void incrementalExportDoesNotContinueExportOfFork(int nodeCount, int forkHandoffCount) {
+    startForkAtVersionFour(nodeCount, forkHandoffCount);
     List<ExportSummary> summaries = new ArrayList<>();
     forkClient.startExport(List.of(), () -> 0, ExportOptions.DEFAULT, summaries::add).awaitResult();
     ExportOptions options = ExportOptions.DEFAULT.withSince(summaries.get(0));
