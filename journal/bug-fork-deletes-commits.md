@@ -34,6 +34,6 @@ Two more results follow from run 1, because no participant can tell it from run 
   The reads of a Java function [are checked by value](bug-fork-value-commits-on-chosen-chain.md).
 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
-expected to fail. So is the test of an [incremental export](bug-export-mixes-chains.md) that follows a fork's.
+expected to fail. So is the test of an [expected version](bug-since-continues-fork-export.md#the-same-for-an-expected-version) that came from a fork.
 
 **In the random runs.** About one seed in 600 shows it; see [how a run is attributed](known-issue-attribution.md).
