@@ -22,8 +22,11 @@ import org.slf4j.LoggerFactory;
  * after deleting the attempt's lock (promise 4).
  */
 final class ReleaseReporter {
-  /** Decision owners that know the ID have normally written its receipt by then. */
-  private static final long DELAY_MILLIS = 20_000;
+  /**
+   * Decision owners that first hear of an ID from a report wait another 8 s before they abort it.
+   * That leaves 8 s of the 30 s of promise 4 for the report, a recovery and the abort.
+   */
+  private static final long DELAY_MILLIS = 14_000;
 
   private static final int MAX_REPORT_COUNT = 16_384;
   private static final int MAX_RUNNING_COUNT = 32;
