@@ -296,7 +296,11 @@ public final class NodeStateMachine implements MessageHandler {
    * Returns whether the credential of {@code sender} is valid now, and otherwise tells it why not.
    */
   public boolean admitCredential(Peer sender, Message message) {
-    return credentialGate.admitMessage(sender, message);
+    boolean isAdmitted = credentialGate.admitMessage(sender, message);
+    if (!isAdmitted && sender.principal().isMember()) {
+      dht.seekTimeAgreement();
+    }
+    return isAdmitted;
   }
 
   /** See {@link CredentialGate#getOwnRejection}. */

@@ -69,6 +69,7 @@ public final class Dht implements PeerDirectory {
   private final NetworkCensus census;
   private final CoalescedTask capacityAnnouncement;
   private final CoalescedTask horizonRefresh;
+  private final CoalescedTask routeRefresh;
   private float spareFraction;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private long recentRoundTripMillis;
@@ -126,6 +127,11 @@ public final class Dht implements PeerDirectory {
             this::markAlone);
     routes = new RouteMap(environment, routeCache, ownsPosition);
     routeLookups = new SharedRouteLookups(environment, table, queries, this::createLookup, routes);
+    routeRefresh =
+        new CoalescedTask(
+            environment.scheduler(),
+            HORIZON_REFRESH_DELAY_MILLIS,
+            () -> routeLookups.lookUpRoute(this.self.position(), /* knownEpoch= */ 0, () -> {}));
     routeService =
         new RouteService(
             environment, clock, clockSampler::hasAgreement, table, routes, routeLookups, census);
@@ -208,6 +214,14 @@ public final class Dht implements PeerDirectory {
   /** Returns whether a majority of the nodes supports this node's network time. */
   public boolean hasTimeAgreement() {
     return clockSampler.hasAgreement();
+  }
+
+  /**
+   * Schedules a route lookup, unless this node has agreement on the time. Its replies carry clocks,
+   * and in a small network only a route shows how many of them are a majority. Calls coalesce.
+   */
+  public void seekTimeAgreement() {
+    routeRefresh.scheduleIf(!clockSampler.hasAgreement());
   }
 
   /** Tells a co-owner if the source address of its datagrams has changed. */
