@@ -49,6 +49,9 @@ public final class Role {
     /** When the owner last replied with its witnessed mark; negative infinity if never. */
     public long repliedMillis = Long.MIN_VALUE / 2;
 
+    /** True if the owner's latest reply has said that it does not have this role. */
+    public boolean lacksRole;
+
     /** Returns whether this node has given up on the owner; others may still reach it. */
     public boolean isFailed() {
       return health.isSuspected();

@@ -63,6 +63,22 @@ class InterruptedHandoffScenarioTest extends Scenario {
     assertCommitWithinBound();
   }
 
+  /** C answers every probe, so it never counts as failed. */
+  @Test
+  void resumesWithinBoundIfOwnerOfAcceptedSuccessorHasLostItsDisk() {
+    startClusterWithSlowLinks();
+    MessageRule accepts = dropAccepts();
+    nodeB.restart();
+    awaitMatches(accepts, 2);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    nodeC.wipeDisk();
+    nodeB.changeAddress();
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertCommitWithinBound();
+  }
+
   /** The wait for the predecessor has not asked that owner, which may contradict a rollback. */
   @Test
   void successorWaitsForItsSilentNewOwner() {

@@ -300,6 +300,9 @@ public final class HeartbeatService {
     if (isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
       roles.recordWitnessedMark(role, index, heartbeat.getMark());
     }
+    if (heartbeat.getIsReply()) {
+      view.lacksRole = entry.getPhase() == RolePhase.ROLE_ABSENT;
+    }
     if (heartbeat.getIsReply() && entry.hasWitnessed()) {
       view.repliedMillis = context.getMonotonicMillis();
       resumer.handleWitness(role, entry.getWitnessed());

@@ -279,7 +279,8 @@ public final class RoleResumer {
       Role.OwnerView view = role.views.get(index);
       if (index != role.getOwnerIndex()
           && !hasReplied(view)
-          && !(view.isFailed() && predecessor.getOwners().contains(role.getOwners().get(index)))) {
+          && !((view.isFailed() || view.lacksRole)
+              && predecessor.getOwners().contains(role.getOwners().get(index)))) {
         return Long.MAX_VALUE;
       }
     }
