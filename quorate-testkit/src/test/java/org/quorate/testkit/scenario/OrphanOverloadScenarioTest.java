@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
@@ -39,11 +40,47 @@ class OrphanOverloadScenarioTest extends Scenario {
         .isZero();
   }
 
-  private long countLateOrphans(Duration startInterval, boolean needsRecovery) {
+  @Test
+  void settlesOrphansBesideSlowOwner() {
+    startOrphansBesideSlowOwner();
+
+    cluster.runFor(SETTLE_BOUND);
+
+    assertThat(unsettledHosts).isEmpty();
+  }
+
+  /** The two fast owners have admitted the calls, and every later quorum needs the slow one. */
+  @Test
+  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = AssertionError.class)
+  void settlesOrphansAfterFastOwnerFails() {
+    startOrphansBesideSlowOwner();
+
+    cluster.getNodes().get(0).crash();
+    cluster.runFor(SETTLE_BOUND);
+
+    assertThat(unsettledHosts).isEmpty();
+  }
+
+  private void startOrphansBesideSlowOwner() {
+    startClusterWithSlowLinks();
+    List<SimulatedClient> clients = addClients(ORPHAN_COUNT);
+    cluster.setCpuSlowdowns(List.of(1.0, 1.0, CPU_SLOWDOWN));
+    for (int index = 0; index < ORPHAN_COUNT; index++) {
+      startOrphan(clients.get(index), "orphan/" + index);
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    runSeconds(1);
+  }
+
+  private void startClusterWithSlowLinks() {
     startCluster(
         3,
         createSettings()
             .withLinks(LinkModel.createUniform(Duration.ofMillis(250), Duration.ofMillis(300))));
+  }
+
+  private long countLateOrphans(Duration startInterval, boolean needsRecovery) {
+    startClusterWithSlowLinks();
     List<SimulatedClient> clients = addClients(ORPHAN_COUNT);
     List<Envelope> grants = watchMessages(Messages.matchVote(Vote.Kind.GRANTED));
     if (needsRecovery) {
@@ -76,7 +113,7 @@ class OrphanOverloadScenarioTest extends Scenario {
         .scheduleMillis(
             SETTLE_BOUND.toMillis(),
             () -> {
-              if (cluster.getNodes().stream()
+              if (cluster.getRunningNodes().stream()
                   .allMatch(
                       node ->
                           NodeState.getStoredRecord(node, getReceiptKey(id)).getVersion() == 0)) {
