@@ -18,7 +18,7 @@ With links of 150 to 300 ms, the scenario's first commit takes 36.8 s, and 20.5 
 With links of 10 to 20 ms it takes 28.8 s. Without the change of address it takes 11 to 13 s.
 
 **Fix.** A successor counts the time since this process began to wait for its predecessor, if it has resumed that, and if each
-silent owner is a failed owner of the predecessor at the same address (`RoleResumer.findInheritedWaitStart`). It still
+silent owner is an owner of the predecessor at the same address, and has failed or [lacks the role](bug-wiped-owner-doubles-wait.md) (`RoleResumer.findInheritedWaitStart`). It still
 merges from every owner that answers. The wait gives silent owners and the probes of later epochs time to contradict a
 restored majority. Both address the node and not the role, so they have had as long as if the store had held the successor from the start.
 
