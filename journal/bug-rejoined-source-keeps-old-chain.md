@@ -13,7 +13,6 @@ fence, so the node sets its rows aside before it joins the revived shard.
 
 **Cost.** Such a source copies the whole shard again. Not measured.
 
-**Left.** From the code, not reproduced: a source still applies the outcome of a lock that it held before the fence. If the lost
-chain commits that attempt after the merge and the revived shard abandons it, the source has a version that the others lack.
+The outcome of an earlier lock was [another way](bug-fenced-source-applies-outcome.md) for such a commit to reach the source.
 
 **Test.** `OvertakenRevivalScenarioTest.sourceAddsNoCommitOfLostChainToRevivedShard`.

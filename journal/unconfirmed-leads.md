@@ -5,7 +5,6 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
-- A fenced source still applies the outcome of a lock from before its fence, and the revived shard may abandon that attempt.
 
 ## Progress
 
