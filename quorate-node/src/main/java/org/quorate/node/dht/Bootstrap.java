@@ -99,7 +99,7 @@ final class Bootstrap {
 
   /**
    * Tries the missing addresses before their interval has passed, because a lookup has not found a
-   * peer that this node needs. It may have moved while a partition hid it.
+   * peer or an owner that this node needs. A partition may have hidden it.
    */
   void mergeIfDue() {
     if (environment.getMonotonicMillis() - contactMillis >= MAX_RETRY_MILLIS) {

@@ -126,7 +126,9 @@ public final class Dht implements PeerDirectory {
             maintenance::joinThrough,
             this::markAlone);
     routes = new RouteMap(environment, routeCache, ownsPosition);
-    routeLookups = new SharedRouteLookups(environment, table, queries, this::createLookup, routes);
+    routeLookups =
+        new SharedRouteLookups(
+            environment, table, queries, this::createLookup, routes, bootstrap::mergeIfDue);
     routeRefresh =
         new CoalescedTask(
             environment.scheduler(),

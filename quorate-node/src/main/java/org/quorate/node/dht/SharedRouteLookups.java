@@ -30,6 +30,9 @@ final class SharedRouteLookups {
   private final LookupFactory lookups;
   private final RouteMap routes;
 
+  /** Runs after each lookup in which no owner has confirmed a route. */
+  private final Runnable onUnconfirmed;
+
   /** Has an entry while the prefix's lookup runs, and during the pause that follows. */
   private final Map<Long, List<Waiter>> waitersByPrefix = new HashMap<>();
 
@@ -41,12 +44,14 @@ final class SharedRouteLookups {
       RoutingTable table,
       PeerQueries queries,
       LookupFactory lookups,
-      RouteMap routes) {
+      RouteMap routes,
+      Runnable onUnconfirmed) {
     this.environment = environment;
     this.table = table;
     this.queries = queries;
     this.lookups = lookups;
     this.routes = routes;
+    this.onUnconfirmed = onUnconfirmed;
   }
 
   /** Returns the prefix of {@code position} whose positions probably belong to one shard. */
@@ -107,6 +112,7 @@ final class SharedRouteLookups {
     long position = waiters.get(0).position();
     if (!confirmed) {
       routes.setAgeMillis(position, REFRESH_AGE_MILLIS - FAILURE_RETRY_MILLIS);
+      onUnconfirmed.run();
     } else if (waiters.get(0).knownEpoch() == routes.getEpoch(position)) {
       futileUntilMillis =
           Math.max(futileUntilMillis, environment.getMonotonicMillis()) + FUTILE_COST_MILLIS;

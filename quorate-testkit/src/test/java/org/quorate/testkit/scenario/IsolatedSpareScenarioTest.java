@@ -1,0 +1,75 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.SimulatedNode;
+
+/** A new client knows only nodes that have started in a partition, which then heals. */
+class IsolatedSpareScenarioTest extends Scenario {
+  /** Each spare has the other in its routing table, so neither is still joining. */
+  @Test
+  void readsThroughSparesThatKnowAddressOfOwner() {
+    startCluster(3);
+    cluster.setBootstrapNodes(List.of(nodeA));
+    SimulatedNode first = cluster.addNode();
+    cluster.setBootstrapNodes(List.of(first));
+    SimulatedNode second = cluster.addNode();
+    cluster.isolatePeers(List.of(first, second));
+    runSeconds(10);
+
+    removeNetworkFaults();
+
+    assertReadThrough(List.of(first, second));
+  }
+
+  @Test
+  @ExpectedToFail(value = "healed-partition-hides-route", withExceptions = AssertionError.class)
+  void readsThroughSpareThatKnowsNoAddress() {
+    SimulatedNode spare = healPartitionOfWipedSpare();
+
+    assertReadThrough(List.of(spare));
+  }
+
+  @Test
+  void readsThroughSpareThatKnowsNoAddressAfterMergeInterval() {
+    SimulatedNode spare = healPartitionOfWipedSpare();
+    runSeconds(30);
+
+    assertReadThrough(List.of(spare));
+  }
+
+  /** The partition ends just after the owners have tried the address of the returned node. */
+  private SimulatedNode healPartitionOfWipedSpare() {
+    startCluster(4);
+    SimulatedNode spare =
+        Iterables.find(cluster.getNodes(), node -> !cluster.getOwners(KEY).contains(node));
+    SimulatedNode lost = cluster.addNode();
+    lost.crash();
+    spare.wipeDisk();
+    cluster.setBootstrapNodes(List.of(lost));
+    cluster.isolatePeers(List.of(spare));
+    spare.start();
+    runSeconds(600);
+    awaitMessage(matchMessage(Message::hasFindPeersRequest).and(matchRecipients(spare)));
+    runSeconds(3);
+    removeNetworkFaults();
+    // With some seeds the spare is a former owner, whose probes would bring it the route.
+    dropMessages(matchMessage(Message::hasEpochProbe));
+    return spare;
+  }
+
+  private void assertReadThrough(List<SimulatedNode> bootstrapNodes) {
+    cluster.setBootstrapNodes(bootstrapNodes);
+
+    assertThat(cluster.addClient().startSnapshot(List.of(KEY)).awaitResult())
+        .contains(Map.of(KEY, createValue(1, "10")));
+  }
+}
