@@ -7,7 +7,7 @@ although they renewed their IDs at a quorum every 6 s.
 
 **Cause.** One owner's timer sufficed. The other owners granted its abort, whatever their own timers said.
 
-**Fix.** Such an abort is marked `unprompted`. An owner that has had a lock request or progress for the ID in the last 8 s replies
+**Fix.** Such an abort is marked `unprompted`. An owner that has had a lock request or progress for the ID in the last 8 s ([now 14 s](bug-short-client-outage-aborts-running-call.md)) replies
 `LATE`. Any quorum of the abort includes an owner that has granted the renewal. The refused owner tries again after 6 s. Both times together
 are below the 15 s of the other owners' timers, so the bound of 30 s keeps its margin. `resolveOutcome` is not marked, and still wins.
 

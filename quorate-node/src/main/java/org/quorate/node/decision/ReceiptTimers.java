@@ -31,6 +31,9 @@ final class ReceiptTimers {
   /** However old an ID is, its call may be running, and then requests a lock within this time. */
   private static final long MIN_QUIET_MILLIS = IdRenewal.INTERVAL_MILLIS + 2_000;
 
+  /** An owner that has heard of a call's last message a little later still grants the abort. */
+  private static final long PROTECTED_MILLIS = QUIET_MILLIS - 1_000;
+
   private static final long POLL_MILLIS = 400;
 
   /** Exceeds the poll interval plus the time in which the previous rank's lock request arrives. */
@@ -60,11 +63,11 @@ final class ReceiptTimers {
     startTimer(role, receiptKey, QUIET_MILLIS);
   }
 
-  /** Returns whether the call of {@code receiptKey} has sent a message within its renewal time. */
+  /** Returns whether the call of {@code receiptKey} has not yet been quiet for long enough. */
   boolean hasRecentActivity(ByteString receiptKey) {
     Long activityMillis = activityMillisByReceiptKey.get(receiptKey);
     return activityMillis != null
-        && context.peer().getMonotonicMillis() - activityMillis < MIN_QUIET_MILLIS;
+        && context.peer().getMonotonicMillis() - activityMillis < PROTECTED_MILLIS;
   }
 
   /** Restarts the timer, if it runs, after progress or a lock request that got no lock. */

@@ -7,6 +7,8 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -70,6 +72,21 @@ class IdRenewalScenarioTest extends Scenario {
     MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
     runSeconds(18);
     partition.remove();
+
+    assertCommitted(call);
+  }
+
+  /** The timer of the owner that is cut off has expired, and the outage delays one renewal. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 13, 16, 19, 22, 25})
+  void commitsAlthoughOneOwnerIsCutOffAndClientHasOutage(int outageStartSeconds) {
+    Call call = startLongFunction();
+    dropMessages(matchSenders(client).and(matchRecipients(nodeA)));
+    runSeconds(outageStartSeconds);
+
+    MessageRule outage = dropMessages(matchSenders(client));
+    runSeconds(6);
+    outage.remove();
 
     assertCommitted(call);
   }
