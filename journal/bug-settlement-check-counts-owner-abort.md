@@ -1,14 +1,16 @@
-# The simulator's settlement check can fail on an owner's own abort
+# The simulator's settlement check failed on an owner's own abort
 
-Open. Found by random seed 267634 at c8224072, which failed with `late_settlement`. The check was at fault.
+Found by random seeds 267634 and 274439 at c8224072, which failed with `late_settlement`. The check was at fault.
 
-**Symptom.** A client in a partition reached two restored nodes, got no lock, and released its attempt. One of them rejoined after the partition had healed,
+**Symptom.** In 267634, a client in a partition reached two restored nodes, got no lock, and released its attempt. One of them rejoined after the partition had healed,
 and aborted the ID 30.6 s after the release and 17.8 s after the healing. The check failed while that abort was in flight.
 
-**Cause.** `SettlementMonitor` demands an outcome once a quorum has locked the ID's receipt, and counts the 30 s from the client's last message.
-Here the first such lock was that of the abort itself. Until then the ID was owed no stored outcome ([guarantees](../docs/guarantees.md)).
+**Cause.** `SettlementMonitor` demanded an outcome once a quorum had locked the ID's receipt, and counted the 30 s from the client's last message.
+Here the first lock of any kind was that of the abort itself. Until then the ID was owed no stored outcome ([guarantees](../docs/guarantees.md)),
+and the check would have passed if no owner had ever aborted it.
 
-**Why it is not fixed.** The 30 s would have to start at such a lock. But the same strictness found [late-release-report](bug-late-release-report.md),
-and it can only fail a correct run, never pass a wrong one.
+**Fix.** If only unprompted aborts have had a lock for an ID, the 30 s start when a quorum first locks its receipt. One grant by one node
+to any other attempt keeps the old deadline. With this change alone, both seeds pass at their commit, and seed 240143 at c6f1b572 still finds
+[late-release-report](bug-late-release-report.md).
 
-**Test.** None.
+**Test.** `SettlementMonitorTest`. It also shows that the check rejects an abort that stalls, and a late abort after one owner's grant.

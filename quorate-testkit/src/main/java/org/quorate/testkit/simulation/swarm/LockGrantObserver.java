@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Votes;
@@ -53,6 +55,12 @@ final class LockGrantObserver implements MessageObserver {
   /** The attempts whose locks may have ended without a write at a quorum of decision owners. */
   private final Set<Long> releasedAttempts = new HashSet<>();
 
+  /** The aborts that an owner's timer has started. */
+  private final Set<Long> unpromptedAttempts = new HashSet<>();
+
+  /** The IDs for which some node has granted a lock to an attempt outside unpromptedAttempts. */
+  private final Set<ByteString> idsWithCallLock = new HashSet<>();
+
   LockGrantObserver(EventQueue queue, RollbackObserver rollbacks) {
     this.queue = queue;
     this.rollbacks = rollbacks;
@@ -61,9 +69,7 @@ final class LockGrantObserver implements MessageObserver {
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
     switch (message.getBodyCase()) {
-      case LOCK_REQUEST ->
-          idsByAttempt.put(
-              message.getLockRequest().getAttemptId(), message.getLockRequest().getTransactionId());
+      case LOCK_REQUEST -> recordRequest(message.getLockRequest());
       case VOTES -> recordVotes(new NodeProcess(sender), message.getVotes());
       case OUTCOME_ANNOUNCEMENT -> {
         if (isRelease(sender, message)) {
@@ -115,6 +121,14 @@ final class LockGrantObserver implements MessageObserver {
   }
 
   /**
+   * Returns when a quorum first locked the receipt of {@code id}, if only unprompted aborts have
+   * had a lock for it. Otherwise returns 0. Requires {@link #hasReceiptLock}.
+   */
+  long findUnpromptedLockMillis(ByteString id) {
+    return idsWithCallLock.contains(id) ? 0 : Collections.min(receiptQuorums.row(id).values());
+  }
+
+  /**
    * Returns 0 unless a fork, which must have stopped, has locked the receipt of {@code id}.
    * Otherwise returns when the chosen chain first locked it, or infinity.
    */
@@ -133,10 +147,26 @@ final class LockGrantObserver implements MessageObserver {
         && !Records.isCommit(message.getOutcomeAnnouncement().getDecision());
   }
 
+  private void recordRequest(LockRequest request) {
+    idsByAttempt.put(request.getAttemptId(), request.getTransactionId());
+    if (request.getUnprompted()) {
+      unpromptedAttempts.add(request.getAttemptId());
+    }
+  }
+
+  private void recordCallLock(long attemptId, ByteString key) {
+    ByteString id =
+        Keys.isReceiptKey(key) ? Keys.getTransactionId(key) : idsByAttempt.get(attemptId);
+    if (id != null && !unpromptedAttempts.contains(attemptId)) {
+      idsWithCallLock.add(id);
+    }
+  }
+
   private void recordVotes(NodeProcess sender, Votes votes) {
     long attemptId = votes.getAttemptId();
     for (Vote vote : votes.getVotesList()) {
       if (vote.getKind() == Vote.Kind.GRANTED) {
+        recordCallLock(attemptId, vote.getKey());
         Reply reply = rollbacks.addReply(vote.getVoter());
         grantsByGranter.put(sender, new Grant(attemptId, reply));
         LockId lock = new LockId(attemptId, vote.getKey());

@@ -149,7 +149,9 @@ final class SettlementMonitor implements MessageObserver {
       counters.increment("settlement_expired");
       return true;
     }
-    if (nowMillis - state.lastMessageMillis <= SETTLEMENT_BOUND_MILLIS) {
+    // An ID whose calls have had no lock is owed no stored outcome until an abort locks it.
+    long startMillis = Math.max(state.lastMessageMillis, lockGrants.findUnpromptedLockMillis(id));
+    if (nowMillis - startMillis <= SETTLEMENT_BOUND_MILLIS) {
       return false;
     }
     long outageMillis =
