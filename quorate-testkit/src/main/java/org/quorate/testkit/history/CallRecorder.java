@@ -19,6 +19,7 @@ public final class CallRecorder {
   private final List<Read> reads = new ArrayList<>();
   private long executionStartMicros;
   private long readEndMicros;
+  private long endMicros = Operation.NEVER;
 
   CallRecorder(HistoryRecorder recorder, long client, TransactionId id) {
     this.recorder = recorder;
@@ -60,12 +61,20 @@ public final class CallRecorder {
     finishCall(CallResult.NONE);
   }
 
+  public TransactionId getId() {
+    return id;
+  }
+
+  /** Returns the end that the history has for this call, or {@link Operation#NEVER} until then. */
+  public synchronized long getEndMicros() {
+    return endMicros;
+  }
+
   private synchronized void finishCall(CallResult result) {
     startExecution();
+    endMicros = Math.min(endMicros, recorder.getMicros());
     recorder.finishCall(
-        this,
-        new Operation.Call(
-            client, id.uuid(), startMicros, recorder.getMicros(), result, executions));
+        this, new Operation.Call(client, id.uuid(), startMicros, endMicros, result, executions));
   }
 
   private void endExecution(@Nullable Request request) {

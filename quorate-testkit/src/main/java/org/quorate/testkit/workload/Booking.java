@@ -244,7 +244,7 @@ final class Booking implements TransactionBody {
       }
     } else {
       current.recorder().finishWithoutResult();
-      report.observeSettlement(current.id(), current.grants(), "vanished");
+      report.observeSettlement(current.recorder(), current.grants(), "vanished");
       scheduleRestart(client);
     }
   }
@@ -282,7 +282,7 @@ final class Booking implements TransactionBody {
     String kindName = kind.name().toLowerCase(Locale.ROOT);
     if (kind == CallResult.UNKNOWN) {
 
-      report.observeSettlement(finished.id(), finished.grants(), "unknown");
+      report.observeSettlement(finished.recorder(), finished.grants(), "unknown");
     }
     if (vanished) {
       arrival.measurements().addCount("returned." + kindName, 1);

@@ -3,7 +3,7 @@ package org.quorate.testkit.workload;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
-import org.quorate.api.TransactionId;
+import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
 
 /** Adds the events of one booking to the measurements. */
@@ -79,7 +79,7 @@ final class BookingReport {
   }
 
   /** See {@link SettlementObserver#observeSettlement}. */
-  void observeSettlement(TransactionId id, CallGrants grants, String group) {
-    context.observer().observeSettlement(id, grants, group, arrival.measurements());
+  void observeSettlement(CallRecorder call, CallGrants grants, String group) {
+    context.observer().observeSettlement(call, grants, group, arrival.measurements());
   }
 }

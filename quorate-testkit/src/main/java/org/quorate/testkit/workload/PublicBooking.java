@@ -120,7 +120,7 @@ final class PublicBooking {
     }
     finished.recorder().finishWithResult(result);
     if (result instanceof TransactionResult.Unknown) {
-      report.observeSettlement(finished.id(), device.getGrants(), "unknown");
+      report.observeSettlement(finished.recorder(), device.getGrants(), "unknown");
       scheduleRestart(device);
     } else {
       pool.releaseClient(device);
@@ -146,7 +146,7 @@ final class PublicBooking {
           if (call != null) {
             call.recorder().finishWithoutResult();
             report.sampleLockRelease();
-            report.observeSettlement(call.id(), device.getGrants(), "vanished");
+            report.observeSettlement(call.recorder(), device.getGrants(), "vanished");
           }
           scheduleRestart(device);
         });

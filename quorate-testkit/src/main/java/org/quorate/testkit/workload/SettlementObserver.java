@@ -7,6 +7,7 @@ import java.util.Random;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.runtime.Scheduler;
+import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.ClientRange;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.profile.NetworkProfile;
@@ -42,15 +43,15 @@ final class SettlementObserver {
   }
 
   /**
-   * Polls {@code id}, whose coordinator has just sent its last message, until it settles.
+   * Polls the ID of {@code call}, which has just finished, until it settles.
    *
    * @param grants the owners that have granted it a lock. With none, no node has anything to
    *     settle, and none writes a receipt until it is asked.
    */
   void observeSettlement(
-      TransactionId id, CallGrants grants, String group, Measurements measurements) {
+      CallRecorder call, CallGrants grants, String group, Measurements measurements) {
     pending.increment();
-    new Observation(id, grants, group, measurements).schedulePoll(0);
+    new Observation(call, grants, group, measurements).schedulePoll(0);
   }
 
   /**
@@ -84,10 +85,12 @@ final class SettlementObserver {
     private final CallGrants grants;
     private final String group;
     private final Measurements measurements;
-    private final long silentMicros = workload.getMicros();
+
+    /** The recorded end of the call. The checker applies no outage that starts later to it. */
+    private final long silentMicros;
 
     /** When the time limit began: then, or at the end of the profile's latest outage. */
-    private long limitStartMicros = silentMicros;
+    private long limitStartMicros;
 
     /** The start of the latest poll in which a quorum had no receipt. */
     private long unsettledMicros;
@@ -97,8 +100,10 @@ final class SettlementObserver {
     /** Until when polling continues after an outage, from which the time limit starts anew. */
     private long lastPollMicros;
 
-    Observation(TransactionId id, CallGrants grants, String group, Measurements measurements) {
-      this.id = id;
+    Observation(CallRecorder call, CallGrants grants, String group, Measurements measurements) {
+      this.id = call.getId();
+      this.silentMicros = call.getEndMicros();
+      this.limitStartMicros = silentMicros;
       this.grants = grants;
       this.group = group;
       this.measurements = measurements;
