@@ -1,6 +1,6 @@
 # Two clones of one node both resumed
 
-Found by an independent, model-run test of ownership and storage.
+Open in part. Found by an independent, model-run test of ownership and storage.
 
 **Symptom.** The volume of one of three stopped nodes was cloned. All four processes started in a partition
 that left each copy one co-owner, and two rival bookings both committed.

@@ -1,6 +1,6 @@
 # Damage to different records of one page stopped a shard
 
-**Found by** an independent, model-run test of storage.
+Open in part. **Found by** an independent, model-run test of storage.
 
 **How it showed.** Two of three stopped owners each had one flipped bit, in different records of one page. The
 shard stayed down, although each record was intact on a majority.

@@ -1,6 +1,6 @@
 # earlier-revival-replaces-later
 
-**Found by** an independent, model-run test of the fixes to revival.
+Open in part. **Found by** an independent, model-run test of the fixes to revival.
 
 **How it showed.** `recover --invite` failed after its fences and was run again. Its survivors then failed, and the shard
 was revived on another owner, which served commits. When the first survivors returned, the earlier revival won, and the

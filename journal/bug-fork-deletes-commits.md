@@ -1,6 +1,6 @@
 # A fork's commits were deleted without a trace
 
-Known from the design, and shown on real nodes by an independent, model-run test of restored nodes.
+Open in part. Known from the design, and shown on real nodes by an independent, model-run test of restored nodes.
 
 **Symptom.** Two nodes were restored to a three-owner configuration, and cut off from the other five. They acknowledged
 a booking, and deleted it when the partition ended.

@@ -1,6 +1,6 @@
 # After an interrupted handoff, a shard resumes twice
 
-**Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
+Open in part. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
 
 **How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
 learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of

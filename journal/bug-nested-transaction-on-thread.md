@@ -1,6 +1,6 @@
 # nested-transaction-on-thread
 
-**Found by** an independent, model-run test of the Java client, from a limit that the journal admitted.
+Open in part. **Found by** an independent, model-run test of the Java client, from a limit that the journal admitted.
 
 **How it showed.** A function read a key, and waited for another thread that added to the key through the same
 client. Each nested commit reran the function, so the `add` was applied 21 times.

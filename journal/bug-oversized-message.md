@@ -22,10 +22,8 @@ above 2 MiB. In a node, that exception ends the incarnation.
 The transport drops, counts and logs a message that is still too large. The simulator fails a run with
 one.
 
-**Not bounded.** Two replies can still exceed the limit, and are then dropped: an export's page whose
-single row has about 1.5 MiB of undecided appends, and the routes of some thousands of distinct shards
-in answer to one request. The first has an expected failure,
-`MessageSizeScenarioTest.exportsRowWhoseLocksExceedLargestMessage`. The second has not been reproduced.
+Two more replies were bounded later: [an export's page](bug-oversized-export-row.md) and
+[a list of routes](bug-oversized-route-reply.md).
 
 **Cost.** Messages below 512 KiB are unchanged. The time was not measured.
 

@@ -1,6 +1,6 @@
 # typescript-partial-commit
 
-**Found by** an independent, model-run test of the clients.
+Open in part. **Found by** an independent, model-run test of the clients.
 
 **How it showed.** A function booked two items in `forEach(async …)` and then awaited a read of the deposit. It
 committed the charge for both items and booked one. A function that started a nested transaction without awaiting it

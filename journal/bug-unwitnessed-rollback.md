@@ -1,6 +1,6 @@
 # A rollback that no co-owner had witnessed lost a commit
 
-Known from the design in two forms, both reproduced in the simulator.
+Open in part. Known from the design in two forms, both reproduced in the simulator.
 
 ## A vote on its way
 
