@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Message;
@@ -116,6 +117,37 @@ class OvertakenRevivalScenarioTest extends Scenario {
     assertThat(source.getArchivedRecords())
         .filteredOn(record -> record.getValue().toStringUtf8().equals("bob"))
         .hasSize(startsCopy ? 1 : 0);
+  }
+
+  @Test
+  void sourceMergesNoRecordThatLostChainHasFolded() {
+    MessageRule confirmation = startRevival(Step.CONFIRM);
+    Partition isolation = cluster.isolatePeers(List.of(newOwner));
+    MessageRule handoffs = dropMessages(ELECTION.or(STAGE_REQUEST));
+    healPartitionExceptForNewOwner();
+    MessageRule repairs =
+        holdMessages(matchMessage(Message::hasRepair).and(matchRecipients(source)));
+    assertCommitted(startCommit(client, createCheckedPut("20")));
+    // Owners fold only updates that overlap.
+    TransactionRequest credit = TransactionRequest.newBuilder().add(KEY, 1, 0, 100).build();
+    List.of(startCommit(client, credit), startCommit(client, credit), startCommit(client, credit))
+        .forEach(call -> assertCommitted(call));
+    awaitMatches(repairs, 1);
+    repairs.release();
+    runSeconds(1);
+    lostOwners.forEach(SimulatedNode::crash);
+    isolation.heal();
+    handoffs.remove();
+
+    confirmation.release();
+    assertCommitted(startCommit(createCheckedPut("revived")));
+    cluster.addNode();
+    runSeconds(60);
+
+    assertThat(cluster.getOwners(KEY))
+        .contains(source)
+        .extracting(owner -> getStoredRecord(owner, KEY).getValue().toStringUtf8())
+        .containsOnly("revived");
   }
 
   @ParameterizedTest
