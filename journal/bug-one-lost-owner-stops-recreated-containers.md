@@ -15,7 +15,7 @@ both committed with two clones of five or seven owners, or with one clone of thr
 an outage that names its remedy is better than a lost commit.
 
 **Remedy.** The shard resumes when the missing owners answer. If they are gone, `status` names the moved nodes and
-`quorate recover --data-directory DIR --keep-generation`. Containers that keep their addresses are not affected.
+`quorate recover --invite FILE`. Containers that keep their addresses are not affected.
 
-**Tests.** `ClonedNodeScenarioTest.relocatedNodesThatMayBeClonesResumeAfterAdvisedAdoption`.
+**Tests.** `ClonedNodeScenarioTest.relocatedNodesThatMayBeClonesServeAfterAdvisedRevival`.
 `relocatedNodeResumesWithOneUnmovedOwner` is expected to fail.

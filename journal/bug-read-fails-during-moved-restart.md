@@ -12,5 +12,5 @@ owner ([recovery](recovery.md)), so the read failed after 9.7 s.
 **Not changed.** Both waits are deliberate, and a repeated read succeeds. The error still names the client's
 timeout, and not the 8 s.
 
-**Test.** `ClonedNodeScenarioTest.relocatedNodesThatMayBeClonesResumeAfterAdvisedAdoption` reads as soon as the
+**Test.** `ClonedNodeScenarioTest.relocatedNodesThatMayBeClonesServeAfterAdvisedRevival` reads once the
 route has the new addresses.

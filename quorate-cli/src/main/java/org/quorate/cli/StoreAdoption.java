@@ -89,8 +89,9 @@ record StoreAdoption(
               + " --bootstrap HOST:PORT on every machine, before any node starts, or start a cluster with --base-port.");
     }
     output.println(
-        "Start the nodes. If 'quorate status' reaches all of them and keeps naming a shard without a"
-            + " quorum, the copies were too far apart: revive it with 'quorate recover --invite FILE'."
+        "Start the nodes; an adopted shard waits for all of its owners. If 'quorate status' reaches"
+            + " every node that is left and keeps naming a shard without a quorum, an owner is gone or"
+            + " the copies were too far apart: revive it with 'quorate recover --invite FILE'."
             + " If it misses a running node, compare their generations instead, and adopt that node"
             + " with --generation.");
     if (!failures.isEmpty()) {

@@ -70,7 +70,9 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
             "Damage to the store has removed rows of "
                 + role
                 + ", so this node does not vote there until a majority of the"
-                + " owners has supplied them. If none can, stop the node and accept their loss with"
+                + " owners has supplied them. If an owner is gone for good, revive the shard with"
+                + " \"quorate recover --invite FILE\". If every owner runs and none can supply them,"
+                + " stop the node and accept their loss with"
                 + " \"quorate recover --data-directory DIR --keep-generation\".");
       }
       HandoffDriver driver = drivers.get(role.id);
@@ -113,8 +115,14 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "This node may be a clone, because its address and its volume or machine have changed, so it does not vote in "
               + role
-              + " until more owners answer. If they are gone and no other copy of it runs, stop it and run"
-              + " \"quorate recover --data-directory DIR --keep-generation\".");
+              + " until more owners answer. If they are gone and no other copy of it runs, revive the shard with"
+              + " \"quorate recover --invite FILE\".");
+    } else if (isAdoptionBlocked(role)) {
+      status.addWarnings(
+          "This store was adopted, so it does not vote in "
+              + role
+              + " until every owner answers. Start the missing owners. If they are gone, revive the"
+              + " shard with \"quorate recover --invite FILE\".");
     } else if (role.getConfiguration().getAwaitsOwners() && !role.state.hasSuccessors()) {
       status.addWarnings(
           "This network serves no request until it has three owners. Start two more nodes, or create"
@@ -125,6 +133,14 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + role
               + " awaits an import. Import a full export, or run \"quorate recover --invite FILE --open\".");
     }
+  }
+
+  private boolean isAdoptionBlocked(Role role) {
+    return !role.isActing
+        && !role.isFenced()
+        && context.lineage().isAdopted(role.getNamedIncarnation())
+        && role.countActivatedOwners() < role.getQuorumSize()
+        && Iterables.any(role.views, Role.OwnerView::isFailed);
   }
 
   private boolean isReplaceable(Role role) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -117,24 +120,22 @@ class ClonedNodeScenarioTest extends Scenario {
 
   @ParameterizedTest
   @CsvSource({"3, 1, 1", "3, 2, 1", "5, 2, 1", "5, 3, 2", "7, 3, 2", "7, 5, 1", "7, 4, 3"})
-  void relocatedNodesThatMayBeClonesResumeAfterAdvisedAdoption(
+  void relocatedNodesThatMayBeClonesServeAfterAdvisedRevival(
       int ownerCount, int relocatedCount, int lostCount) {
     List<SimulatedNode> relocated =
         restartWithRelocatedOwners(ownerCount, relocatedCount, lostCount);
     for (SimulatedNode node : relocated) {
       assertThat(node.getStatus().getWarningsList())
-          .anyMatch(text -> text.contains("recover --data-directory DIR --keep-generation"));
+          .anyMatch(text -> text.contains("recover --invite FILE"));
     }
 
-    relocated.forEach(SimulatedNode::adoptStore);
-    relocated.forEach(SimulatedNode::start);
-    // A client reaches a moved owner only once a handoff has put its new address in the route.
-    waitUntil(
-        () ->
-            relocated.stream()
-                .allMatch(
-                    node ->
-                        getRoute().getOwnersList().contains(node.getHost().getPeer().encode())));
+    SimulatedClient operator = cluster.addClient();
+    RevivalPlan plan =
+        Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus()));
+    assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+    // The revived shard grows to the largest odd owner count that the survivors allow.
+    int expectedOwnerCount = (ownerCount - lostCount - 1) | 1;
+    waitUntil(() -> cluster.getOwners(KEY).size() == expectedOwnerCount);
 
     verifyRecord(1, "10");
   }
@@ -154,15 +155,19 @@ class ClonedNodeScenarioTest extends Scenario {
   }
 
   @Test
-  void adoptedRelocatedNodeResumesWithoutSilentOwner() {
+  void adoptedRelocatedNodeWaitsForSilentOwner() {
     SimulatedNode clone = stopClusterAndCloneNodeB();
     clone.changeLocation();
 
     clone.adoptStore();
     clone.start();
     nodeC.start();
+    runSeconds(40);
+    assertThat(clone.getStatus().getRolesList())
+        .noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
 
-    waitUntil(() -> cluster.getOwners(KEY).size() == 2);
+    nodeA.start();
+    waitUntil(() -> cluster.getOwners(KEY).size() == 3);
     verifyRecord(1, "10");
   }
 

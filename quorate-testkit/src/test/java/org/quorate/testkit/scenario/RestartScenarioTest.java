@@ -224,14 +224,15 @@ class RestartScenarioTest extends Scenario {
   void resumesAdoptedStoreAlthoughClientReportsLaterEpoch() {
     startCluster(3);
     long epoch = getRoute().getEpoch();
+    DiskImage backupOfB = nodeB.captureDisk();
     DiskImage backup = captureDiskAndAdvanceTwoEpochs(epoch);
     SimulatedClient client = addClient();
     client.readSnapshot(List.of(KEY));
 
-    nodeB.crash();
+    nodeB.restoreFiles(backupOfB);
     nodeA.restoreFiles(backup);
     dropMessages(ELECTION);
-    for (SimulatedNode node : List.of(nodeA, nodeC)) {
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeC)) {
       node.adoptStore();
       node.start();
     }

@@ -201,7 +201,10 @@ public final class CopyServer {
       state.addLostRegions(state.getDeferredOutcomes());
     }
     long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
-    if (!state.getActivated() || isWithheld(role) || !context.lineage().isTrusted(incarnation)) {
+    if (!state.getActivated()
+        || isWithheld(role)
+        || !context.lineage().isTrusted(incarnation)
+        || (!role.isActing && context.lineage().isAdopted(incarnation))) {
       state.addLostRegions(Region.coverShard(role.getShard()).encode());
     }
     return state;

@@ -5,12 +5,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.copy.RecoveryPull;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.RowRegion;
 
@@ -50,8 +52,14 @@ final class ResumptionMerge {
   /**
    * Returns whether each region that this store has lost is merged from a majority of owners that
    * have it intact. Such a majority includes another voter of each commit that this node voted on.
+   *
+   * <p>An adopted store may have lost any row, and needs every owner. One that returned later could
+   * hold higher versions, which a merge would put over the commits made since the resumption.
    */
   boolean hasRepairedLostRegions() {
+    if (context.lineage().isAdopted(role.getNamedIncarnation()) && !hasMergedAllOwners()) {
+      return false;
+    }
     for (RowRegion encoded : role.state.getLostRegionsList()) {
       Region lost = Region.decode(encoded);
       long intactCount =
@@ -67,6 +75,20 @@ final class ResumptionMerge {
       }
     }
     return true;
+  }
+
+  private boolean hasMergedAllOwners() {
+    return IntStream.range(0, role.views.size())
+        .allMatch(
+            index ->
+                index == role.getOwnerIndex() || mergedOwners.get(index) || isRoleAbsent(index));
+  }
+
+  /** Returns whether a later incarnation of the owner answers, and its store lacks the role. */
+  private boolean isRoleAbsent(int ownerIndex) {
+    Role.OwnerView view = role.views.get(ownerIndex);
+    return view.phase == RolePhase.ROLE_ABSENT
+        && view.incarnation != role.getConfiguration().getIncarnations(ownerIndex);
   }
 
   void close() {

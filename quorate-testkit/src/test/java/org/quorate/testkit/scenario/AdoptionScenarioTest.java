@@ -1,0 +1,174 @@
+package org.quorate.testkit.scenario;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
+
+/** A commit that follows an adoption survives the return of a node with the abandoned history. */
+class AdoptionScenarioTest extends Scenario {
+  private static final String NEW_VALUE = "after the adoption";
+
+  @Test
+  void lateSnapshotOverwritesNoCommit() {
+    adoptStaleMajority(/* advancesEpoch= */ false);
+
+    verifyReturnKeepsCommits(List.of(nodeC));
+  }
+
+  @Test
+  void ownerOfLaterEpochReplacesNoCommit() {
+    adoptStaleMajority(/* advancesEpoch= */ true);
+
+    verifyReturnKeepsCommits(List.of(nodeC));
+  }
+
+  /** With five owners, a second damaged owner is not adopted, and merges the adopted one. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void returningVoterOverwritesNoCommitAfterDamage(int ownerCount) {
+    startCluster(ownerCount, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    List<SimulatedNode> damaged = owners.subList(0, ownerCount / 2);
+    SimulatedNode lastVoter = Iterables.getLast(owners);
+    dropMessages(Messages.ELECTION);
+    owners.subList(ownerCount / 2, ownerCount - 1).forEach(SimulatedNode::crash);
+    writeLaterVersions();
+    owners.forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    damaged.forEach(node -> node.loseStoredKey(RecordCodec.createStorageKey(copyFromUtf8(KEY))));
+    startNodes(owners.subList(0, ownerCount - 1));
+    damaged.forEach(SimulatedNode::crash);
+    damaged.get(0).adoptStore();
+    startNodes(damaged);
+
+    verifyReturnKeepsCommits(List.of(lastVoter));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void advisedRevivalReplacesMissingOwner(boolean advancesEpoch) {
+    adoptStaleMajority(advancesEpoch);
+    assertThat(nodeA.getStatus().getWarningsList())
+        .anyMatch(text -> text.contains("adopted") && text.contains("recover --invite FILE"));
+
+    SimulatedClient operator = cluster.addClient();
+    RevivalPlan plan =
+        Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus()));
+    assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(Result.DONE);
+    runSeconds(15);
+    writeRecords(Map.of(KEY, NEW_VALUE));
+    startNodes(List.of(nodeC));
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeC);
+    assertThat(readKey()).isEqualTo(createValue(2, NEW_VALUE));
+  }
+
+  @Test
+  void resumesWithLatestVersionOnceEveryOwnerAnswers() {
+    adoptStaleMajority(/* advancesEpoch= */ false);
+
+    startNodes(List.of(nodeC));
+
+    assertThat(readKey()).isEqualTo(createValue(4, "7"));
+  }
+
+  @Test
+  void resumesBesideOwnerWithEmptyStore() {
+    adoptStaleMajority(/* advancesEpoch= */ false);
+
+    nodeC.wipeDisk();
+    startNodes(List.of(nodeC));
+
+    assertThat(readKey()).isEqualTo(createValue(1, "10"));
+  }
+
+  /** No adopted store names the nodes that took the shard over after the backup. */
+  @Test
+  @ExpectedToFail(
+      value = "adoption-yields-to-returning-node",
+      withExceptions = AssertionError.class)
+  void ownersFromAfterBackupReplaceNoCommit() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> restored = cluster.getOwners(KEY);
+    Map<SimulatedNode, DiskImage> images = Maps.toMap(restored, SimulatedNode::captureDisk);
+    replaceAllNodes();
+    List<SimulatedNode> laterOwners = cluster.getOwners(KEY);
+    writeLaterVersions();
+    laterOwners.forEach(SimulatedNode::crash);
+    images.forEach(SimulatedNode::restoreFiles);
+    restored.forEach(SimulatedNode::adoptStore);
+    cluster.setBootstrapNodes(restored);
+    startNodes(restored);
+
+    verifyReturnKeepsCommits(laterOwners);
+  }
+
+  /** Starts A and B from adopted copies with version 1. C has version 4, and stays stopped. */
+  private void adoptStaleMajority(boolean advancesEpoch) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> restored = List.of(nodeA, nodeB);
+    Map<SimulatedNode, DiskImage> images = Maps.toMap(restored, SimulatedNode::captureDisk);
+    if (advancesEpoch) {
+      restartThroughHandoff(nodeB);
+    }
+    writeLaterVersions();
+    images.forEach(SimulatedNode::restoreFiles);
+    if (advancesEpoch) {
+      nodeC.crash();
+    } else {
+      nodeC.adoptStore();
+    }
+    restored.forEach(SimulatedNode::adoptStore);
+    startNodes(restored);
+  }
+
+  private void writeLaterVersions() {
+    List.of("9", "8", "7").forEach(value -> writeRecords(Map.of(KEY, value)));
+  }
+
+  private void startNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::start);
+    runSeconds(60);
+  }
+
+  /** The shard may refuse the write. If it commits it, every later read has to return it. */
+  private void verifyReturnKeepsCommits(List<SimulatedNode> returning) {
+    TransactionResult result =
+        startCommit(cluster.addClient(), createBlindPut(NEW_VALUE)).awaitResult();
+
+    startNodes(returning);
+    runSeconds(60);
+
+    if (result instanceof TransactionResult.Committed) {
+      assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
+    } else {
+      assertThat(returning)
+          .allMatch(node -> NodeState.getStoredRecord(node, KEY).getVersion() == 4);
+    }
+  }
+
+  private VersionedValue readKey() {
+    return cluster
+        .addClient()
+        .startSnapshot(List.of(KEY))
+        .awaitResult()
+        .orElseThrow(() -> new AssertionError("the shard of " + KEY + " is unavailable"))
+        .get(KEY);
+  }
+}
