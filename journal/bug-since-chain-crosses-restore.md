@@ -19,6 +19,6 @@ after which the clocks were behind, or that ended within the lead of that timest
 **Cost.** An adoption that lost nothing also ends the chain. So does the first handoff after an adoption,
 for an export that was made before that handoff.
 
-**What is left.** A route lists an adoption only if the proposer of the next configuration was adopted.
+A route lists an adoption [whichever owner proposes it](bug-since-chain-crosses-adoption.md).
 
 **Tests.** `ExportChainScenarioTest`.

@@ -41,6 +41,27 @@ class ExportChainScenarioTest extends Scenario {
     verifyNewChain();
   }
 
+  /** C has missed the exported commit, and its store needs no adoption. */
+  @Test
+  void refusesChangesAcrossRestoreWithUnadoptedProposer() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    long epoch = getRoute().getEpoch();
+    Map<SimulatedNode, DiskImage> images =
+        Maps.toMap(List.of(nodeA, nodeB), SimulatedNode::captureDisk);
+    dropMessages(Messages.ELECTION.and(Messages.matchSenders(nodeA, nodeB)));
+    nodeC.crash();
+    writeRecords(Map.of(KEY, "9"));
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
+
+    images.forEach(SimulatedNode::restoreFiles);
+    images.keySet().forEach(SimulatedNode::adoptStore);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntil(() -> getRoute().getEpoch() > epoch);
+    cluster.waitUntilSettled();
+
+    verifyNewChain();
+  }
+
   @Test
   void refusesChangesAcrossRevival() {
     startCluster(3, createSettings().withoutInvariantChecks());

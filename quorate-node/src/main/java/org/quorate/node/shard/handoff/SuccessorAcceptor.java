@@ -66,6 +66,7 @@ public final class SuccessorAcceptor {
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
             .setIsResumed(role.state.getResumed())
+            .setIsAdopted(context.lineage().isAdopted(role.getNamedIncarnation()))
             .setTerm(role.getVoter().getTerm())
             .setPromisedBallot(role.state.getPromisedBallot())
             .setAcceptedBallot(role.state.getAcceptedBallot())

@@ -132,7 +132,9 @@ final class SuccessorElection {
             ? Resumption.newBuilder()
                 .setEpoch(role.id.getEpoch())
                 .setClockMillis(context.peer().clock().getMillis())
-                .setIsAdoption(context.lineage().isAdopted(role.getNamedIncarnation()))
+                .setIsAdoption(
+                    context.lineage().isAdopted(role.getNamedIncarnation())
+                        || Iterables.any(grants, SuccessorReply::getIsAdopted))
                 .build()
             : null;
     if (resumption != null
