@@ -21,7 +21,7 @@ grows to an odd owner count, so with two surviving nodes it has one owner until 
 found after the adoption of its co-owners needs a second adoption, if they have no quorum without it.
 
 **What is left.** By reading, not reproduced: a node that has newer rows and no role is not merged, and could bring them
-into a later handoff. That is an owner whose roles were damaged too, or a node with an unfinished copy.
+into a later handoff. An owner whose roles were damaged did not, in `ownerWithDamagedRolesOverwritesNoCommit`. A node with an unfinished copy was not tried.
 
 **Tests.** `AdoptionScenarioTest`, and `mutations/adoption.toml`. On real nodes, both triggers kept the commit after the advised revival, in one run each.
 With 15 of 18 nodes adopted, one revival brought back all 7 shards, with all 211 records and 75 outcomes.

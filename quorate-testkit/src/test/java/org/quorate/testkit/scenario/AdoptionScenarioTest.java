@@ -14,6 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -117,6 +118,28 @@ class AdoptionScenarioTest extends Scenario {
     startNodes(restored);
 
     verifyReturnKeepsCommits(laterOwners);
+  }
+
+  /** C answers without the role, so its later versions are not merged before the resumption. */
+  @Test
+  void ownerWithDamagedRolesOverwritesNoCommit() {
+    adoptStaleMajority(/* advancesEpoch= */ false);
+    dropMessages(Messages.matchSenders(nodeC));
+    nodeC.start();
+    runSeconds(1);
+    nodeC.getStorage().getVisibleEntries().keySet().stream()
+        .filter(NodeStore.Table.ROLES::containsKey)
+        .toList()
+        .forEach(nodeC::loseStoredKey);
+    removeNetworkFaults();
+    dropMessages(Messages.ELECTION);
+    startNodes(List.of(nodeC));
+    writeRecords(Map.of(KEY, NEW_VALUE));
+
+    removeNetworkFaults();
+    runSeconds(120);
+
+    assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
   }
 
   /** Starts A and B from adopted copies with version 1. C has version 4, and stays stopped. */
