@@ -49,6 +49,47 @@ class SlowFunctionScenarioTest extends MemberScenario {
     assertFunctionsCommit(addMember("ada"), 100, 300, 3_000);
   }
 
+  /** The start offsets cover a period of the barriers. */
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 20, 0",
+    "5000, 20, 2000",
+    "5000, 20, 4000",
+    "5000, 20, 6000",
+    "1100, 6, 0",
+    "1100, 6, 2000",
+    "1100, 6, 4000",
+    "1100, 6, 6000"
+  })
+  void memberFunctionCommitsAfterTwoConflicts(
+      int computeMillis, int timeoutSeconds, int startOffsetMillis) {
+    startLendingCluster(3);
+    SimulatedClient member = addMember("ada");
+    member.setTimeout(Duration.ofSeconds(timeoutSeconds));
+    SimulatedClient payer = addClient();
+    cluster.runFor(Duration.ofMillis(startOffsetMillis));
+
+    Call call = startTransaction(member, createFunction(member, computeMillis));
+    for (int index = 0; index < 2; index++) {
+      cluster.runFor(Duration.ofMillis(computeMillis * 3L / 4));
+      assertCommitted(startCommit(payer, CREDIT));
+    }
+
+    assertCommitted(call);
+  }
+
+  private static TransactionBody createFunction(SimulatedClient client, int computeMillis) {
+    return transaction ->
+        transaction.read(
+            List.of(DEPOSIT),
+            records ->
+                client
+                    .getSession()
+                    .getContext()
+                    .schedule(computeMillis, () -> transaction.commit(BOOKING)),
+            () -> {});
+  }
+
   private void assertFunctionsCommit(
       SimulatedClient client, int minDelayMillis, int maxDelayMillis, int computeMillis) {
     SimulatedClient payer = addClient();
@@ -57,16 +98,7 @@ class SlowFunctionScenarioTest extends MemberScenario {
         .setLinkModel(
             LinkModel.createUniform(
                 Duration.ofMillis(minDelayMillis), Duration.ofMillis(maxDelayMillis)));
-    TransactionBody body =
-        transaction ->
-            transaction.read(
-                List.of(DEPOSIT),
-                records ->
-                    client
-                        .getSession()
-                        .getContext()
-                        .schedule(computeMillis, () -> transaction.commit(BOOKING)),
-                () -> {});
+    TransactionBody body = createFunction(client, computeMillis);
     List<Call> credits = new ArrayList<>();
 
     for (int index = 0; index < CALL_COUNT; index++) {
