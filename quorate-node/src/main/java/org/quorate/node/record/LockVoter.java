@@ -234,16 +234,13 @@ final class LockVoter {
 
   /**
    * Returns whether the attempt of {@code request} began before the revival of {@code role}. A
-   * merged lock shows that without a clock. The commit timestamp can be ahead of the network time,
-   * because it exceeds those of the records, so the time of the ID counts too.
+   * merged lock shows that without a clock. The time of the ID does not, because a client may store
+   * an ID and use it later.
    */
   private boolean precedesRevival(Role role, LiveRow row, LockRequest request) {
     Lock stored = row.getLock(request.getAttemptId());
-    long startMillis =
-        Math.min(
-            request.getTimestamp() / 1_000, Keys.getCreationMillis(request.getTransactionId()));
     return (stored != null && isBeforeGenerationOf(role, stored.getGrantEpoch()))
-        || startMillis < context.roles().getRestoreMillis(role);
+        || request.getTimestamp() / 1_000 < context.roles().getRestoreMillis(role);
   }
 
   private static boolean isBeforeGenerationOf(Role role, long epoch) {

@@ -43,6 +43,9 @@ final class Delegation {
   private static final int MAX_DOUBLING_COUNT = 4;
   private static final long MIN_SLOW_FUNCTION_MILLIS = 250;
 
+  /** The reads of a rerun, its delegation, and the rounds of the delegate. */
+  private static final int RERUN_ROUND_TRIP_COUNT = 6;
+
   private final PeerContext context;
   private final TransactionId id;
   private final DelegationRequest ticketRequest;
@@ -101,12 +104,20 @@ final class Delegation {
    * Makes the owners defer other writers of {@code readKeys}, which the member cannot lock, and
    * returns the delay of the function's rerun. The lease is periodic, because a member gets those
    * beyond its quota too. A slow function fits in a lease only once, so after its second conflict
-   * it waits for the start of one.
+   * it waits for the start of one, unless it outlasts every lease or would then end after {@code
+   * deadlineMillis}.
    */
-  long requestBarrier(Set<ByteString> readKeys) {
+  long requestBarrier(Set<ByteString> readKeys, long deadlineMillis) {
     long slowMillis = Math.max(context.getSlowRoundTripMillis(), MIN_SLOW_FUNCTION_MILLIS);
-    if (staleReadCount++ > 0 && functionMillis > slowMillis) {
-      return barrier.reserveLease(readKeys, functionMillis);
+    if (staleReadCount++ > 0
+        && functionMillis > slowMillis
+        && functionMillis < ReadBarrier.MAX_PERIOD_MILLIS / 2) {
+      long delayMillis = barrier.reserveLease(readKeys, functionMillis);
+      long rerunMillis = functionMillis + RERUN_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis();
+      if (context.getMonotonicMillis() + delayMillis + rerunMillis < deadlineMillis) {
+        return delayMillis;
+      }
+      releaseBarrier();
     }
     barrier.requestLease(readKeys, /* isPeriodic= */ true);
     return 0;

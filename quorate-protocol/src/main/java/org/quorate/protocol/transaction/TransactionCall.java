@@ -298,7 +298,7 @@ final class TransactionCall implements Attempt.Listener {
       } else if (hasStaleRead) {
         conflictCount++;
         renewal.restartInterval();
-        long delayMillis = delegation.requestBarrier(readRecords.keySet());
+        long delayMillis = delegation.requestBarrier(readRecords.keySet(), deadlineMillis);
         operation = context.schedule(delayMillis, TransactionCall.this::executeBody);
       } else if (result instanceof TransactionResult.Committed) {
         finish(result);

@@ -330,24 +330,36 @@ class ForkedLockScenarioTest extends ForkScenario {
   }
 
   /** The lost owners are only cut off, and have granted the lock after the revival. */
-  @Test
-  void revivedShardRefusesWriteOfLaterTransactionOnLostChain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivedShardRefusesWriteOfLaterTransactionOnLostChain(boolean idPrecedesRevival) {
     startCluster(3, createSettings().withoutInvariantChecks());
     QuorumOrigin origin = createOrigin(/* branchOffset= */ 0);
-    List.of(nodeB, nodeC).forEach(SimulatedNode::crash);
-    cluster.setBootstrapNodes(List.of(nodeA));
-    runSeconds(30);
-    SimulatedClient operator = cluster.addClient();
-    operator
-        .startRevival(RevivalPlan.createPlans(operator.getNetworkStatus()).get(0))
-        .awaitResult();
-    runSeconds(5);
+    TransactionId earlierId = addClient().createTransactionId();
+    reviveOnNodeA();
     SimulatedClient client = addClient();
-    TransactionId id = client.createTransactionId();
+    TransactionId laterId = client.createTransactionId();
+    TransactionId id = idPrecedesRevival ? earlierId : laterId;
 
-    acceptCommit(client, id, getCreationMillis(id), origin);
+    acceptCommit(client, id, getCreationMillis(laterId), origin);
 
     assertChosenRecord(1, "10");
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** Before the revival, the lost owners had committed versions that A lacks. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 5})
+  void writeFromBeforeRevivalReplacesNoCommitOfRevivedShard(long readVersion) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    QuorumOrigin origin = createOrigin(/* branchOffset= */ 0);
+    TransactionId id = addClient().createTransactionId();
+    reviveOnNodeA();
+    assertCommitted(startCommit(createCheckedPut("ada")));
+
+    acceptCommit(addClient(), id, getCreationMillis(id), origin, readVersion);
+
+    assertChosenRecord(2, "ada");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 
@@ -397,14 +409,36 @@ class ForkedLockScenarioTest extends ForkScenario {
     return call;
   }
 
+  private void reviveOnNodeA() {
+    List.of(nodeB, nodeC).forEach(SimulatedNode::crash);
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(30);
+    SimulatedClient operator = cluster.addClient();
+    operator
+        .startRevival(RevivalPlan.createPlans(operator.getNetworkStatus()).get(0))
+        .awaitResult();
+    runSeconds(5);
+  }
+
   /** Has A and B, if it runs, accept a COMMIT that writes "bob" under a lock of {@code origin}. */
   private void acceptCommit(
       SimulatedClient client, TransactionId id, long commitMillis, QuorumOrigin origin) {
+    acceptCommit(client, id, commitMillis, origin, /* readVersion= */ 1);
+  }
+
+  private void acceptCommit(
+      SimulatedClient client,
+      TransactionId id,
+      long commitMillis,
+      QuorumOrigin origin,
+      long readVersion) {
     Proposal.Builder proposal =
         Proposal.newBuilder()
             .setDecision(Records.createCommit(1_000 * commitMillis))
             .addWrites(createWrite(getReceiptKey(id), 0, ""))
-            .addWrites(createWrite(ByteString.copyFromUtf8(KEY), 1, "bob").setLockOrigin(origin));
+            .addWrites(
+                createWrite(ByteString.copyFromUtf8(KEY), readVersion, "bob")
+                    .setLockOrigin(origin));
     for (SimulatedNode owner : Stream.of(nodeA, nodeB).filter(SimulatedNode::isRunning).toList()) {
       callRegister(client, owner, id, RegisterRequest.newBuilder().setProposal(proposal));
     }
