@@ -95,6 +95,7 @@ public final class DelegationService {
     boolean hasValidTicket = request.getTicket() >= minTicket && request.getTicket() <= maxTicket;
     if (request.getEntriesCount() > 0
         && hasValidTicket
+        && !isPastStartDeadline(request)
         && !running.contains(id)
         && !results.containsKey(id)) {
       int byteCount = OVERHEAD_BYTES + request.getSerializedSize();
@@ -116,6 +117,12 @@ public final class DelegationService {
                         ? DelegationReply.State.RUNNING
                         : DelegationReply.State.UNKNOWN)
                 .build());
+  }
+
+  /** A request may wait in the socket of a paused node until long after its call has ended. */
+  private boolean isPastStartDeadline(DelegationRequest request) {
+    return request.hasStartDeadlineMillis()
+        && context.peer().getMonotonicMillis() > request.getStartDeadlineMillis();
   }
 
   private void sendReply(Peer member, long requestId, DelegationReply reply) {
@@ -141,7 +148,10 @@ public final class DelegationService {
       sendReply(
           sender,
           message.getRequestId(),
-          DelegationReply.newBuilder().setTicket(maxTicket).build());
+          DelegationReply.newBuilder()
+              .setTicket(maxTicket)
+              .setMonotonicMillis(context.peer().getMonotonicMillis())
+              .build());
     }
   }
 

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -55,6 +56,10 @@ final class Delegation {
   private @Nullable TicketCall ticketCall;
   private @Nullable Peer delegate;
   private long ticket;
+
+  /** The delegate's monotonic clock minus the local one, too low by the ticket's transit time. */
+  private long delegateClockOffsetMillis;
+
   private int staleReadCount;
   private long firstReadMillis;
   private long functionMillis;
@@ -204,6 +209,14 @@ final class Delegation {
       request
           .setTicket(ticket)
           .setTimeoutMillis(Ints.saturatedCast(remainingMillis - reserveMillis));
+      // A small request is abandoned after one reply timeout. The second covers the offset's error.
+      long validityMillis =
+          isSmallRequest()
+              ? Math.min(remainingMillis, 2 * getReplyTimeoutMillis())
+              : remainingMillis;
+      request.setStartDeadlineMillis(
+          LongMath.saturatedAdd(
+              context.getMonotonicMillis() + delegateClockOffsetMillis, validityMillis));
       body.observeStep(CommitStep.SENDING_LOCKS);
       callDelegate();
       Message.Builder copy =
@@ -217,13 +230,20 @@ final class Delegation {
       body.observeStep(CommitStep.SENT_NEXT_STEP);
     }
 
+    private boolean isSmallRequest() {
+      return request.build().getSerializedSize() <= LargeValues.MAX_PIECE_BYTES;
+    }
+
+    private long getReplyTimeoutMillis() {
+      return Math.max(
+          MAX_SILENT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(), MIN_SILENT_MILLIS);
+    }
+
     private void callDelegate() {
       Peer recipient = requireNonNull(delegate);
       Message.Builder message = Message.newBuilder().setDelegationRequest(request);
-      long timeoutMillis =
-          Math.max(
-              MAX_SILENT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(), MIN_SILENT_MILLIS);
-      if (request.build().getSerializedSize() <= LargeValues.MAX_PIECE_BYTES) {
+      long timeoutMillis = getReplyTimeoutMillis();
+      if (isSmallRequest()) {
         step = context.requester().call(recipient, message, timeoutMillis, this::handleReply);
         return;
       }
@@ -332,6 +352,8 @@ final class Delegation {
       close();
       delegate = sender;
       ticket = reply.getDelegationReply().getTicket();
+      delegateClockOffsetMillis =
+          reply.getDelegationReply().getMonotonicMillis() - context.getMonotonicMillis();
       if (submission != null) {
         submission.sendRequest();
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
@@ -64,6 +65,45 @@ final class DelegationProgressScenarioTest extends MemberScenario {
                 .distinct())
         .hasSize(1);
     verifyChanges(Map.of(CALENDAR, LARGE_VALUE, DEPOSIT, "30", OTHER_DEPOSIT, "90"));
+  }
+
+  /** The member crashes in its call. Only a large request stays valid for the whole timeout. */
+  @ParameterizedTest
+  @CsvSource({"1, 5", "1, 120", "100000, 20"})
+  void requestDelayedByFortySecondsDoesNotCommit(int valueLength, int timeoutSeconds) {
+    startLendingCluster(3);
+    SimulatedClient ada = addMember("ada");
+    ada.setTimeout(Duration.ofSeconds(timeoutSeconds));
+    MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
+    startCommit(ada, createPayment(20, 20).put(CALENDAR, "x".repeat(valueLength)).build());
+    awaitMessage(DelegationProgressScenarioTest::hasRequest);
+    ada.crash();
+
+    runSeconds(40);
+    delayed.release();
+    runSeconds(10);
+
+    verifyChanges(Map.of());
+  }
+
+  /** The ticket is 10 s old when the function submits its request. */
+  @ParameterizedTest
+  @ValueSource(ints = {-24, 24})
+  void slowFunctionWithWrongClockNeedsOneDelegation(int clockOffsetHours) {
+    startLendingCluster(3);
+    SimulatedClient ada = addMember("ada");
+    ada.setClockOffset(Duration.ofHours(clockOffsetHours));
+    ada.setTimeout(Duration.ofSeconds(60));
+    List<Envelope> requests = watchMessages(DelegationProgressScenarioTest::hasRequest);
+
+    assertCommitted(
+        startTransaction(ada, transaction -> readAndPause(ada, transaction, 1, 10_000)));
+
+    assertThat(
+            requests.stream()
+                .map(sent -> sent.message().getDelegationRequest().getDelegationId())
+                .distinct())
+        .hasSize(1);
   }
 
   /** The function reads a writable key, and then a read-only key before each of its pauses. */

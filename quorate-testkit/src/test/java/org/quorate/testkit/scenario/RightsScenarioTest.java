@@ -22,6 +22,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.Write;
 import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -326,11 +327,11 @@ final class RightsScenarioTest extends MemberScenario {
 
     cluster.writeRecords(Map.of(DEPOSIT, "100"));
     restartThroughHandoff(findNode(request.recipient()));
-    ada.execute(
-        () ->
-            ada.getSession()
-                .getContext()
-                .send(request.recipient().getPeer(), request.message().toBuilder()));
+    // The start deadline is on the former process's clock, so only the ticket is a reliable check.
+    Message.Builder duplicate = request.message().toBuilder();
+    duplicate.setDelegationRequest(
+        duplicate.getDelegationRequest().toBuilder().setStartDeadlineMillis(Long.MAX_VALUE));
+    ada.execute(() -> ada.getSession().getContext().send(request.recipient().getPeer(), duplicate));
     runSeconds(5);
 
     verifyChanges(Map.of(DEPOSIT, "100"));
