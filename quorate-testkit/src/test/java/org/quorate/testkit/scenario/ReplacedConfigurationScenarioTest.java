@@ -169,6 +169,30 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     verifyRecord(2, "ada");
   }
 
+  /** No probe arrives, and the route that the lookup finds contains neither end of the shard. */
+  @Test
+  void founderThatFindsRouteInsideItsShardDoesNotResume() {
+    cluster = SimulatedCluster.startNodes(1, createSingleNodeSettings());
+    nodeA = cluster.getNodes().get(0);
+    writeRecords(Map.of(KEY, "10"));
+    long imageEpoch = getRoute().getEpoch();
+    DiskImage image = nodeA.captureDisk();
+    nodeB = cluster.addNode();
+    cluster.addNodes(40);
+    cluster.waitUntilSettled();
+    cluster.setBootstrapNodes(List.of(nodeB));
+    nodeA.rollBackDisk(image);
+    dropMessages(matchRecipients(nodeA).and(matchKind(Message.BodyCase.EPOCH_PROBE)));
+    runSeconds(30);
+    dropMessages(ELECTION);
+    nodeA.start();
+
+    assertSuspendedForSeconds(imageEpoch, 1);
+    runSeconds(5);
+
+    assertThat(getPhase(nodeA, imageEpoch)).isNotEqualTo(RolePhase.ROLE_ACTIVE);
+  }
+
   @Test
   void founderDoesNotResumeWhileClientReportsNextEpoch() {
     long imageEpoch = commitAndRollBackFounder();

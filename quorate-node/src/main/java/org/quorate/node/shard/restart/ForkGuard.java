@@ -72,8 +72,10 @@ public final class ForkGuard {
 
   /** Returns a route that has replaced {@code role} by handoffs that it has not seen, or null. */
   @Nullable ShardRoute findReplacingRoute(Role role) {
+    long shard = role.getShard();
+    // RoleResumer looks up the shard's point, whose route may contain neither end after splits.
     for (long position :
-        new long[] {Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()) - 1}) {
+        new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1, Shards.computePoint(shard)}) {
       ShardRoute route = context.routes().findRoute(position);
       if (route != null
           && !route.equals(role.route)
