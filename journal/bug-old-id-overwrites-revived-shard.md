@@ -12,4 +12,4 @@ The client resumed, locked that record on the cut-off owners, and committed unde
 **Cost.** The earlier bug returns for a write whose lock no survivor had.
 
 **Tests.** `ForkedLockScenarioTest.revivedShardRefusesWriteOfLaterTransactionOnLostChain` fails without the fix, and has a mutation.
-`writeFromBeforeRevivalReplacesNoCommitOfRevivedShard` looked for the same loss through the commit timestamp, and found none.
+`writeFromBeforeRevivalReplacesNoCommitOfRevivedShard` looked for the same loss through the commit timestamp, and found none with one owner. [With three it exists](bug-late-write-overwrites-revived-shard.md).

@@ -5,9 +5,16 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Data and answers
 
+- A second revival, an adoption or a fast clock of the operator may raise a shard's restore time, so that it takes a later write of the lost chain.
+- `SnapshotRead` applies the lock of a write from before a revival without comparing it with the record's timestamp.
+- A paused delegate may commit after its member's revocation. A suspend that stops its monotonic clock also stops its start deadline.
 
 ## Progress
 
+- In one run of 40 nodes on overloaded processors, a connected watch of three busy keys delivered nothing for 28 s, and four calls overran their timeouts.
+- In one run with wide-area delays, nothing committed for 13 s after nine of ten nodes had restarted.
+- An ID may settle late if the only holder of its lock is down for a few seconds, or if it is postdated. Release reports omit a delegated member's ID.
+- A member that can only read may defer the writers of a lightly used key for half of the time.
 - `set-aside/` can fill a small disk.
 - Growth from 1 to 3 owners keeps no margin below the disk limit.
 - A new owner that restarts 256 times before it hears of its handoff cannot create the role.
@@ -24,17 +31,16 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 ## Random seeds without a diagnosis
 
-Each in this list fails at 790d3665 with a lack of progress, and has no violation in its history. None has a test.
+A seed reproduces only at its commit. None of these has a test.
 
-- 230088, `not_resumed`: three owners restart in turn, and one of them then reports no phase in the next two epochs. The shard waits about 11 s in each,
-  as in [interrupted-handoff-resumes-twice](bug-interrupted-handoff-resumes-twice.md), and commits after 35 s. Why the second wait is not inherited is not known.
-- 231816, `unavailable`: the only owner has moved, and a client knows only the other node. After its restart, that node talks to the owner, but no
-  reply to the client's route requests is delivered in 59 s.
-- 235526, `unavailable`: a client reaches only restored nodes, which 6 s after a partition still name epoch 1 at an old address. Its read fails after about 2 s,
-  although its timeout is 30 s. The stale answers may count as the lookup that shortens a call after an outage.
-- 236783, `late_settlement`, and 237138, `unavailable`, were not examined.
+| Commit | Seeds run | `late_settlement` | Other lack of progress |
+|---|---|---|---|
+| c8224072 | About 15,000 | | 272117 and 273306 (`not_resumed`) |
+| 08135469 | 25,000 | 293466, 296030, 296948, 310553, 311801 | 299783 and 302739 (`unavailable`); 306017 and 307859 (`not_committed`) |
+| 5c9cbfaa | About 9,400 | 322077, 322612 | 322954 (`not_resumed`); 323595 (`not_committed`) |
 
-Seed 236533, which fails there with `history_partial_commit`, has a diagnosis: [fork-commits-refused-write](bug-fork-commits-refused-write.md).
+At 08135469 those IDs had no outcome 30 to 33 s after their shards regained a quorum. Four of the five seeds fail at dee6b202 too.
+273306 fits [one-lost-owner-stops-recreated-containers](bug-one-lost-owner-stops-recreated-containers.md).
 
 ## Tests
 
@@ -42,3 +48,4 @@ Seed 236533, which fails there with `history_partial_commit`, has a diagnosis: [
   test of their own.
 - `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
+- The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.

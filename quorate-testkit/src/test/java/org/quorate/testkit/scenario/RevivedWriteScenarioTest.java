@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -9,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
@@ -18,6 +20,7 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A recovery delivers the write of a chosen COMMIT to a shard that was revived without it. */
@@ -57,6 +60,66 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   }
 
   /**
+   * The write follows a version that no survivor has, so it outranks the revived shard's commit.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "late-write-overwrites-revived-shard",
+      withExceptions = AssertionError.class)
+  void lateWriteReplacesNoCommitThatOneOwnerHasMissed() {
+    assertLateWriteReplacesNoCommit(/* laggingOwnerCount= */ 1);
+  }
+
+  @Test
+  void lateWriteReplacesNoCommitThatAllOwnersHave() {
+    assertLateWriteReplacesNoCommit(/* laggingOwnerCount= */ 0);
+  }
+
+  private void assertLateWriteReplacesNoCommit(int laggingOwnerCount) {
+    startWithTimestampOffset(Duration.ZERO);
+    SimulatedClient client = addClient();
+    List<SimulatedNode> survivors = keyOwners.subList(4, 7);
+    MessageRule elections = dropMessages(Messages.ELECTION);
+    MessageRule isolation = dropMessages(matchRecipients(survivors));
+    assertCommitted(startCommit(client, createCheckedPut("8")));
+    runSeconds(1);
+    MessageRule writes =
+        dropMessages(CHANGE.and(matchValue("delayed")).and(matchRecipients(keyOwners)));
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("delayed"));
+    awaitMatches(writes, 1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(1);
+    client.crash();
+    MessageRule deliveries = dropMessages(CHANGE.and(matchValue("delayed")));
+    List.of(isolation, elections, writes).forEach(MessageRule::remove);
+    reviveLostShard();
+    runSeconds(60);
+    List<SimulatedNode> laggingOwners = cluster.getOwners(KEY).subList(0, laggingOwnerCount);
+    MessageRule lag = dropMessages(matchValue("revived").and(matchRecipients(laggingOwners)));
+    assertCommitted(startCommit(createCheckedPut("revived")));
+
+    deliveries.remove();
+    runSeconds(30);
+    lag.remove();
+    runSeconds(60);
+
+    checkState(resolveOutcome(call.id()) == Outcome.COMMITTED);
+    assertThat(cluster.readRecords(List.of(KEY))).isEqualTo(Map.of(KEY, "revived"));
+  }
+
+  private static Predicate<Envelope> matchValue(String value) {
+    return Messages.matchMessage(message -> message.toByteString().toStringUtf8().contains(value));
+  }
+
+  private void reviveLostShard() {
+    runSeconds(30);
+    for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
+      assertThat(cluster.addClient().startRevival(plan).awaitResult())
+          .isEqualTo(ReviveReply.Result.DONE);
+    }
+  }
+
+  /**
    * The timestamp of {@link #otherKey}, and so that of the commit, is {@code timestampOffset} ahead
    * of the network time, as after the correction of fast clocks.
    */
@@ -83,11 +146,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
     runSeconds(1);
     client.crash();
-    runSeconds(30);
-    for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
-      assertThat(cluster.addClient().startRevival(plan).awaitResult())
-          .isEqualTo(ReviveReply.Result.DONE);
-    }
+    reviveLostShard();
     writes.remove();
     runSeconds(60);
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
