@@ -13,3 +13,6 @@ third for each. Queued adds commit concurrently.
 **Cost.** A call that would have been refused at once may now wait until its timeout.
 
 **Test.** `RefusalKindScenarioTest#queuedUpdatesCountAsOneCommitOfTheQueue`.
+
+**Open in part.** On real nodes the original case passed at dee6b202. At 5c9cbfaa it refused 4 of 10 transactions on an overloaded machine, and 1 of 10 on a busy one.
+The cause is not known, and no test shows it.
