@@ -20,4 +20,4 @@ alternates between two bytes, because Java must release a range before it locks 
 
 One case remains: a holder that cannot be inspected, and is paused within a second of its backup's
 read. An Android process that `/proc` hides is likewise unprotected for that second. A node on Linux therefore
-[adds `flock`](bug-directory-lock-across-containers.md).
+[adds `flock`](bugs/directory-lock-across-containers.md).

@@ -1,7 +1,7 @@
 # When a random run counts as a known issue
 
 The first rule accepted any violation in the history once a restored node had resumed a role in a partition. It hid
-[fork-locks-commit-on-chosen-chain](bug-fork-locks-commit-on-chosen-chain.md). It also left a third of the runs with a fork unexplained:
+[fork-locks-commit-on-chosen-chain](bugs/fork-locks-commit-on-chosen-chain.md). It also left a third of the runs with a fork unexplained:
 the settlement checks demanded the receipt of an ID that only the fork had locked, and ended the run before its audit.
 
 **The rule now.** `RollbackObserver` logs every reply of an owner. After that trigger, a reply is a *fork's* if the final routes do not descend from

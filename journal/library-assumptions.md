@@ -45,7 +45,7 @@ appended to them. A power loss would then have cut the WAL at the hole, with eve
 When a reader blocks part of a checkpoint, SQLite copies the other pages, records
 them as copied and does not sync. If their write-back fails, the next checkpoint's sync reports it,
 the automatic checkpoint discards that error, and only later frames are copied again. Only `rows.db`
-has a concurrent reader. The store therefore [keeps one transaction in the WAL](bug-checkpoint-write-back.md).
+has a concurrent reader. The store therefore [keeps one transaction in the WAL](bugs/checkpoint-write-back.md).
 
 ## File locks
 

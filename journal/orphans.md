@@ -31,7 +31,7 @@ lock on one of those nodes alone. Cells give the orphans with no receipt 30 s af
 | The owner restarts after it has deleted the lock | not run | not run | 120 of 120 |
 
 The last column held at both fb0f34b and b0fe838. The last row was
-[fixed later](bug-orphan-forgotten-at-restart.md).
+[fixed later](bugs/orphan-forgotten-at-restart.md).
 
 **Wrong guess: that the replacement alone explained the hour.** In a small network the owner regains
 its shard within about 7 s, and asks again. The defect also needs a slow handoff back, which is

@@ -3,8 +3,8 @@
 A guarded update that does not fit beside the pending ones waits in its key's queue. Its turn used to
 be a *reservation*: a durable shared lock that readers and other updates passed, and that the vote later
 turned into a real lock. No model covered that, and it caused three wrong answers:
-[lost-add](bug-lost-add.md), [lost-add-after-restart](bug-lost-add-after-restart.md) and
-[duplicated-append](bug-duplicated-append.md).
+[lost-add](bugs/lost-add.md), [lost-add-after-restart](bugs/lost-add-after-restart.md) and
+[duplicated-append](bugs/duplicated-append.md).
 
 The turn is now an *admission*. The request has the mode `QUEUE`, and a claim in place of a change. An
 owner that has room answers `ADMITTED` and keeps the request in its volatile queue, where it counts against

@@ -1,7 +1,7 @@
 # Reads in real-time order
 
-Later fixes removed the [ages of versions](bug-snapshot-clock-rate.md) and the
-[exemption of a key from its own validation](bug-snapshot-real-time-cycle.md).
+Later fixes removed the [ages of versions](bugs/snapshot-clock-rate.md) and the
+[exemption of a key from its own validation](bugs/snapshot-real-time-cycle.md).
 
 ## Problem
 

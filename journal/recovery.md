@@ -15,7 +15,7 @@ The operator's client plans from the nodes' status and drives three steps:
    names the revived route, and acts as a Paxos promise against an earlier revival.
 3. **Activate.** One survivor merges the records, locks and registers of the others, syncs, and
    becomes the sole owner in a higher multiple of 2^32. The high half of an epoch is its *generation*,
-   and [follows the time](bug-earlier-revival-replaces-later.md).
+   and [follows the time](bugs/earlier-revival-replaces-later.md).
 
 Ordinary handoffs then grow the shard to 3, 5 and 7 owners.
 
@@ -94,7 +94,7 @@ moved or left made no lookup for the whole minute. Three of 10,000 random seeds 
 2002093) showed it as `unsettled_id`. The receipt timers were the wrong guess: the receipts existed, and
 the checking client could not reach them. During an outage, a call's first retransmission now starts a
 lookup. A lookup when the call stalls would cost the same, and help only the next call. The short timeout
-[waits for the answer](bug-ended-outage-fails-first-call.md) to that lookup.
+[waits for the answer](bugs/ended-outage-fails-first-call.md) to that lookup.
 
 `MassDepartureProcessTest`: 20 processes on loopback, 6 killed, one run on a loaded machine. Of 3
 shards, 1 lost its quorum and 2 were damaged; 3 handoffs restored those within 22 s. Each of 240

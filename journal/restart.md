@@ -43,7 +43,7 @@ probe in about 2% of restarts, by calculation.
 
 - The first version listed 4 resumptions. A fork that restarted 11 times had dropped the entry at
   which it diverged, looked like a descendant, and replaced the real value on every owner. A limit
-  of 16 [failed too](bug-fork-replaces-chain.md).
+  of 16 [failed too](bugs/fork-replaces-chain.md).
 - The planner built successors' routes from nothing, which dropped the list: 881 of 1,000 seeds
   stopped their own chain as a fork.
 - A resuming node looked up its route once, with an empty routing table. A random run restored a
@@ -62,4 +62,4 @@ the commit timestamp.
 
 Machines that adopt their stores one by one must agree on the generation without communicating. Adding 1
 would have given a restore and a drill from the same backup one generation, and
-[so did a hash](bug-shared-generation.md) of the old generation and of `--bootstrap`. The operator now passes it.
+[so did a hash](bugs/shared-generation.md) of the old generation and of `--bootstrap`. The operator now passes it.

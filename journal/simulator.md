@@ -26,7 +26,7 @@ seeds, and faults that stay inside what the design promises, so that a failure m
   within 30 s only if a quorum was seen to lock it, or to lock one of its records for an attempt that
   was neither released nor superseded. For such an attempt, one grant by a node that has not restarted
   since is enough too. The others must leave no lock, and resolve. For an ID whose
-  receipt a quorum has locked, the 30 s run from its last message, [also during faults](bug-checks-that-cannot-fail.md).
+  receipt a quorum has locked, the 30 s run from its last message, [also during faults](bugs/checks-that-cannot-fail.md).
   For the rest they start when the workload ends.
 
 ## Measurements

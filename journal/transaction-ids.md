@@ -40,8 +40,8 @@ between its commit and the import let it pay again.
 | Put the highest such ID into the export | Rejected. It needs a scan of the outcomes, and `importRecords` takes records with no summary. |
 | Expire every such ID after an import | Chosen. `new-id` then needs the invite in that network. This was first rejected as a break of 0.1.0's scripts, but its manual sets `QUORATE_INVITE` for them. |
 
-The network's own IDs are judged by a watermark; see [that bug](bug-own-id-reapplied-after-import.md).
-One that [a local clock dated](bug-postdated-id-passes-import.md) has 12 fixed bits, and so 38 random ones.
+The network's own IDs are judged by a watermark; see [that bug](bugs/own-id-reapplied-after-import.md).
+One that [a local clock dated](bugs/postdated-id-passes-import.md) has 12 fixed bits, and so 38 random ones.
 
 ## The decision shard
 

@@ -40,7 +40,7 @@ A seed reproduces only at its commit. None of these has a test.
 | 5c9cbfaa | About 9,400 | 322077, 322612 | 322954 (`not_resumed`); 323595 (`not_committed`) |
 
 At 08135469 those IDs had no outcome 30 to 33 s after their shards regained a quorum. Four of the five seeds fail at dee6b202 too.
-273306 fits [one-lost-owner-stops-recreated-containers](bug-one-lost-owner-stops-recreated-containers.md).
+273306 fits [one-lost-owner-stops-recreated-containers](bugs/one-lost-owner-stops-recreated-containers.md).
 
 ## Tests
 

@@ -1,33 +1,0 @@
-# A second process can open the store of a paused holder in another container
-
-**Found by** a review of the [directory lock's](directory-lock.md) design.
-
-**How it showed.** An application that embedded a single node read the file `lock`, as a backup does, and was paused
-at once. A node in another PID and network namespace got the lock and committed a write. After the pause the
-first node served the old value and committed a write of its own, and the second node's commit was gone.
-
-**Cause.** POSIX drops a lock when its process closes any descriptor of the file. A contender that cannot
-inspect the holder relies on the renewal, which a paused holder does not make.
-
-**Fix of the wrong answers.** Each holder writes a random line into `lock` before it opens the store. A node checks that line
-before each message and each disk operation, and between each sync and its acknowledgement. If the line has changed,
-it stops for good. The new holder therefore has every batch that the old one acknowledged. In the same run, the first node
-now answered nothing and the commit stayed.
-
-**Cost.** One `pread` for each message, and three for each batch; not measured.
-
-**Fix of the lock.** The second process still got the lock, and a disk operation that had begun before the pause could damage its store.
-On Linux a node therefore also takes `flock` on the directory, through JNA (`DescriptorLock`). It belongs to one descriptor, so no read releases
-it. A contender tries it before it writes its line, so the paused holder continues.
-
-**Cost.** A dependency of `quorate-node` with a second native library, which is extracted and deleted like SQLite's. Its loading time was not measured.
-
-| Other lock that a read cannot drop | Why not (on paper) |
-|---|---|
-| A Unix socket in the directory | It stays after a kill, and fails backups that copy each file |
-| Refusing while the holder cannot be inspected | Every container that is killed would need an operator |
-
-**Still open.** A client's outbox, and a node on Android or on a custom `SqliteEngine`, have only the POSIX lock. A client has no native code.
-
-**Tests.** `DescriptorLockTest`, `LockTakeoverTest` and `StoreFencingTest`. For the POSIX lock alone,
-`DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace` is expected to fail. It blocks the holder's renewals and names another namespace in the file.

@@ -1,31 +1,0 @@
-# An ID that a fast clock had dated applied again after an import
-
-Found by an independent, model-run test of the fixes to IDs and import.
-
-**Symptom.** No node answered, so a client dated an ID by its own clock, which was ahead. The ID committed, its outcome
-was lost, and its effects were imported. A retry committed again.
-
-**Cause.** The [import watermark](bug-own-id-reapplied-after-import.md) judged every ID with the network's tag by its time.
-
-| Option | Verdict |
-|---|---|
-| Commit no ID before its date | Rejected. It stops such a client in every network, and clocks still decide. |
-| Put a hash of the import watermark into each new ID, and let owners require it | Built as a prototype, and rejected. It expired the postdated ID without any clock. But it also expired IDs that a running administrator and a member created after an ordinary import, since they had not heard of it. No owner can tell those from postdated ones. Two existing tests failed so. After an interrupted import, shards would also require different hashes. |
-| Raise the watermark to the export's timestamp | Chosen, for IDs that fast nodes dated. Timestamps never fall, so the export's is above the network time of each of its commits. |
-| Mark the ID | Chosen. Owners can read the mark in a member's ID too. |
-
-**Fix.** If no node has told a client the time, it sets the 12 bits after the UUID's version. After an import, such an ID
-with no outcome is expired, whatever its date. A delegate's ID inherits the mark.
-
-The import of a network's own export raises the ID floor, and so the watermark, above the export's timestamp.
-
-**Cost.** In a network that has imported an export, an ID that was created before any node answered cannot commit. If the export's
-timestamp is ahead of the clocks, a running client's next ID is expired too, until it has asked for the time again.
-
-**Left open.** An unmarked ID still passes if it is dated after both the import and the export's timestamp: an earlier release dated
-it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the
-file lacks its last line, or if a Java caller passes no `ExportSummary`.
-
-**Tests.** `ImportExpiryScenarioTest#importExpiresIdThatLocalClockDatedAfterIt`, its member's variant and
-`importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
-`TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.

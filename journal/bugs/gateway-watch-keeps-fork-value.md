@@ -1,0 +1,17 @@
+# A watch through the gateway kept a fork's value
+
+**Found by** a review of [the same fix for Java watches](watch-keeps-fork-snapshot.md), from the code. Reproduced with a real node and gateway.
+
+**How it showed.** Two copies of one store had each committed version 2 of a record. A stream had sent the [fork's](fork-deletes-commits.md) value, and sent nothing in the
+2 minutes after the chosen chain had replaced the fork.
+
+**Cause.** The gateway and the TypeScript client each dropped a snapshot whose versions equalled those of the previous one.
+
+**Fix.** Both compare the values too. The gateway keeps a 128-bit hash for each key, so that an idle stream holds no value.
+
+**Cost.** One hash of each value for each event in the gateway. Not measured.
+
+**Left.** The TypeScript client promises that a watch's versions never decrease. It therefore keeps a fork's value until the network's version is at least as high.
+It could confirm a lower version with a new read and then yield it, as the gateway and the Java client do. That would break the promise for its callers, and was not built.
+
+**Tests.** `ForkedWatchTest`, and `forked-watch.test.ts`, whose second test is expected to fail.

@@ -1,0 +1,20 @@
+# After a partition, a client's nodes found no route for up to 30 s
+
+Partly fixed. Found by random seeds 235526 and 237138 at 790d3665, which failed with `unavailable`. No data was lost.
+
+**Symptom.** A client reached only nodes that had restarted in a partition, with disks from the network's first seconds. 5 and 8 s after the partition
+had healed, its read failed. Repeated at once, it succeeded in both runs.
+
+**Cause.** Those nodes had each other in their routing tables, so they tried their missing addresses only every 30 s. Until then their
+route lookups searched their own side. In 235526 the stale answers also counted as the lookup that [shortens a call](ended-outage-fails-first-call.md) after an outage.
+
+**Fix.** A route lookup that no owner confirms brings that attempt forward, to 8 s after the last one, as the
+[lookup of a missing owner](healed-partition-hides-moved-owner.md) does.
+
+**Cost.** While a requested shard has no reachable owner, a node tries missing addresses every 8 s instead of every 30 s. Not measured.
+
+**What is left.** In 237138 every address that the two nodes knew had changed, so only the other side could make contact. That side misses nothing, and
+tries failed peers every 30 s. A shorter interval would add traffic to every network that has ever lost a node, and was not tried.
+A client that has seen the outage can also fail one more call while its nodes make contact.
+
+**Tests.** `IsolatedSpareScenarioTest.readsThroughSparesThatKnowAddressOfOwner`, and its mutation. `readsThroughSpareThatKnowsNoAddress` is expected to fail.

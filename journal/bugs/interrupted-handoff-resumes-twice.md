@@ -1,0 +1,29 @@
+# After an interrupted handoff, a shard resumes twice
+
+Open in part. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
+
+**How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
+learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of
+the last fault. Both runs had three active owners again about 30.5 s later. No data was lost.
+
+**Cause.** Two waits and two handoffs followed each other.
+
+1. With a silent owner, `RoleResumer.computeWaitMillis` makes a small configuration wait 10.5 s before it resumes.
+2. The next election must adopt the accepted successor. That names incarnations that have ended, and the old
+   address. So it starts suspended, and waits another 10.5 s for the same silent owner.
+3. A route holds only the address that its configuration names. Clients therefore reach one owner in both epochs,
+   and commit only after a second handoff.
+
+With links of 150 to 300 ms, the scenario's first commit takes 36.8 s, and 20.5 s without the interrupted handoff.
+With links of 10 to 20 ms it takes 28.8 s. Without the change of address it takes 11 to 13 s.
+
+**Fix.** A successor counts the time since this process began to wait for its predecessor, if it has resumed that, and if each
+silent owner is an owner of the predecessor at the same address, and has failed or [lacks the role](wiped-owner-doubles-wait.md) (`RoleResumer.findInheritedWaitStart`). It still
+merges from every owner that answers. The wait gives silent owners and the probes of later epochs time to contradict a
+restored majority. Both address the node and not the role, so they have had as long as if the store had held the successor from the start.
+
+The scenario's first commit now takes 28.0 to 29.3 s with seeds 1 to 4. The two handoffs remain, so the bound of 30 s
+can still be missed on such slow links: one of nine seeds took 30.5 s.
+
+**Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
+for the limit of the rule. `resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks` is expected to fail.

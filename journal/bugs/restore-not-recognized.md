@@ -1,0 +1,16 @@
+# restore-not-recognized
+
+**Found by** an independent, model-run test of the recognition of restored stores.
+
+**How it showed.** A backup from da1d1ec that `rsync` or `cp` restored, and a POSIX archive that `tar` extracted on a
+new ext4, passed for a restart, although docs/storage.md made no exception. With the other voter down, a read was stale.
+
+**Cause.** The first has no record of its files. The second keeps the marker's time and gets the old inode number back.
+
+**Fix.** None: both are cases of [unwitnessed-rollback](unwitnessed-rollback.md), which stays open. The first
+cannot be told from an upgrade. For the second, the creation time of `sequence` is untried; Java 17 does not report it
+on Linux. The documents now name both.
+
+**Cost.** None.
+
+**Test.** The expected failure of `unwitnessed-rollback`.
