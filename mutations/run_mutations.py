@@ -11,15 +11,15 @@ import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import groupby
 from pathlib import Path
 from xml.etree import ElementTree
 
-ROOT = Path(__file__).resolve().parent.parent
-TEST_PACKAGE = "org.quorate.testkit.scenario"
-TEST_DIRECTORY = ROOT / "quorate-testkit/src/test/java" / TEST_PACKAGE.replace(".", "/")
+sys.path.append(str(Path(__file__).resolve().parent.parent / "dev"))
+from incremental_build import JAVAC, JUNIT_LAUNCHER, JVM_OPTIONS, ROOT
+from incremental_build import BuildError, IncrementalBuild, run_command
+
 TEST_TIMEOUT_SECONDS = 900
-# Each JVM runs for seconds, so these keep it on about one core.
-JVM_OPTIONS = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
 
 
 class CheckError(Exception):
@@ -38,56 +38,31 @@ class Mutation:
     edits: list[list[str]]
 
 
-@dataclass(frozen=True)
-class Build:
-    """A compiled copy of the source tree."""
-
-    directory: Path
-    classpath: str
-
-
-def run_command(command: list[str], directory: Path) -> None:
-    """Raises CheckError with the output of a command that fails."""
-    process = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-    if process.returncode != 0:
-        raise CheckError(f"{command[0]} failed:\n{process.stdout}{process.stderr}")
-
-
-def build_copy(directory: Path) -> Build:
-    """Copies the tree to directory, compiles it, and fetches JUnit's console launcher."""
+def build_copy(directory: Path) -> IncrementalBuild:
+    """Copies the tree to directory, and compiles it."""
     shutil.copytree(
         ROOT, directory, ignore=shutil.ignore_patterns(".git", "target", "build", "node_modules")
     )
-    maven = ["mvn", "--batch-mode", "--quiet", "-P!checks"]
-    run_command(
-        [*maven, "-pl", "quorate-testkit", "-am", "test-compile", "dependency:build-classpath"]
-        + ["-Dmdep.outputFile=target/classpath"],
-        directory,
-    )
-    target = directory / "quorate-testkit" / "target"
-    dependencies = (target / "classpath").read_text()
-    version = re.findall(r"junit-platform-engine-([\d.]+)\.jar", dependencies)[0]
-    run_command(
-        [*maven, "-N", "dependency:copy", f"-DoutputDirectory={target}", "-Dmdep.stripVersion"]
-        + [f"-Dartifact=org.junit.platform:junit-platform-console-standalone:{version}"],
-        directory,
-    )
-    names = ["test-classes", "classes", "junit-platform-console-standalone.jar"]
-    entries = [str(target / name) for name in names]
-    return Build(directory, os.pathsep.join([*entries, dependencies]))
+    build = IncrementalBuild(directory)
+    build.compile_changes()
+    return build
 
 
-def run_tests(build: Build, tests: set[str], output_directory: Path) -> list[str]:
-    """Runs tests with the classes in output_directory first, and returns the failure messages."""
+def run_tests(build: IncrementalBuild, tests: list[str], output_directory: Path) -> list[str]:
+    """Runs tests of one class with the classes in output_directory first, and returns the failures."""
+    source, class_name = build.find_test_class(tests[0].partition("#")[0])
+    module = build.find_module(source)
     subprocess.run(
-        ["java", *JVM_OPTIONS, "-cp", f"{output_directory}{os.pathsep}{build.classpath}"]
-        + [
-            "org.junit.platform.console.ConsoleLauncher",
-            "execute",
-            "--include-engine=junit-jupiter",
+        [
+            "java",
+            *JVM_OPTIONS,
+            "-cp",
+            f"{output_directory}{os.pathsep}{build.get_class_path(module)}",
         ]
-        + [f"--select-package={TEST_PACKAGE}", f"--reports-dir={output_directory}"]
-        + [f"--include-methodname={TEST_PACKAGE}.{test}" for test in tests],
+        + [*JUNIT_LAUNCHER, "--include-engine=junit-jupiter"]
+        + [f"--select-class={class_name}", f"--reports-dir={output_directory}"]
+        + [f"--include-methodname=.*[.]{test}" for test in tests],
+        cwd=module,
         capture_output=True,
         timeout=TEST_TIMEOUT_SECONDS,
     )
@@ -124,43 +99,41 @@ def find_source(directory: Path, mutation: Mutation) -> Path:
 def check_applicability(mutations: list[Mutation]) -> None:
     """Raises CheckError with every mutation whose edits or test no longer match the sources."""
     errors = []
+    build = IncrementalBuild(ROOT)
     for mutation in mutations:
         class_name, _, method_name = mutation.test.partition("#")
         try:
             apply_edits(find_source(ROOT, mutation).read_text(), mutation.edits)
-            if f" {method_name}(" not in (TEST_DIRECTORY / f"{class_name}.java").read_text():
+            if f" {method_name}(" not in build.find_test_class(class_name)[0].read_text():
                 raise CheckError(f"no such test: {mutation.test}")
-        except (CheckError, FileNotFoundError) as error:
+        except (BuildError, CheckError) as error:
             errors.append(f"{mutation.area}.toml: {mutation.description}\n        {error}")
     if errors:
         raise CheckError("\n".join(errors))
     print(f"{len(mutations)} mutations apply", flush=True)
 
 
-def kill_mutation(build: Build, mutation: Mutation) -> str:
+def kill_mutation(build: IncrementalBuild, mutation: Mutation) -> str:
     """Compiles the mutated file, and returns the first failure of its test."""
-    source = find_source(build.directory, mutation)
-    output_directory = Path(tempfile.mkdtemp(dir=build.directory))
+    source = find_source(build.root, mutation)
+    output_directory = Path(tempfile.mkdtemp(dir=build.root))
     mutated = output_directory / source.name
     mutated.write_text(apply_edits(source.read_text(), mutation.edits))
-    run_command(
-        ["javac", *(f"-J{option}" for option in JVM_OPTIONS), "-proc:none"]
-        + ["-cp", build.classpath, "-d", ".", mutated.name],
-        output_directory,
-    )
+    class_path = build.get_class_path(build.find_module(source))
+    run_command([*JAVAC, "-cp", class_path, "-d", ".", mutated.name], output_directory)
     failures = run_tests(build, {mutation.test}, output_directory)
     if not failures:
         raise CheckError(f"survived {mutation.test}")
     return failures[0]
 
 
-def check_mutation(build: Build, mutation: Mutation) -> bool:
+def check_mutation(build: IncrementalBuild, mutation: Mutation) -> bool:
     """Prints the result of one mutation, and returns whether its test failed."""
     label = f"{mutation.rule}: {mutation.description}"
     try:
         print(f"killed  {label}\n        {kill_mutation(build, mutation)[:160]}", flush=True)
         return True
-    except (CheckError, subprocess.TimeoutExpired) as error:
+    except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
         print(f"FAILED  {label}\n        {error}", flush=True)
         return False
 
@@ -172,10 +145,8 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
         tests = sorted({mutation.test for mutation in mutations})
         with ThreadPoolExecutor(job_count) as executor:
             results = executor.map(
-                lambda index: run_tests(
-                    build, set(tests[index::job_count]), Path(directory) / f"unmutated-{index}"
-                ),
-                range(min(job_count, len(tests))),
+                lambda group: run_tests(build, group, Path(tempfile.mkdtemp(dir=directory))),
+                [list(group) for _, group in groupby(tests, lambda test: test.partition("#")[0])],
             )
             failures = [failure for result in results for failure in result]
             if failures:
@@ -214,7 +185,7 @@ def main() -> None:
         check_applicability(mutations)
         if not arguments.apply_only:
             check_mutations(mutations, arguments.jobs)
-    except CheckError as error:
+    except (BuildError, CheckError) as error:
         sys.exit(str(error))
 
 

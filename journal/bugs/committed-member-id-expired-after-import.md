@@ -9,6 +9,6 @@ gave committed.
 had no receipt, and the member reported the delegate's result without reading its own receipt.
 
 **Fix.** The member treats that result like an `EXPIRED` vote; see
-`bug-committed-id-expired-across-shards.md`, also for the cost.
+`committed-id-expired-across-shards.md`, also for the cost.
 
 **Test.** `TransactionIdScenarioTest#delegatedIdKeepsItsOutcomeAfterImport`.

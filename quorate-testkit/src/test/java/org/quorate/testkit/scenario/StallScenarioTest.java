@@ -25,7 +25,7 @@ import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** Loads and faults under which calls have stalled or failed; see bug-unexplained-stalls.md. */
+/** Loads and faults under which calls have stalled or failed; see unexplained-stalls.md. */
 @Tag("slow")
 class StallScenarioTest extends Scenario {
   /** In simulated time. The shortest reported stall took 3.5 s. */
