@@ -121,7 +121,7 @@ def kill_mutation(build: IncrementalBuild, mutation: Mutation) -> str:
     mutated.write_text(apply_edits(source.read_text(), mutation.edits))
     class_path = build.get_class_path(build.find_module(source))
     run_command([*JAVAC, "-cp", class_path, "-d", ".", mutated.name], output_directory)
-    failures = run_tests(build, {mutation.test}, output_directory)
+    failures = run_tests(build, [mutation.test], output_directory)
     if not failures:
         raise CheckError(f"survived {mutation.test}")
     return failures[0]
