@@ -54,10 +54,7 @@ class LostShardScenarioTest extends ShardedScenario {
     startShardedCluster(createSettings());
     SimulatedClient client = cluster.addClient();
     TransactionId id = createRemoteId(client);
-    client
-        .getSession()
-        .getRouteCache()
-        .replaceRoute(getRoute().toBuilder().setShard(Shards.ROOT).setEpoch(1).build());
+    installUnsplitRoute(client);
     decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
     List<Envelope> votes = watchMessages(Messages.matchVote(Vote.Kind.UNLOCKED));
 
@@ -67,6 +64,32 @@ class LostShardScenarioTest extends ShardedScenario {
 
     assertThat(votes).isNotEmpty();
     assertThat(keyOwners).allMatch(owner -> countStoredLocks(owner, KEY) == 0);
+  }
+
+  /** Another call with the same ID holds the receipt, so its owners answer without a grant. */
+  @Test
+  void attemptWithStaleRouteLocksNoRecordBeforeReceipt() {
+    startShardedCluster(createSettings());
+    SimulatedClient holder = addClient();
+    SimulatedClient client = cluster.addClient();
+    TransactionId id = createRemoteId(client);
+    dropMessages(
+        Messages.LOCK_REQUEST
+            .and(Messages.matchSenders(holder))
+            .and(Messages.matchRecipients(keyOwners)));
+    startTransaction(holder, id, createReadAndCommit(KEY, createBlindPut("0")));
+    waitUntil(() -> decisionOwners.stream().allMatch(node -> node.getStatus().getLockCount() > 0));
+    installUnsplitRoute(client);
+    List<Envelope> waits = watchMessages(Messages.matchVote(Vote.Kind.WAITING));
+    List<Envelope> grants =
+        watchMessages(
+            Messages.matchVote(Vote.Kind.GRANTED).and(Messages.matchSenders(keyOwners.get(0))));
+
+    startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    runSeconds(2);
+
+    assertThat(waits).isNotEmpty();
+    assertThat(grants).isEmpty();
   }
 
   @ParameterizedTest
@@ -104,6 +127,13 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(30);
 
     assertThat(observer.startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
+  }
+
+  private void installUnsplitRoute(SimulatedClient client) {
+    client
+        .getSession()
+        .getRouteCache()
+        .replaceRoute(getRoute().toBuilder().setShard(Shards.ROOT).setEpoch(1).build());
   }
 
   private Call startTransactionOnKey(long shard, String value) {

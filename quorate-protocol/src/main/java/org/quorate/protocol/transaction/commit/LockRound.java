@@ -142,8 +142,10 @@ abstract class LockRound extends QuorumCall<Vote> {
       attempt.abandon(new AttemptFailure(Kind.BLOCKED, attempt.getReceiptKey()));
       return;
     }
+    // A revival finds the attempts that may hold its locks by their receipt locks.
     if (isTentative
         && hasUnlockedVote
+        && getTarget(attempt.getReceiptKey()).getTally().hasQuorum(LockRound::isGrant)
         && Iterables.all(getTargets(), target -> target.getTally().hasQuorum(vote -> true))) {
       isTentative = false;
       resendRequests();
