@@ -26,7 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.CredentialException;
 import org.quorate.api.HashedKeys;
+import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
@@ -46,7 +48,7 @@ import org.quorate.testkit.cluster.ClusterLayout;
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "da1d1ec"})
+@ValueSource(strings = {"0.1.0", "da1d1ec", "a37714e0"})
 class StoreFixtureTest {
   private static final String LARGE_VALUE =
       IntStream.rangeClosed(1, 15_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
@@ -165,13 +167,38 @@ class StoreFixtureTest {
     assumeTrue(Files.exists(fixture.resolve("state")), "the fixture has an outbox");
     try (QuorateClient phone =
         QuorateClient.connect(
-            InviteOption.readInvite(directory.resolve("node/invite")),
+            readAdoptedInvite(hasMembers() ? "member.invite" : "node/invite"),
             ClientOptions.DEFAULT.withStateDirectory(copyFixture("state")))) {
       assertThat(phone.resolveUnfinishedTransactions())
           .extracting(UnfinishedTransaction::label, UnfinishedTransaction::outcome)
           .containsExactly(
               tuple("book the drill", Outcome.COMMITTED), tuple("book the saw", Outcome.ABORTED));
     }
+  }
+
+  @Test
+  void servesMemberAndRefusesRevokedMember() throws IOException {
+    assumeTrue(hasMembers(), "the fixture has members");
+    try (QuorateClient member = QuorateClient.connect(readAdoptedInvite("member.invite"));
+        QuorateClient revoked = QuorateClient.connect(readAdoptedInvite("revoked.invite"))) {
+      assertThat(member.runTransaction(transaction -> transaction.put("filler", "2")))
+          .isInstanceOf(TransactionResult.Committed.class);
+      assertThatThrownBy(() -> revoked.getRecord("filler"))
+          .isInstanceOf(CredentialException.class)
+          .hasMessageContaining("is revoked");
+    }
+  }
+
+  private boolean hasMembers() {
+    return Files.exists(fixture.resolve("member.invite"));
+  }
+
+  /** Returns an invite of the fixture with the generation and the address of the adopted node. */
+  private Invite readAdoptedInvite(String name) throws IOException {
+    Invite adopted = InviteOption.readInvite(directory.resolve("node/invite"));
+    return InviteOption.readInvite(fixture.resolve(name))
+        .withGeneration(adopted.getGeneration())
+        .withBootstrapAddresses(adopted.getBootstrapAddresses());
   }
 
   private Path copyFixture(String name) throws IOException {
