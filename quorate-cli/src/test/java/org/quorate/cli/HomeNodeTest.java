@@ -165,14 +165,14 @@ class HomeNodeTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Membership.createClient(invite),
                 new Counters(),
-                TransportOptions.DEFAULT.withWireVersion(4));
+                TransportOptions.DEFAULT.withWireVersion(5));
         QuorateClient client =
             QuorateClient.connect(
                 invite.withBootstrapAddresses(List.of(newerNode.getLocalPeer().formatAddress())),
                 options)) {
       newerNode.start((sender, message) -> {});
       String expected =
-          "uses wire version 4, and this process uses version 3: upgrade this process";
+          "uses wire version 5, and this process uses version 4: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
       assertThat(client.runTransaction(transaction -> transaction.put("a", "1")))
@@ -180,7 +180,7 @@ class HomeNodeTest {
               TransactionResult.Refused.class,
               refused -> assertThat(refused.detail()).contains(expected));
       assertThat(newerNode.findVersionMismatch())
-          .contains("127.0.0.7:", "version 3, and this process uses version 4: upgrade that peer");
+          .contains("127.0.0.7:", "version 4, and this process uses version 5: upgrade that peer");
     }
   }
 

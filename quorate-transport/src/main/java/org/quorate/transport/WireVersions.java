@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WireVersions {
   /** Release 0.1.0 had version 1, and sends no notices. */
-  static final int CURRENT_VERSION = 3;
+  static final int CURRENT_VERSION = 4;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WireVersions.class);
 

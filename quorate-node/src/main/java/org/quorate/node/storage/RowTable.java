@@ -22,9 +22,11 @@ import org.quorate.node.storage.SqliteEngine.Connection;
 final class RowTable implements Closeable {
 
   /** Covers the row table, the redo log and their values. */
-  static final long FORMAT_VERSION = 3;
+  static final long FORMAT_VERSION = 4;
 
-  /** A store of this version is also one of the current version, which only adds kinds of entry. */
+  /**
+   * The versions after this one only add fields and kinds of entry, so its stores open in place.
+   */
   static final long COMPATIBLE_FORMAT_VERSION = 2;
 
   /** Bounds the time that a start spends on a table with many damaged pages. */

@@ -61,8 +61,8 @@ final class RowTableOpener {
       table.close();
       migrateRows();
       table = installRebuiltTable(resources);
-    } else if (checkpoint.formatVersion() != RowTable.FORMAT_VERSION
-        && checkpoint.formatVersion() != RowTable.COMPATIBLE_FORMAT_VERSION) {
+    } else if (checkpoint.formatVersion() > RowTable.FORMAT_VERSION
+        || checkpoint.formatVersion() < RowTable.COMPATIBLE_FORMAT_VERSION) {
       throw new IOException(
           file
               + " has format version "
@@ -73,7 +73,7 @@ final class RowTableOpener {
       salvageRows(table, checkpoint.sequence());
       table.close();
       table = installRebuiltTable(resources);
-    } else if (checkpoint.formatVersion() == RowTable.COMPATIBLE_FORMAT_VERSION) {
+    } else if (checkpoint.formatVersion() < RowTable.FORMAT_VERSION) {
       table.raiseFormatVersion(checkpoint.sequence());
     }
     deleteDatabase(directory.resolve(FormatOneReader.LOG_FILE_NAME));

@@ -156,15 +156,15 @@ class SqliteStorageTest extends SqliteStorageContract {
   @Test
   void refusesNewerFormatVersionWithoutCallingItCorrupt() throws IOException {
     closeStorage();
-    long checksum = Database.computeChecksum(4, Longs.toByteArray(0), Longs.toByteArray(0));
+    long checksum = Database.computeChecksum(5, Longs.toByteArray(0), Longs.toByteArray(0));
     try (Connection connection = engine.openDatabase(directory.resolve("rows.db"))) {
       connection.execute(
-          "UPDATE checkpoint SET format_version = 4, digest = 0, checksum = ?", checksum);
+          "UPDATE checkpoint SET format_version = 5, digest = 0, checksum = ?", checksum);
     }
 
     assertThatThrownBy(this::crashAndReopen)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("has format version 4, but this release reads only versions up to 3");
+        .hasMessageContaining("has format version 5, but this release reads only versions up to 4");
   }
 
   @Test
@@ -179,7 +179,7 @@ class SqliteStorageTest extends SqliteStorageContract {
     try (Closer resources = Closer.create()) {
       RowTable table = new RowTableOpener(engine, directory).openTable(resources);
 
-      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(3);
+      assertThat(table.readCheckpoint().formatVersion()).isEqualTo(4);
     }
   }
 
