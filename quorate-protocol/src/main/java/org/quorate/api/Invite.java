@@ -106,6 +106,24 @@ public final class Invite {
    * @throws IllegalArgumentException if {@code text} is not a complete invite of a known version
    */
   public static Invite parse(String text) {
+    return new Invite(decodeData(text));
+  }
+
+  /**
+   * Returns the {@link #getNetworkId} of an invite of any format version, a later one included.
+   *
+   * @throws IllegalArgumentException if {@code text} is not a complete invite
+   */
+  public static String parseNetworkId(String text) {
+    return formatNetworkId(decodeData(text));
+  }
+
+  private static String formatNetworkId(InviteData data) {
+    return String.format("%016x", data.getNetworkId());
+  }
+
+  /** Every format version keeps this envelope and the network ID's field, for HTTP clients. */
+  private static InviteData decodeData(String text) {
     checkArgument(
         text.length() <= MAX_TEXT_LENGTH,
         "invite has %s characters; the limit is %s",
@@ -122,7 +140,7 @@ public final class Invite {
         compact.length());
     checkArgument(BASE64.canDecode(body), "invite is not valid base64url");
     try {
-      return new Invite(upgradeData(InviteData.parseFrom(BASE64.decode(body))));
+      return upgradeData(InviteData.parseFrom(BASE64.decode(body)));
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("invite content is malformed", exception);
     }
@@ -186,7 +204,7 @@ public final class Invite {
 
   /** Returns 16 hexadecimal digits that identify the network for life, and are safe to log. */
   public String getNetworkId() {
-    return String.format("%016x", data.getNetworkId());
+    return formatNetworkId(data);
   }
 
   /** Returns the parameters that were fixed when the network was created. */

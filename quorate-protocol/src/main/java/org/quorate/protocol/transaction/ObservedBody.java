@@ -57,6 +57,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
+    return body.acceptStaleRead(mismatch);
+  }
+
+  @Override
   public void observeEarlierCommit(long fingerprint) {
     submittedKeys.clear();
     body.observeEarlierCommit(fingerprint);

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Change;
 
@@ -16,6 +17,14 @@ public interface TransactionBody {
 
   /** Returns whether every execution, in every call of the ID, submits the same request. */
   default boolean hasFixedRequest() {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code mismatch}, of an expected version, is a stale read of a function that
+   * runs in another process. The call then ends as unknown and leaves the ID open for the rerun.
+   */
+  default boolean acceptStaleRead(TransactionResult.Refused mismatch) {
     return false;
   }
 

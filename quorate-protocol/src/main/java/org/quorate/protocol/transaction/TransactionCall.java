@@ -721,6 +721,12 @@ final class TransactionCall implements Attempt.Listener {
   /** Ends the call as refused or expired, after seeking an aborted receipt if R9 requires one. */
   private void refuse(TransactionResult refused) {
     releaseAttempt(/* isDeclined= */ false);
+    if (refused instanceof TransactionResult.Refused mismatch
+        && mismatch.kind() == RefusalKind.VERSION_MISMATCH
+        && body.acceptStaleRead(mismatch)) {
+      finish(new TransactionResult.Unknown(id));
+      return;
+    }
     if (isOnlyUse && !delegation.hasUnansweredRequest()) {
       // R11: owners that are overloaded or unreachable get no more work.
       if (abandonedAttemptNonce != 0
