@@ -27,7 +27,14 @@ it. A contender tries it before it writes its line, so the paused holder continu
 | A Unix socket in the directory | It stays after a kill, and fails backups that copy each file |
 | Refusing while the holder cannot be inspected | Every container that is killed would need an operator |
 
-**Still open.** A client's outbox, and a node on Android or on a custom `SqliteEngine`, have only the POSIX lock. A client has no native code.
+**Android.** `AndroidSqliteEngine` binds an abstract Unix socket that is named after the directory's device and inode. It has run only
+against a Robolectric shadow of `LocalSocket`, never on a device.
+
+**The outbox** has only the POSIX lock, and needs no more. Each ID is one file that appears by an atomic rename, so two clients lose no
+entry (`TransactionOutboxTest`). If the second deletes the first one's temporary file, that call fails before it uses its ID.
+
+**Still open.** A custom `SqliteEngine` that adds no lock, and on Android a process in another network namespace. With only the POSIX lock, a holder
+that has read the file and is paused leaves the same kernel state and files as one that was killed, and the second must be replaceable.
 
 **Tests.** `DescriptorLockTest`, `LockTakeoverTest` and `StoreFencingTest`. For the POSIX lock alone,
 `DirectoryLockTest.staysLockedByPausedHolderInAnotherPidNamespace` is expected to fail. It blocks the holder's renewals and names another namespace in the file.

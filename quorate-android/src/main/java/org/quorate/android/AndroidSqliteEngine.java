@@ -6,8 +6,13 @@ import android.database.sqlite.SQLiteCursor;
 import android.database.sqlite.SQLiteDatabase;
 import android.database.sqlite.SQLiteDatabaseCorruptException;
 import android.database.sqlite.SQLiteException;
+import android.net.LocalSocket;
+import android.net.LocalSocketAddress;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.SqliteEngine;
@@ -35,12 +40,31 @@ public final class AndroidSqliteEngine implements SqliteEngine {
     }
   }
 
+  /**
+   * Binds an abstract Unix socket that is named after {@code directory}. A paused process keeps it,
+   * no file operation releases it, and it ends with the process.
+   */
+  @Override
+  public @Nullable Closeable tryLockDirectory(Path directory) throws IOException {
+    Object fileKey = Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+    LocalSocket socket = new LocalSocket();
+    try {
+      socket.bind(new LocalSocketAddress("quorate-lock" + fileKey));
+      return socket;
+    } catch (IOException exception) {
+      socket.close();
+      // The platform reports the error number only as its text.
+      if (exception.toString().contains("Address already in use")) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
   private static IOException translateException(Path file, SQLiteException exception) {
     String message = file + ": " + exception.getMessage();
-    // SQLITE_ERROR, such as a column that a damaged schema lacks, has no subclass.
     if (exception instanceof SQLiteDatabaseCorruptException
-        || (exception.getClass() == SQLiteException.class
-            && message.matches("(?s).*code 1\\b.*"))) {
+        || DamagedFileException.isSchemaError(exception)) {
       throw new DamagedFileException(message, exception);
     }
     return new IOException(message, exception);

@@ -3,11 +3,16 @@ package org.quorate.android;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import android.net.LocalSocket;
+import android.net.LocalSocketAddress;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.rules.TemporaryFolder;
@@ -16,6 +21,8 @@ import org.quorate.node.storage.SqliteEngine.Connection;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.annotation.Config;
+import org.robolectric.annotation.Implementation;
+import org.robolectric.annotation.Implements;
 
 /** The platform behavior that the storage contract does not reach. */
 @RunWith(RobolectricTestRunner.class)
@@ -53,6 +60,41 @@ public class AndroidSqliteEngineTest {
     try (Connection connection = new AndroidSqliteEngine().openDatabase(getFile())) {
       assertThatThrownBy(() -> connection.query("SELECT key FROM entries", row -> true))
           .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
+  @Config(shadows = AbstractSocket.class)
+  public void locksEachDirectoryOnceUnderAnyPath() throws IOException {
+    AndroidSqliteEngine engine = new AndroidSqliteEngine();
+    Path first = directory.newFolder().toPath();
+    Path link = Files.createSymbolicLink(first.resolveSibling("link"), first);
+    try (Closeable lock = engine.tryLockDirectory(first);
+        Closeable otherLock = engine.tryLockDirectory(directory.newFolder().toPath())) {
+      assertThat(lock).isNotNull();
+      assertThat(otherLock).isNotNull();
+      assertThat(engine.tryLockDirectory(link)).isNull();
+    }
+    try (Closeable lock = engine.tryLockDirectory(link)) {
+      assertThat(lock).isNotNull();
+    }
+  }
+
+  /** The kernel's abstract socket names, which Robolectric lacks. */
+  @Implements(LocalSocket.class)
+  public static final class AbstractSocket {
+    private static final Map<String, AbstractSocket> SOCKETS_BY_NAME = new HashMap<>();
+
+    @Implementation
+    protected void bind(LocalSocketAddress address) throws IOException {
+      if (SOCKETS_BY_NAME.putIfAbsent(address.getName(), this) != null) {
+        throw new IOException("Address already in use");
+      }
+    }
+
+    @Implementation
+    protected void close() {
+      SOCKETS_BY_NAME.values().remove(this);
     }
   }
 

@@ -44,6 +44,28 @@ class TransactionOutboxTest {
     assertThat(incomplete).doesNotExist();
   }
 
+  /** The second client takes the lock, as it can from a paused holder in another container. */
+  @Test
+  void keepsEveryIdOfTwoClientsThatShareTheDirectory() throws IOException {
+    Path files = directory.resolve("outbox-test");
+    TransactionOutbox first = openOutbox();
+    Files.delete(files.resolve("lock"));
+    // This process refuses a second lock of a path that it holds, so the real path has to change.
+    Files.createSymbolicLink(files, Files.move(files, directory.resolve("moved")));
+    TransactionOutbox second = openOutbox();
+
+    for (int index = 0; index < 4; index++) {
+      TransactionOutbox outbox = index % 2 == 0 ? first : second;
+      outbox.storeId(TransactionId.create(index, random), "label " + index, TIMEOUT_MILLIS);
+    }
+    first.close(TIMEOUT_MILLIS);
+    second.close(TIMEOUT_MILLIS);
+
+    assertThat(listRecovered())
+        .extracting(UnfinishedTransaction::label)
+        .containsExactly("label 0", "label 1", "label 2", "label 3");
+  }
+
   @Test
   void refusesLongLabelAndIdsPastLimit() throws IOException {
     Path files = Files.createDirectory(directory.resolve("outbox-test"));

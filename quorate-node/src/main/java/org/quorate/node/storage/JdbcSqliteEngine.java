@@ -27,12 +27,8 @@ import org.sqlite.SQLiteJDBCLoader;
 public final class JdbcSqliteEngine implements SqliteEngine {
   static final String EXTRACTION_PROPERTY = "org.sqlite.tmpdir";
 
-  /** The store's SQL is constant, so a generic SQLITE_ERROR means that the schema is damaged. */
   private static final Set<Integer> CORRUPTION_CODES =
-      Set.of(
-          SQLiteErrorCode.SQLITE_CORRUPT.code,
-          SQLiteErrorCode.SQLITE_NOTADB.code,
-          SQLiteErrorCode.SQLITE_ERROR.code);
+      Set.of(SQLiteErrorCode.SQLITE_CORRUPT.code, SQLiteErrorCode.SQLITE_NOTADB.code);
 
   /** Creates the engine. The native library is loaded with the first database. */
   public JdbcSqliteEngine() {}
@@ -103,7 +99,8 @@ public final class JdbcSqliteEngine implements SqliteEngine {
 
   private static IOException translateException(Path file, SQLException exception) {
     String message = file + ": " + exception.getMessage();
-    if (CORRUPTION_CODES.contains(exception.getErrorCode())) {
+    if (CORRUPTION_CODES.contains(exception.getErrorCode())
+        || DamagedFileException.isSchemaError(exception)) {
       throw new DamagedFileException(message, exception);
     }
     return new IOException(message, exception);

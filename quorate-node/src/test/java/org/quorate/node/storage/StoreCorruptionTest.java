@@ -244,6 +244,15 @@ class StoreCorruptionTest {
     }
   }
 
+  @Test
+  void genericSqliteErrorIsNoDamage() throws IOException {
+    restoreImage("closed");
+
+    assertThatThrownBy(() -> executeStatement("COMMIT"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no transaction is active");
+  }
+
   private void executeStatement(String sql) throws IOException {
     try (Connection connection =
         new JdbcSqliteEngine().openDatabase(directory.resolve("rows.db"))) {
