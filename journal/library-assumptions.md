@@ -23,12 +23,13 @@ Failures?" (2020).
 | A sync at start makes a killed process's commits durable | The same | **Wrong after a failed sync. Fixed.** See below. |
 | A failed copy from the WAL to the database is repeated | `wal.c`, `main.c` | **Wrong for a partly blocked copy. Fixed.** See below. |
 | `getErrorCode` is the primary result code, so `SQLITE_CORRUPT_INDEX` counts as corruption | `SQLiteException` | Holds: it masks the low byte. |
+| With constant SQL, `SQLITE_ERROR` means a damaged schema | It is the code of any failure without a more specific one, such as `COMMIT` outside a transaction | **Wrong. Fixed:** only the messages of a missing table or column, or of an unknown file format, count as damage. Each of 1,851 bit flips in the header and the schema was still reported as damage or harmless. No run of the product has shown another such error. |
 | `PRAGMA synchronous` reaches the pooled connection that commits on Android | `AndroidSqliteEngineTest` | Covered by that test under Robolectric; never run on a device. |
 | A blocking client call defers an interrupt | Javadoc of `InterruptibleChannel` | **Wrong. Fixed.** An interrupt closed the outbox file's channel and failed the call. A worker now writes the file. |
 
 ### A failed sync
 
-With `strace -e inject=fsync:error=EIO:when=1..3` on a node's `redo.db-wal`, the node wrote the same
+With `strace -e inject=fsync:error=EIO:when=1..3` on the WAL of a node with store format 1, the node wrote the same
 frame at the same offset four times, logged the failure and the recovery, and the commit succeeded.
 Injection only changes the result of the call. A device that really fails was not tried.
 
@@ -70,6 +71,13 @@ Datagrams that an unread loopback socket held, one run each:
 | 212,992 | 332 | 184 |
 | 4,194,304 | 6,553 | 3,640 |
 
+## Port mapping
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| A UPnP router grants a lease of 600 s | Error 725 of the IGD service means that it grants only permanent ones | **Wrong. Fixed** by `PermanentLeaseMapper`, against a mock router. |
+| portmapper 2.0.6 can ask for a permanent lease | Its source, and a run | Wrong. Narrowing its lease range to 0 sent the right request, but it then threw on its own result, and could not remove the mapping. |
+
 ## Cipher
 
 | Assumption | Source | Verdict |
@@ -92,10 +100,8 @@ the figure above becomes 5e-10.
 
 ## Format versions
 
-The store, the datagram and the invite had a version number. The export, the route cache and the
-outbox did not, and have one now. A datagram of an unknown version cannot be authenticated, so
-answering it would reveal a node to outsiders. It is dropped, and the sender's messages about a
-silent network name that cause.
+Every stored format and the datagram have a version number; see [storage](../docs/storage.md#format-versions). A member's datagram of
+another version is answered with the local version, under the membership tag, so outsiders get no answer.
 
 `StoreFixtureTest` passed with the wall clock 3 years back and 30 years ahead (`faketime`). It failed,
 as it should, when the key prefix of the locks or of the registers was changed. `ArchitectureTest`

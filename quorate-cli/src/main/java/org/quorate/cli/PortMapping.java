@@ -18,6 +18,7 @@ import com.offbynull.portmapper.mapper.PortMapper;
 import com.offbynull.portmapper.mapper.PortType;
 import com.offbynull.portmapper.mappers.natpmp.NatPmpPortMapper;
 import com.offbynull.portmapper.mappers.pcp.PcpPortMapper;
+import com.offbynull.portmapper.mappers.upnpigd.PortMapperUpnpIgdPortMapper;
 import com.offbynull.portmapper.mappers.upnpigd.UpnpIgdPortMapper;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -81,7 +82,7 @@ final class PortMapping implements AutoCloseable {
     return externalPort;
   }
 
-  /** Removes the mapping if the router answers soon. Otherwise the mapping expires. */
+  /** Removes the mapping if the router answers soon. Otherwise it stays until its lease ends. */
   @Override
   public void close() {
     closed.countDown();
@@ -170,18 +171,26 @@ final class PortMapping implements AutoCloseable {
       if (router instanceof PcpPortMapper pcpRouter) {
         pinNonce(pcpRouter);
       }
-      try {
-        if (router.getSourceAddress() instanceof Inet4Address) {
-          renewUntilClosed(router, localPort);
-        }
-      } catch (IllegalStateException | IllegalArgumentException exception) {
-        LOGGER.debug("Mapping through {} failed", router, exception);
+      tryMapping(router, localPort);
+      // The library hides the error code with which a router demands a permanent lease.
+      if (externalPort == 0 && router instanceof PortMapperUpnpIgdPortMapper upnpRouter) {
+        tryMapping(new PermanentLeaseMapper(upnpRouter), localPort);
       }
       if (externalPort != 0) {
         return true;
       }
     }
     return false;
+  }
+
+  private void tryMapping(PortMapper router, int localPort) throws InterruptedException {
+    try {
+      if (router.getSourceAddress() instanceof Inet4Address) {
+        renewUntilClosed(router, localPort);
+      }
+    } catch (IllegalStateException | IllegalArgumentException exception) {
+      LOGGER.debug("Mapping through {} failed", router, exception);
+    }
   }
 
   private void renewUntilClosed(PortMapper router, int localPort) throws InterruptedException {
