@@ -115,7 +115,11 @@ final class ClientConnection {
       loop.close();
       throw exception;
     }
-    addressSelector = new AddressSelector(instrumentation.wrapEndpoint(endpoint, loop, counters));
+    addressSelector =
+        new AddressSelector(
+            instrumentation.wrapEndpoint(endpoint, loop, counters),
+            loop::getMonotonicMillis,
+            Nat64Discovery::findPrefix);
     importMarker = new ImportMarker(addressSelector);
     SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
