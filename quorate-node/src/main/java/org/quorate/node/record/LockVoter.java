@@ -301,7 +301,7 @@ final class LockVoter {
         LargeValues.getValue(change).size()
             + (row.getLocks().isEmpty() ? row.getRecord().getValue().size() : 0);
     return context.store().isBacklogged()
-        || (addsData && context.store().exceedsDiskLimit())
+        || (addsData && !Keys.isReceiptKey(row.getKey()) && context.store().exceedsDiskLimit())
         || ((own == null || addsData)
             && (isFull(addedBytes > LargeValues.MAX_INLINE_BYTES)
                 || row.getLocks().size() >= MAX_LOCK_COUNT));

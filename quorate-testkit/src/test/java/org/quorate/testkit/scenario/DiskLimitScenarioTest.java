@@ -6,6 +6,10 @@ import static org.quorate.testkit.scenario.NodeState.getCount;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 
@@ -64,5 +68,17 @@ class DiskLimitScenarioTest extends Scenario {
   private void verifyOwnerCountAndCommit(int ownerCount) {
     assertThat(cluster.getOwners(KEY)).hasSize(ownerCount);
     assertCommitted(startCommit(cluster.addClient(), createCheckedPut("9")));
+  }
+
+  @Test
+  void acceptsDelegatedDeletionButNoValueAboveDiskLimit() {
+    startCluster(3);
+    cluster.getNodes().forEach(node -> node.getStorage().setDiskLimitBytes(1));
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada", "write:stock/*"));
+
+    assertRefused(startCommit(member, createBlindPut("11")), RefusalReason.UNAVAILABLE);
+    assertCommitted(startCommit(member, TransactionRequest.newBuilder().delete(KEY).build()));
+
+    verifyRecords(Map.of(KEY, new VersionedValue(2, null)));
   }
 }
