@@ -127,6 +127,34 @@ describe("the status page with three owners and a dead invite node", { timeout: 
     await openStatus();
   });
 
+  test("an oversized token is refused, and the form takes the next one", async () => {
+    await submitToken("x".repeat(200_000));
+    await waitForText("#health", "The token has 200000 characters");
+
+    await openStatus();
+  });
+
+  for (const body of ['{"code":502}', "{", "null"]) {
+    test(`a proxy's JSON error ${body} is named by its status`, async () => {
+      await page.route(STATUS_URL, (route) =>
+        route.fulfill({ status: 502, contentType: "application/json", body }),
+      );
+
+      await waitForText("#health", "A proxy answered with HTTP status 502");
+    });
+  }
+
+  test("emoji sequences and joiners are text, and a direction override is escaped", async () => {
+    const text = "\u{1f468}\u200d\u{1f469}\u200d\u{1f467}\u2764\ufe0f \u0645\u06cc\u200c\u0631";
+    await openStatus();
+
+    await submitLookup("Key", `${text}\u202e`);
+    await waitForText("#lookup-result", "Owners");
+
+    assert.deepEqual(await page.locator("#lookup-result mark").allInnerTexts(), ["\\u{202e}"]);
+    assert.ok((await page.innerText("#lookup-result")).includes(text));
+  });
+
   test("the record totals say that they count deleted records", async () => {
     await openStatus();
 
@@ -222,13 +250,15 @@ describe("the status page with three owners and a dead invite node", { timeout: 
       ownerIndexes.slice(1).map((index) => network.killNode(index, signal));
     signalMajority("SIGSTOP");
     try {
-      await submitLookup("Transaction", id);
+      await page.fill("#lookup-text", id);
+      await page.press("#lookup-text", "Enter");
       await waitForText("#lookup-result", "Outcome");
     } finally {
       signalMajority("SIGCONT");
     }
 
     assert.match(await page.innerText("#lookup-result"), /Outcome\s+unknown: no quorum/);
+    assert.doesNotMatch(await page.innerText("#lookup-result"), /Key|Error/);
   });
 
   test("a member's ID, which is a version 8 UUID, is looked up as a transaction", async () => {

@@ -3,7 +3,10 @@
 export const UNKNOWN = "unknown";
 
 /** Characters that a browser does not draw, or that reorder text. Tabs and line feeds are drawn. */
-const HIDDEN_PATTERN = /((?:(?![\t\n])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{DI}])+)/u;
+const HIDDEN_CHARACTER = /(?![\t\n])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{DI}]/v;
+/** In these sequences such characters shape the text: emoji, and joiners within words. */
+const SHAPED_TEXT = /\p{RGI_Emoji}|(?<=[\p{L}\p{M}])(?:\u200c|(?<!\p{ASCII})\u200d)/v;
+const HIDDEN_PATTERN = new RegExp(`${SHAPED_TEXT.source}|((?:${HIDDEN_CHARACTER.source})+)`, "gv");
 
 /** Hidden characters in `children` become escapes, marked so that no other text looks the same. */
 export function createElement(tag, className, ...children) {
@@ -21,11 +24,16 @@ function escapeHiddenCharacters(child) {
   }
   const formatEscape = (character) =>
     character === "\r" ? "\\r" : `\\u{${character.codePointAt(0).toString(16)}}`;
-  return child
-    .split(HIDDEN_PATTERN)
-    .map((part, index) =>
-      index % 2 === 0 ? part : createElement("mark", "", Array.from(part, formatEscape).join("")),
-    );
+  const parts = [];
+  let textStart = 0;
+  for (const { 1: hidden, index } of child.matchAll(HIDDEN_PATTERN)) {
+    if (hidden) {
+      const mark = createElement("mark", "", Array.from(hidden, formatEscape).join(""));
+      parts.push(child.slice(textStart, index), mark);
+      textStart = index + hidden.length;
+    }
+  }
+  return [...parts, child.slice(textStart)];
 }
 
 /** Identifies `element` among its siblings from one refresh to the next, and returns it. */

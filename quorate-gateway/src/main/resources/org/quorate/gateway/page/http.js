@@ -17,13 +17,22 @@ export async function fetchJson(path, { timeoutMs = REQUEST_TIMEOUT_MS, signals 
   };
   const response = await fetch(path, { headers, signal }).catch(throwConnectionError);
   const text = await response.text().catch(throwConnectionError);
-  if (!response.headers.get("Content-Type")?.startsWith("application/json")) {
-    throw new Error(`A proxy answered with HTTP status ${response.status}`);
+  const body = parseJson(text);
+  if (response.ok && body) {
+    return body;
   }
-  // JSON.parse would round a version above 2^53.
-  const body = JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
-  if (!response.ok) {
-    throw Object.assign(new Error(body.message), { status: response.status });
+  // Every error of the gateway has both fields.
+  const isGatewayError = typeof body?.error === "string" && typeof body.message === "string";
+  const { status } = response;
+  const message = isGatewayError ? body.message : `A proxy answered with HTTP status ${status}`;
+  throw Object.assign(new Error(message), isGatewayError ? { status } : {});
+}
+
+function parseJson(text) {
+  try {
+    // JSON.parse would round a version above 2^53.
+    return JSON.parse(text.replace(/"version":(\d{16,})/g, '"version":"$1"'));
+  } catch {
+    return null;
   }
-  return body;
 }

@@ -62,8 +62,11 @@ async function describeEither(text) {
   if (!ID_PATTERN.test(text.trim())) {
     return describeKey(text);
   }
-  const [transaction, record] = await Promise.all([describeTransaction(text), describeKey(text)]);
-  return record.Version === 0 ? transaction : { ...transaction, ...record };
+  const [transaction, record] = await Promise.all([
+    describeTransaction(text),
+    describeKey(text).catch(() => ({})),
+  ]);
+  return record.Version ? { ...transaction, ...record } : transaction;
 }
 
 function showFields(fields) {

@@ -12,6 +12,7 @@ const PROBE_TIMEOUT_MS = 2000;
 /** A status takes up to 6 s if nodes do not answer. */
 const MAX_STATUS_AGE_MS = 8000;
 const MAX_PAUSE_MS = 10_000;
+const MAX_TOKEN_LENGTH = 1024;
 
 const main = document.querySelector("main");
 const tokenForm = document.getElementById("token-form");
@@ -162,7 +163,13 @@ async function pollStatus() {
 
 tokenForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", document.getElementById("token").value.trim());
+  const token = document.getElementById("token").value.trim();
+  if (token.length > MAX_TOKEN_LENGTH) {
+    tokenPrompt = `The token has ${token.length} characters; the limit is ${MAX_TOKEN_LENGTH}`;
+    showHealth("bad", tokenPrompt);
+    return;
+  }
+  sessionStorage.setItem("token", token);
   showHealth("warning", "Checking the token");
   pollStatus();
 });
