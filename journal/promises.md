@@ -131,14 +131,14 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - X6 Import writes nothing after an invalid line, a lone header or trailer, or a wrong count. BOM, CRLF and empty lines pass. (docs/import-export.md)
 - X7 Import writes only never-written keys, unless `--overwrite-older` or `--overwrite`; versions never fall; skipped and repeated keys are named. (docs/import-export.md)
 - X8 An interrupted import says how far it came, and a rerun finishes. (docs/import-export.md)
-- X9 An import of versions expires every older ID with no outcome, the network's own too, and every such ID from a UUID library or a local clock. (docs/guarantees.md, docs/import-export.md)
+- X9 An import of versions expires every older ID with no outcome, the network's own too, and every such ID from a UUID library. It is refused if its records may be from elsewhere and a foreign ID has an outcome. (docs/guarantees.md, docs/import-export.md)
 - X10 Of lines with one key the last applies, unless its version is lower. `key_base64` is accepted. Java import and export use bounded memory. (docs/import-export.md)
 
 ## Leave, recover, restore
 
 - L1 `leave` retires a running or stopped node without loss, deletes its store, keeps `set-aside/`, waits for an eligible node, and refuses the last node. A timeout exits 1 and can be rerun. (docs/recovery.md)
 - L2 If every store is a copy, no shard serves, and logs and `status` say so. Adopting copies of stopped nodes loses nothing. (docs/recovery.md)
-- L3 An adopted network has its own generation and cannot reach the original, unless `--keep-generation`; outboxes and IDs stay valid. A copy stays out of the network while its original answers. (docs/recovery.md)
+- L3 An adopted network has its own generation and cannot reach the original, unless `--keep-generation`; outboxes stay valid, and an earlier ID has its stored outcome or is expired. A copy stays out of the network while its original answers. (docs/recovery.md)
 - L4 Revival waits 15 s, refuses a shard with a quorum or a returned owner, merges all copies but a fork's, can be interrupted, and lists possibly half-applied transactions (up to 200,000). Of two revivals the later wins. (docs/recovery.md)
 - L5 A `--create-empty` shard stays closed until a full import or `--open`. Lost owners that return set their records aside and rejoin. (docs/recovery.md)
 - L6 Without a terminal or `--yes`, `recover` changes nothing and exits 1. (docs/recovery.md)
@@ -232,7 +232,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - N10 (B4) The 30 s run from the coordinator's last message, while quorums are reachable. An ID with no receipt lock at a quorum and no surviving lock may have no outcome until resolved. (docs/guarantees.md)
 - N11 (B4, F4) After regional faults on 400 nodes, 13 of 311,270 IDs settled late. (docs/performance.md)
 - N12 (B6, T6) 100 guarded bookings/s on one record have not passed on real nodes since the correctness fixes. (docs/performance.md)
-- N13 (B4, X9) Expired is a third outcome. A retry before an import, or of an ID dated after it, can apply again. (docs/guarantees.md)
+- N13 (B4, X9) Expired is a third outcome. Where a revival has lost its outcome, a retry before an import, or of an ID dated after it, can apply again. (docs/guarantees.md)
 - N14 (B5) Without a quorum, portable IDs (`--id`, the gateway's) give unknown. (docs/guarantees.md)
 - N16 (B6) Snapshots with a busy key may time out. (docs/java-api.md)
 - N17 (B9) After a step to 20 times the capacity, little commits for about 12 s. (README.md)

@@ -10,7 +10,7 @@ import. A retry that arrived before the import committed on absent records, whic
 **Fix.** After an import, every ID without the network's tag and without an outcome is expired, whatever
 its time. The error names `new-id --invite`. See [the options](../transaction-ids.md#the-layout).
 
-**Left open.** The retry before the import. In one run, a library's UUID has committed in the old network,
+**Left open in 0.2.0.** The retry before the import. In one run, a library's UUID has committed in the old network,
 and is retried in the new one. In the other it is new. The new network sees the same messages and cannot know
 that an import will come, and any UUIDv7 is promised to commit. The same holds for a network's own ID
 after it has lost that outcome.
@@ -26,6 +26,8 @@ UUID. New ones could be made recognizable, but each way costs more than it gains
 
 None would help an ID of a release, from a library, or from the same network.
 
-**Tests.** `TransactionIdScenarioTest#importExpiresIdWithoutNetworkTagWhateverItsTime` and
-`ImportExpiryScenarioTest#idThatPartialImportHasExpiredNeverCommits`; the open case
-is `TransactionIdScenarioTest#idOfOtherNetworkDoesNotCommitBeforeImport`.
+**Fix in 0.3.0.** The retry cannot be refused, but the import can. See [IDs and generations](../id-generations.md).
+
+**Tests.** `TransactionIdScenarioTest#importExpiresIdWithoutNetworkTagWhateverItsTime`,
+`ImportExpiryScenarioTest#idThatPartialImportHasExpiredNeverCommits`, `ForeignIdScenarioTest` and
+`ImportExportTest#refusesExportIfRetryHasReachedNewNetworkFirst`.

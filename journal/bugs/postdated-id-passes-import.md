@@ -22,10 +22,13 @@ The import of a network's own export raises the ID floor, and so the watermark, 
 **Cost.** In a network that has imported an export, an ID that was created before any node answered cannot commit. If the export's
 timestamp is ahead of the clocks, a running client's next ID is expired too, until it has asked for the time again.
 
-**Left open.** An unmarked ID still passes if it is dated after both the import and the export's timestamp: an earlier release dated
+**Changed in 0.3.0.** An adoption expires every earlier ID without a clock, and the mark's cost is gone; see [IDs and generations](../id-generations.md).
+
+**Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
+dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after both the import and the export's timestamp: an earlier release dated
 it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the
 file lacks its last line, or if a Java caller passes no `ExportSummary`.
 
-**Tests.** `ImportExpiryScenarioTest#importExpiresIdThatLocalClockDatedAfterIt`, its member's variant and
+**Tests.** `ImportExpiryScenarioTest#importExpiresIdThatLocalClockOfEarlierReleaseDatedAfterIt` and
 `importExpiresIdThatFastNodesDatedBeforeExport`, and `ImportExportTest#expiresIdsUpToTimestampOfOwnExport`. The open case is
 `TransactionIdScenarioTest#importExpiresOwnOlderIdThatIsDatedAfterIt`.

@@ -122,7 +122,9 @@ final class ImportCommand extends ClientCommand {
             return hasRecord;
           });
     } catch (RuntimeException exception) {
-      reportStop();
+      if (!(exception instanceof IllegalArgumentException)) {
+        reportStop();
+      }
       throw exception;
     }
     printResult(

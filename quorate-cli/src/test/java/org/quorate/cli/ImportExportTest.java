@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
@@ -95,6 +96,35 @@ class ImportExportTest {
     assertThat(runCommand("put", invite, "--id", id, "restored", "40").exitCode()).isEqualTo(4);
     assertThat(runCommand("get", invite, "restored").output()).contains("50");
     assertThat(runCommand("put", invite, "restored", "30").exitCode()).isZero();
+  }
+
+  /** Without an option the import would only skip the record that the retry has written. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--json", "--overwrite"})
+  void refusesExportIfRetryHasReachedNewNetworkFirst(String option) throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    String id = runCommand("new-id", source).output().strip();
+    runCommand("put", source, "--id", id, "deposit", "50");
+    runCommand("put", source, "deposit", "30");
+    List<String> export = runCommand("export", source).output().lines().toList();
+    assertThat(runCommand("put", target, "--id", id, "deposit", "50").exitCode()).isZero();
+
+    CommandResult result = importLines(target, export, option);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains(id, "apply it twice").doesNotContain("run it again");
+    assertThat(runCommand("get", target, "deposit").output()).isEqualTo("deposit\t1\t50\n");
+  }
+
+  @Test
+  void importsOwnExportBesideOutcomeOfLibraryUuid() throws IOException {
+    String invite = startNetwork();
+    String id = TransactionId.create(System.currentTimeMillis(), new Random(1)).toString();
+    assertThat(runCommand("put", invite, "--id", id, "deposit", "50").exitCode()).isZero();
+    String export = runCommand("export", invite).output().replace("deposit", "restored");
+
+    assertThat(importLines(invite, export.lines().toList()).output()).contains("1 written");
   }
 
   @Test
@@ -316,7 +346,9 @@ class ImportExportTest {
     importLines(invite, List.of("{\"key\":\"a\",\"version\":1,\"value\":\"1\"}"));
     assertThat(runCommand("put", invite, "--id", untaggedId, "b", "1").exitCode()).isZero();
 
-    importLines(invite, List.of("{\"key\":\"c\",\"version\":1,\"value\":\"1\"}"));
+    // After that commit, only lines of the network's own export may have versions.
+    importLines(
+        invite, runCommand("export", invite).output().replace("\"b\"", "\"c\"").lines().toList());
     CommandResult retry = runCommand("put", invite, "--id", ownId, "c", "2");
     assertThat(retry.output()).startsWith("expired");
     assertThat(retry.errors()).contains("quorate new-id --invite FILE");

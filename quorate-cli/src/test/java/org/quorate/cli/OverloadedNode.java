@@ -18,6 +18,7 @@ import org.quorate.node.NodeStateMachine;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.StoreOptions;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Counters;
@@ -71,7 +72,7 @@ final class OverloadedNode implements Closeable {
                   storage,
                   new NodeSettings(
                       self,
-                      invite.getNetworkId(),
+                      IdScope.fromInvite(invite),
                       invite.getGenesis(),
                       List::of,
                       true,

@@ -162,6 +162,7 @@ class StoreFixtureTest {
         .startsWith("10 records: 0 written, 8 unchanged, 2 skipped");
   }
 
+  /** The second ID has no outcome, so it may have committed in the original after the copy. */
   @Test
   void resolvesOutbox() throws IOException {
     assumeTrue(Files.exists(fixture.resolve("state")), "the fixture has an outbox");
@@ -172,7 +173,7 @@ class StoreFixtureTest {
       assertThat(phone.resolveUnfinishedTransactions())
           .extracting(UnfinishedTransaction::label, UnfinishedTransaction::outcome)
           .containsExactly(
-              tuple("book the drill", Outcome.COMMITTED), tuple("book the saw", Outcome.ABORTED));
+              tuple("book the drill", Outcome.COMMITTED), tuple("book the saw", Outcome.EXPIRED));
     }
   }
 

@@ -28,6 +28,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -123,7 +124,7 @@ final class ClientConnection {
     importMarker = new ImportMarker(addressSelector);
     SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
-    session = new ClientSession(environment, bootstrapAddresses, invite.getNetworkId());
+    session = new ClientSession(environment, bootstrapAddresses, IdScope.fromInvite(invite));
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     RejectionMonitor rejections =
         new RejectionMonitor(

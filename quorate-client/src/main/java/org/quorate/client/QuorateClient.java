@@ -73,7 +73,7 @@ import org.quorate.protocol.routing.ShardRoute;
  *   <li>{@link TransactionResult.Unknown}: the timeout expired or the client was closed first.
  *       Retry with the <em>same</em> ID, or call {@link #resolveOutcome}.
  *   <li>{@link TransactionResult.Expired}: the ID is older than the network's retention period, or
- *       belongs to a network whose export was imported here.
+ *       has no outcome here and may have committed before an adoption or an import.
  * </ul>
  *
  * <p>With a member's invite, a transaction beyond its rights is refused as {@code FORBIDDEN}. Any
@@ -184,8 +184,7 @@ public final class QuorateClient implements AutoCloseable {
 
   /**
    * Returns a new ID in network time. Waits up to 3 s, or half the timeout, if no node has told the
-   * time yet, and then uses the local clock. A network that has imported an export expires such an
-   * ID.
+   * time yet, and then uses the local clock. Such an ID is refused if that clock is far ahead.
    *
    * <p>The ID is bound to this client, which can therefore report {@code Refused} in place of
    * {@code Unknown} when the network is unreachable. On any other client, as after a restart, a
@@ -231,9 +230,7 @@ public final class QuorateClient implements AutoCloseable {
     return runOperation(
         "no transaction ID",
         (session, callback) ->
-            session.synchronizeClock(
-                getClockWaitMillis(),
-                unused -> callback.accept(session.getCoordinator().createPortableTransactionId())));
+            session.createPortableTransactionId(getClockWaitMillis(), callback::accept));
   }
 
   /**

@@ -16,7 +16,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
-import org.quorate.api.Invite;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
@@ -74,11 +73,10 @@ final class RecordExporter {
 
   private ExportSummary exportRecords(
       long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
-    Invite invite = connection.getInvite();
-    String network = invite.getNetworkId() + "/" + Long.toUnsignedString(invite.getGeneration());
+    String network = ExportOrigin.formatNetwork(connection.getInvite());
     ExportSummary since = options.since();
     if (since != null) {
-      String earlierNetwork = ExportOrigin.parse(since.network()).network();
+      String earlierNetwork = ExportOrigin.parseNetwork(since.network());
       checkArgument(
           earlierNetwork.equals(network),
           "the earlier export is of network %s, and this is %s; make a full export",

@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Supplier;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,6 +36,9 @@ import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.bulk.Batches;
+import org.quorate.protocol.bulk.ExportOrigin;
+import org.quorate.protocol.transaction.ImportPreparation;
+import org.quorate.protocol.transaction.ImportReadiness;
 
 /**
  * Implements {@link QuorateClient#importRecords}. It takes the input one window at a time, groups a
@@ -73,11 +78,17 @@ final class RecordImporter {
   private final List<QuorateClient> workers = new ArrayList<>();
   private final long timeoutMillis;
   private final ImportMode mode;
-  private final long exportTimestamp;
+  private final List<ExportSummary> ownExports;
+
+  /** False if all records are known to be from exports of this generation. */
+  private final boolean mayBeForeign;
+
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private final Supplier<Boolean> restoreMark = Suppliers.memoize(this::addRestoreMark);
+  private final Supplier<ImportReadiness> writeReadiness = Suppliers.memoize(this::prepareWrites);
+  private final Supplier<ImportReadiness> skipReadiness =
+      Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -98,13 +109,12 @@ final class RecordImporter {
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
     this.mode = mode;
-    String networkId = connection.getInvite().getNetworkId();
-    // The IDs of another network expire whatever their time.
-    exportTimestamp =
-        exports.stream()
-            .filter(export -> export.network().startsWith(networkId))
-            .mapToLong(ExportSummary::timestamp)
-            .reduce(0, Math::max);
+    String network = ExportOrigin.formatNetwork(connection.getInvite());
+    ownExports =
+        ImmutableList.copyOf(
+            Iterables.filter(
+                exports, export -> ExportOrigin.parseNetwork(export.network()).equals(network)));
+    mayBeForeign = exports.isEmpty() || ownExports.size() < exports.size();
     this.progressListener = progressListener;
     this.skippedKeyListener = skippedKeyListener;
   }
@@ -161,13 +171,37 @@ final class RecordImporter {
   }
 
   /** Keeps the transactions whose effects an export holds from being applied here again. */
-  private boolean addRestoreMark() {
+  private ImportReadiness prepareWrites() {
+    ImportReadiness readiness =
+        mayBeForeign
+            ? runPreparation(ImportPreparation::prepareForeignExport)
+            : ImportReadiness.READY;
+    if (!readiness.isReady() || ownExports.isEmpty()) {
+      return readiness;
+    }
+    long exportTimestamp = Collections.max(Lists.transform(ownExports, ExportSummary::timestamp));
+    return runPreparation(preparation -> preparation.prepareOwnExport(exportTimestamp));
+  }
+
+  private ImportReadiness runPreparation(Consumer<ImportPreparation> starter) {
     return ClientConnection.waitForResult(
-        connection.<Boolean>startOperation(
-            false,
-            timeoutMillis,
+        connection.<ImportReadiness>startOperation(
+            ImportReadiness.UNAVAILABLE,
+            ImportPreparation.computeMaxMillis(timeoutMillis),
             (session, callback) ->
-                session.getCoordinator().markRestored(exportTimestamp, timeoutMillis, callback)));
+                starter.accept(new ImportPreparation(session, timeoutMillis, callback))));
+  }
+
+  private void checkReadiness(Supplier<ImportReadiness> supplier) {
+    ImportReadiness readiness = requireNonNull(supplier.get());
+    checkArgument(
+        readiness.foreignId() == null,
+        "no record with a version was imported: transaction ID %s has an outcome in this network, but was not created with its invite. The exported network may have applied it too, so this import could apply it twice. Import into a new network before any client gets its invite; or, if these records hold no effect of such an ID, import them without their versions",
+        readiness.foreignId());
+    if (!readiness.isReady()) {
+      throw new UnavailableException(
+          "not every shard recorded the start of the import within " + timeoutMillis + " ms");
+    }
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {
@@ -242,9 +276,8 @@ final class RecordImporter {
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
         if (shouldWrite(item, current)) {
-          if (item.getVersion() > 0 && !requireNonNull(restoreMark.get())) {
-            throw new UnavailableException(
-                "not every shard recorded the start of the import within " + timeoutMillis + " ms");
+          if (item.getVersion() > 0) {
+            checkReadiness(writeReadiness);
           }
           byte[] value = item.record().getBytes();
           builder
@@ -255,6 +288,10 @@ final class RecordImporter {
                       ? new Write.Delete(item.getVersion())
                       : new Write.Put(value, item.getVersion()));
         } else if (!item.hasValueOf(current)) {
+          if (item.getVersion() > 0 && mayBeForeign) {
+            // A retry of an exported transaction may have written the stored record.
+            checkReadiness(skipReadiness);
+          }
           skippedKeys.add(item.key());
         }
       }

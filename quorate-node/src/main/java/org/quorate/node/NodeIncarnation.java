@@ -18,6 +18,7 @@ import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.protocol.Credentials;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.CredentialRejection;
@@ -83,7 +84,7 @@ final class NodeIncarnation {
     NodeSettings settings =
         new NodeSettings(
             peer,
-            invite.getNetworkId(),
+            IdScope.fromInvite(invite),
             invite.getGenesis(),
             new BootstrapAddresses(invite.getBootstrapAddresses()),
             store.isAuthentic(),

@@ -2,6 +2,7 @@ package org.quorate.node;
 
 import java.util.function.Predicate;
 import org.quorate.node.shard.retention.RecordArchive;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.wire.Genesis;
@@ -16,7 +17,7 @@ import org.quorate.protocol.wire.Revocation;
  */
 public record NodeSettings(
     Peer self,
-    String networkId,
+    IdScope idScope,
     Genesis genesis,
     BootstrapPeers bootstrapPeers,
     boolean storeAuthentic,

@@ -17,6 +17,7 @@ import org.quorate.node.dispatch.TimestampFilter;
 import org.quorate.node.owner.OutcomeOriginNetwork;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
+import org.quorate.node.record.ImportService;
 import org.quorate.node.record.RecordOwner;
 import org.quorate.node.revocation.CredentialGate;
 import org.quorate.node.revocation.RevocationGossip;
@@ -108,7 +109,7 @@ public final class NodeStateMachine implements MessageHandler {
             clock,
             this::ownsPosition);
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
-    roles = new RoleTable(peer, store, lineage, settings.self(), settings.networkId());
+    roles = new RoleTable(peer, store, lineage, settings.self(), settings.idScope());
     roles.recordLostRegions(damage.lostRegions());
     rows = new RowStore(environment, store);
     ReadMarks readMarks = new ReadMarks(store);
@@ -151,14 +152,16 @@ public final class NodeStateMachine implements MessageHandler {
         new OwnerContext(peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this));
     owner = new RecordOwner(ownerContext);
     access =
-        new AccessPolicy(peer, rows, settings.networkId(), settings.genesis().getRetentionMillis());
+        new AccessPolicy(peer, rows, settings.idScope(), settings.genesis().getRetentionMillis());
     dispatcher = new MessageDispatcher(timestamps, shedder, requester);
     dispatcher.addHandlers(new AdmissionService(peer, roles, shedder).getHandlers());
     dispatcher.addHandlers(owner.getHandlers());
     dispatcher.addHandlers(
         ImmutableMap.of(
             Message.BodyCase.DELEGATION_REQUEST,
-            new DelegationService(ownerContext, settings.networkId())::handleRequest));
+            new DelegationService(ownerContext, settings.idScope())::handleRequest,
+            Message.BodyCase.IMPORT_REQUEST,
+            new ImportService(ownerContext, settings.idScope())::handleRequest));
     dispatcher.addHandlers(shards.getHandlers());
     dispatcher.addHandlers(dht.getHandlers());
     revocationGossip =

@@ -403,7 +403,7 @@ public final class QuorateNode implements AutoCloseable {
               storedInvite.getGeneration());
     }
     return selectCredential(storedInvite, configuredInvite)
-        .withGeneration(storedInvite.getGeneration())
+        .withGenerationOf(storedInvite)
         .withBootstrapAddresses(
             (isSameGeneration ? configuredInvite : storedInvite).getBootstrapAddresses());
   }

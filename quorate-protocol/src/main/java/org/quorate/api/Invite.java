@@ -3,6 +3,7 @@ package org.quorate.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.net.HostAndPort;
@@ -11,7 +12,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Credentials;
@@ -43,6 +46,7 @@ public final class Invite {
   private static final int SECRET_BYTES = 32;
   private static final int CHECKSUM_LENGTH = 8;
   private static final int MAX_ADDRESS_LENGTH = 260;
+  private static final int MAX_EARLIER_GENERATION_COUNT = 4;
   private static final BaseEncoding BASE64 = BaseEncoding.base64Url().omitPadding();
   private static final CharMatcher IGNORED = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
   private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange('!', '~');
@@ -183,9 +187,29 @@ public final class Invite {
             .build());
   }
 
-  /** Returns an invite to another generation of the same network. */
+  /** Returns an invite to another generation of the same network, which remembers this one. */
   public Invite withGeneration(long generation) {
-    return new Invite(data.toBuilder().setGeneration(generation).build());
+    Set<Long> earlierGenerations = new LinkedHashSet<>();
+    earlierGenerations.add(getGeneration());
+    earlierGenerations.addAll(data.getEarlierGenerationsList());
+    earlierGenerations.remove(0L);
+    earlierGenerations.remove(generation);
+    return withGenerations(
+        generation, Iterables.limit(earlierGenerations, MAX_EARLIER_GENERATION_COUNT));
+  }
+
+  /** Returns this invite with the generation of {@code other}, and its earlier generations. */
+  public Invite withGenerationOf(Invite other) {
+    return withGenerations(other.getGeneration(), other.data.getEarlierGenerationsList());
+  }
+
+  private Invite withGenerations(long generation, Iterable<Long> earlierGenerations) {
+    return new Invite(
+        data.toBuilder()
+            .setGeneration(generation)
+            .clearEarlierGenerations()
+            .addAllEarlierGenerations(earlierGenerations)
+            .build());
   }
 
   /**

@@ -2,9 +2,11 @@ package org.quorate.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.quorate.api.Principal;
@@ -16,6 +18,22 @@ import org.quorate.api.Principal;
  * owners.
  */
 public final class TransactionIdTag {
+  /** Which clock has dated an ID that has a tag. The 12 bits after the version record it. */
+  public enum TimeSource {
+    /** Network time. The 12 bits are random, and below those of the other sources. */
+    NETWORK(0xffd),
+    /** A local clock. No client commits the ID before network time has reached its date. */
+    LOCAL(0xffe),
+    /** The local clock of a release before 0.3.0. The ID can commit whatever its date. */
+    UNCHECKED_LOCAL(0xfff);
+
+    private final long field;
+
+    TimeSource(long field) {
+      this.field = field;
+    }
+  }
+
   /** The tag of an ID that was created without an invite. */
   public static final TransactionIdTag OFFLINE =
       new TransactionIdTag("offline", /* isMember= */ false);
@@ -23,8 +41,7 @@ public final class TransactionIdTag {
   /** The UUID version of a member's IDs. */
   public static final int MEMBER_VERSION = 8;
 
-  /** The 12 bits after the version. All are set only if the time is not the network's. */
-  private static final long LOCAL_TIME_MASK = 0xfff;
+  private static final long TIME_SOURCE_MASK = 0xfff;
 
   private final String scope;
   private final long scopeHash;
@@ -59,21 +76,32 @@ public final class TransactionIdTag {
 
   /** Returns a random UUID with this tag and the time {@code epochMillis}. */
   public UUID drawUuid(long epochMillis, Random random) {
-    return drawUuid(epochMillis, /* isLocalTime= */ false, random);
+    return drawUuid(epochMillis, TimeSource.NETWORK, random);
   }
 
-  /** Like the other overload. With {@code isLocalTime}, 12 of the random bits record that. */
-  public UUID drawUuid(long epochMillis, boolean isLocalTime, Random random) {
+  /** Like the other overload, for a time from {@code source}. */
+  public UUID drawUuid(long epochMillis, TimeSource source, Random random) {
     long bits = random.nextLong();
     long field =
-        isLocalTime ? LOCAL_TIME_MASK : Math.min(bits & LOCAL_TIME_MASK, LOCAL_TIME_MASK - 1);
+        source == TimeSource.NETWORK
+            ? Math.min(bits & TIME_SOURCE_MASK, source.field)
+            : source.field;
     long high = epochMillis << 16 | (long) version << 12 | field;
     return applyTag(high, bits >>> 2 | Long.MIN_VALUE);
   }
 
-  /** Returns whether {@code uuid}, which has a tag, was dated without the network's time. */
-  public static boolean hasLocalTime(UUID uuid) {
-    return (uuid.getMostSignificantBits() & LOCAL_TIME_MASK) == LOCAL_TIME_MASK;
+  /** Returns which clock has dated {@code uuid}, which has a tag. */
+  public static TimeSource getTimeSource(UUID uuid) {
+    long field = uuid.getMostSignificantBits() & TIME_SOURCE_MASK;
+    if (field <= TimeSource.NETWORK.field) {
+      return TimeSource.NETWORK;
+    }
+    return field == TimeSource.LOCAL.field ? TimeSource.LOCAL : TimeSource.UNCHECKED_LOCAL;
+  }
+
+  /** Returns whether {@code uuid} has one of {@code tags}. */
+  public static boolean matchesAny(List<TransactionIdTag> tags, UUID uuid) {
+    return Iterables.any(tags, tag -> tag.matchesUuid(uuid));
   }
 
   /** Returns whether {@code uuid} has this tag. */

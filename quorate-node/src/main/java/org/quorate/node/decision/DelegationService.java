@@ -23,6 +23,7 @@ import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.protocol.HeapLimits;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.transaction.Coordinator;
@@ -70,9 +71,9 @@ public final class DelegationService {
   private long maxTicket;
 
   /** Creates a service with no delegation. */
-  public DelegationService(OwnerContext context, String networkId) {
+  public DelegationService(OwnerContext context, IdScope idScope) {
     this.context = context;
-    coordinator = new Coordinator(context.peer(), networkId);
+    coordinator = new Coordinator(context.peer(), idScope);
     quota =
         new MemberQuota<>(
             context.peer(),

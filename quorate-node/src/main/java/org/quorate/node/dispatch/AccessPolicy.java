@@ -1,8 +1,6 @@
 package org.quorate.node.dispatch;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +14,7 @@ import org.quorate.node.state.RowStore;
 import org.quorate.protocol.AttemptIds;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -69,22 +68,19 @@ public final class AccessPolicy {
 
   private final PeerContext context;
   private final long retentionMillis;
-  private final List<TransactionIdTag> networkTags;
+  private final IdScope idScope;
   private final ForeignIds foreignIds;
   private final Map<String, List<TransactionIdTag>> tagsBySubject =
       new BoundedMap<>(MAX_SUBJECT_COUNT);
   private final MemberQuota<OpenAttempt> unsettledAttempts;
   private final MemberQuota<Piece> uploads;
 
-  /** Creates the policy of the network {@code networkId}. */
-  public AccessPolicy(PeerContext context, RowStore rows, String networkId, long retentionMillis) {
+  /** Creates the policy of the generation {@code idScope}. */
+  public AccessPolicy(PeerContext context, RowStore rows, IdScope idScope, long retentionMillis) {
     this.context = context;
     this.retentionMillis = retentionMillis;
-    networkTags =
-        ImmutableList.of(
-            TransactionIdTag.createBoundTag(networkId),
-            TransactionIdTag.createPortableTag(networkId));
-    foreignIds = new ForeignIds(networkId);
+    this.idScope = idScope;
+    foreignIds = new ForeignIds(idScope);
     unsettledAttempts =
         new MemberQuota<>(
             context,
@@ -180,18 +176,26 @@ public final class AccessPolicy {
       }
       // An outbox may hold IDs from the time when its application had a full invite.
       ByteString id = Keys.getTransactionId(entry.getKey());
-      if (Keys.isMemberId(id) || (request.getTimestamp() != 0 && !isExpiredByImport(id))) {
+      if (Keys.isMemberId(id)
+          ? !hasEarlierTag(member, id)
+          : request.getTimestamp() != 0 && !isExpired(id)) {
         checkOwnId(member, id);
       }
     }
   }
 
+  private boolean hasEarlierTag(Principal member, ByteString transactionId) {
+    return TransactionIdTag.matchesAny(
+        idScope.createEarlierTags(member),
+        TransactionId.fromByteArray(transactionId.toByteArray()).uuid());
+  }
+
   /** Such an ID gets no new lock, so a snapshot of its receipt delays no transaction. */
-  private boolean isExpiredByImport(ByteString transactionId) {
+  private boolean isExpired(ByteString transactionId) {
     ShardRoute route =
         context.routes().findRoute(Keys.computePosition(Keys.getReceiptKey(transactionId)));
     return route != null
-        && foreignIds.isExpiredByImport(transactionId, route.wire().getImportWatermarkMillis());
+        && foreignIds.isExpired(transactionId, route.wire().getImportWatermarkMillis());
   }
 
   private void checkLocks(Principal member, LockRequest request) throws DeniedException {
@@ -253,12 +257,9 @@ public final class AccessPolicy {
   private void checkOwnId(Principal member, ByteString transactionId) throws DeniedException {
     UUID uuid = TransactionId.fromByteArray(transactionId.toByteArray()).uuid();
     List<TransactionIdTag> tags =
-        tagsBySubject.computeIfAbsent(
-            member.subject(),
-            subject ->
-                ImmutableList.copyOf(Lists.transform(networkTags, tag -> tag.restrictTo(member))));
+        tagsBySubject.computeIfAbsent(member.subject(), subject -> idScope.createTags(member));
     checkAllowed(
-        Iterables.any(tags, tag -> tag.matchesUuid(uuid)),
+        TransactionIdTag.matchesAny(tags, uuid),
         "the transaction ID was not created by this member");
     long nowMillis = Math.max(context.clock().getIdMillis(), context.clock().getHorizonMillis());
     checkAllowed(

@@ -240,13 +240,12 @@ public final class Role {
   }
 
   /**
-   * Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). After an
-   * import, every foreign ID counts as too old.
+   * Returns whether {@code transactionId} is too old to lock or to use ballot 0 (R10). In an
+   * adopted generation and after an import, every foreign ID counts as too old.
    */
   public boolean isBelowLockWatermark(ByteString transactionId) {
-    return Keys.getCreationMillis(transactionId)
-            < Math.max(getConfiguration().getLockWatermarkMillis(), getImportWatermarkMillis())
-        || (getImportWatermarkMillis() > 0 && foreignIds.containsId(transactionId));
+    return Keys.getCreationMillis(transactionId) < getConfiguration().getLockWatermarkMillis()
+        || foreignIds.isExpired(transactionId, getImportWatermarkMillis());
   }
 
   /** Returns the start of the latest import of an export, or 0. */

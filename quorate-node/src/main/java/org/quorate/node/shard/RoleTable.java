@@ -18,6 +18,7 @@ import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -67,8 +68,8 @@ public final class RoleTable {
 
   /** Loads the stored roles, all of them suspended. */
   public RoleTable(
-      PeerContext context, NodeStore store, StartLineage lineage, Peer self, String networkId) {
-    this.foreignIds = new ForeignIds(networkId);
+      PeerContext context, NodeStore store, StartLineage lineage, Peer self, IdScope idScope) {
+    this.foreignIds = new ForeignIds(idScope);
     this.context = context;
     this.store = store;
     this.lineage = lineage;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.quorate.api.ExportSummary;
+import org.quorate.api.Invite;
 import org.quorate.protocol.wire.QuorumOrigin;
 
 /**
@@ -24,6 +25,16 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   private static final String SEPARATOR = "+";
   private static final String PIN_ORIGIN_PREFIX = "@";
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
+
+  /** Returns the {@link #network} of the exports that the holder of {@code invite} makes. */
+  public static String formatNetwork(Invite invite) {
+    return invite.getNetworkId() + "/" + Long.toUnsignedString(invite.getGeneration());
+  }
+
+  /** Returns the {@link #network} in {@code text}, which any release may have encoded. */
+  public static String parseNetwork(String text) {
+    return Splitter.on(SEPARATOR).splitToList(text).get(0);
+  }
 
   /**
    * Parses the result of {@link #encode}.

@@ -30,6 +30,9 @@ import org.quorate.protocol.wire.RouteUpdate;
 
 /** A client's source of routes and network time: it asks any node, with no DHT of its own. */
 public final class BootstrapResolver implements RouteResolver {
+  /** See {@link #renewIdFloor}. */
+  public static final long ID_FLOOR_VALIDITY_MILLIS = 10_000;
+
   private static final int MAX_TARGET_COUNT = 64;
   private static final int MAX_WAITER_COUNT = 16_384;
   private static final long REQUEST_TIMEOUT_MILLIS = 4_000;
@@ -48,6 +51,7 @@ public final class BootstrapResolver implements RouteResolver {
   private boolean isVerifyingClock;
   private boolean isClockInvalid;
   private boolean hasPrefetched;
+  private long idFloorRenewalMillis;
 
   private record Lookup(long knownEpoch, List<Runnable> callbacks) {}
 
@@ -57,6 +61,7 @@ public final class BootstrapResolver implements RouteResolver {
     this.requester = requester;
     this.routes = routes;
     this.clock = clock;
+    idFloorRenewalMillis = environment.scheduler().getMonotonicMillis();
   }
 
   @Override
@@ -152,6 +157,25 @@ public final class BootstrapResolver implements RouteResolver {
         answered -> {
           isClockInvalid &= !answered;
           callback.accept(answered);
+        });
+  }
+
+  /**
+   * Like {@link #synchronizeClock}, but also asks a node if the last such request has ended more
+   * than {@link #ID_FLOOR_VALIDITY_MILLIS} ago. An import may have raised the ID floor since.
+   */
+  public void renewIdFloor(long timeoutMillis, Runnable onEnd) {
+    if (environment.scheduler().getMonotonicMillis() - idFloorRenewalMillis
+        < ID_FLOOR_VALIDITY_MILLIS) {
+      synchronizeClock(timeoutMillis, answered -> onEnd.run());
+      return;
+    }
+    requester.requestTime(
+        RouteRequest.newBuilder(),
+        timeoutMillis,
+        answered -> {
+          idFloorRenewalMillis = environment.scheduler().getMonotonicMillis();
+          onEnd.run();
         });
   }
 

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.rpc.PeerContext;
 
@@ -21,15 +23,17 @@ final class BoundIds {
   private final PeerContext context;
   private final TransactionIdTag boundTag;
   private final TransactionIdTag portableTag;
+  private final List<TransactionIdTag> earlierTags;
 
   /** Oldest first. The value tells whether the ID is still unused. */
   private final Map<TransactionId, Boolean> openIds = new LinkedHashMap<>();
 
-  BoundIds(PeerContext context, String networkId) {
+  BoundIds(PeerContext context, IdScope scope) {
     this.context = context;
     Principal principal = context.environment().network().getLocalPrincipal();
-    boundTag = TransactionIdTag.createBoundTag(networkId).restrictTo(principal);
-    portableTag = TransactionIdTag.createPortableTag(networkId).restrictTo(principal);
+    boundTag = TransactionIdTag.createBoundTag(scope.getName()).restrictTo(principal);
+    portableTag = TransactionIdTag.createPortableTag(scope.getName()).restrictTo(principal);
+    earlierTags = scope.createEarlierTags(principal);
   }
 
   /** Returns a bound ID, or a portable one while too many recent IDs are open. */
@@ -75,7 +79,14 @@ final class BoundIds {
             : !boundTag.matchesUuid(id.uuid()));
   }
 
-  /** Returns whether a client of this network created {@code id}. */
+  /** Returns whether this principal created {@code id} before an adoption. */
+  boolean hasEarlierTag(TransactionId id) {
+    return !earlierTags.isEmpty()
+        && !hasNetworkTag(id)
+        && TransactionIdTag.matchesAny(earlierTags, id.uuid());
+  }
+
+  /** Returns whether this principal created {@code id} in this generation of the network. */
   boolean hasNetworkTag(TransactionId id) {
     return boundTag.matchesUuid(id.uuid()) || portableTag.matchesUuid(id.uuid());
   }

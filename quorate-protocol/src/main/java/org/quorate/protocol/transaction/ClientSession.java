@@ -3,6 +3,8 @@ package org.quorate.protocol.transaction;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
@@ -31,11 +33,11 @@ public final class ClientSession implements MessageHandler {
 
   /** Creates a session of a network that has no invite, such as a simulated one. */
   public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
-    this(environment, () -> bootstrapPeers, /* networkId= */ "");
+    this(environment, () -> bootstrapPeers, IdScope.WITHOUT_INVITE);
   }
 
   /** Creates a session that enters the network through the current {@code bootstrapPeers}. */
-  public ClientSession(Environment environment, BootstrapPeers bootstrapPeers, String networkId) {
+  public ClientSession(Environment environment, BootstrapPeers bootstrapPeers, IdScope idScope) {
     this.bootstrapPeers = bootstrapPeers;
     Requester requester = new Requester(environment);
     RouteCache routes = new RouteCache();
@@ -45,7 +47,7 @@ public final class ClientSession implements MessageHandler {
     resolver = new BootstrapResolver(environment, routeRequester, routes, clock);
     listing = new RouteListing(environment, routeRequester);
     context = new PeerContext(environment, requester, routes, resolver, clock);
-    coordinator = new Coordinator(context, networkId);
+    coordinator = new Coordinator(context, idScope);
   }
 
   public Coordinator getCoordinator() {
@@ -76,6 +78,15 @@ public final class ClientSession implements MessageHandler {
   /** Passes whether the network time is known, at once if it already is. */
   public void synchronizeClock(long timeoutMillis, Consumer<Boolean> callback) {
     resolver.synchronizeClock(timeoutMillis, callback);
+  }
+
+  /**
+   * Passes a new portable ID, in local time if no node has ever answered. The first call with such
+   * an ID cannot be refused in place of expired, so it needs a recent ID floor.
+   */
+  public void createPortableTransactionId(long timeoutMillis, Consumer<TransactionId> callback) {
+    resolver.renewIdFloor(
+        timeoutMillis, () -> callback.accept(coordinator.createPortableTransactionId()));
   }
 
   /** Downloads a route for every position, and passes whether that finished in time. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -28,10 +29,12 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.TransactionIdTag.TimeSource;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -52,6 +55,7 @@ public final class Coordinator {
   private static final long CONNECT_TIMEOUT_MILLIS = 8_000;
 
   private final PeerContext context;
+  private final IdScope idScope;
   private final BoundIds ids;
   private final ForeignIds foreignIds;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
@@ -59,10 +63,15 @@ public final class Coordinator {
   private boolean isExemptFromShedding;
 
   /** Creates a coordinator with no call in progress. */
-  public Coordinator(PeerContext context, String networkId) {
+  public Coordinator(PeerContext context, IdScope idScope) {
     this.context = context;
-    this.ids = new BoundIds(context, networkId);
-    this.foreignIds = new ForeignIds(networkId);
+    this.idScope = idScope;
+    this.ids = new BoundIds(context, idScope);
+    this.foreignIds = new ForeignIds(idScope);
+  }
+
+  IdScope getIdScope() {
+    return idScope;
   }
 
   public WatchRegistry getWatches() {
@@ -177,28 +186,120 @@ public final class Coordinator {
                   Boolean.TRUE.equals(isExpired)
                       ? new TransactionResult.Expired(id)
                       : new TransactionResult.Unknown(id)));
-    } else if (ids.mayCommit(id)) {
+    } else if (ids.hasEarlierTag(id)) {
+      readFinalResult(id, timeoutMillis, body, callback);
+    } else if (!ids.mayCommit(id)) {
+      commitOrResolve(id, timeoutMillis, body, callback);
+    } else if (TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.LOCAL
+        && ids.hasNetworkTag(id)) {
+      commitAfterDate(id, timeoutMillis, body, callback);
+    } else {
       checkOrigin(
           id,
           timeoutMillis,
           callback,
           remainingMillis -> startCall(id, remainingMillis, body, callback));
-    } else {
-      startCall(
-          id,
-          timeoutMillis,
-          new ResolvingBody(body),
-          result -> callback.accept(ResolvingBody.explainResult(result)));
     }
   }
 
+  private void commitOrResolve(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    if (ids.mayCommit(id)) {
+      startCall(id, timeoutMillis, body, callback);
+    } else {
+      startResolution(
+          id,
+          timeoutMillis,
+          new ResolvingBody(body, "was refused before, or is bound to the client that created it"),
+          callback);
+    }
+  }
+
+  private void startResolution(
+      TransactionId id,
+      long timeoutMillis,
+      ResolvingBody body,
+      Consumer<TransactionResult> callback) {
+    startCall(id, timeoutMillis, body, result -> callback.accept(body.explainResult(result)));
+  }
+
   /**
-   * Passes whether an import has expired {@code id}, which this member has not created, or null if
-   * a quorum is unavailable. A member may not read the receipt of another member's ID.
+   * Commits {@code id}, which a local clock has dated, only once network time has reached that
+   * date. The watermark of every later import is then above it.
+   */
+  private void commitAfterDate(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    long deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+    connect(
+        ImmutableList.of(),
+        timeoutMillis,
+        isConnected -> {
+          long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
+          long leadMillis = id.getCreationMillis() - context.clock().getIdMillis();
+          ResolvingBody resolution =
+              new ResolvingBody(
+                  body, "was created before any node told the time, by a clock that is ahead");
+          if (!isConnected) {
+            startCall(id, /* timeoutMillis= */ 0, resolution, callback);
+          } else if (leadMillis <= 0) {
+            commitOrResolve(id, remainingMillis, body, callback);
+          } else if (leadMillis <= remainingMillis / 2) {
+            context.schedule(
+                leadMillis,
+                () -> commitAfterDate(id, remainingMillis - leadMillis, body, callback));
+          } else {
+            startResolution(id, remainingMillis, resolution, callback);
+          }
+        });
+  }
+
+  /** Passes the stored outcome of {@code id}, which cannot lock here, or else expired. */
+  private void readFinalResult(
+      TransactionId id,
+      long timeoutMillis,
+      TransactionBody body,
+      Consumer<TransactionResult> callback) {
+    ObservedBody observedBody = new ObservedBody(body, watches);
+    Deadline deadline =
+        new Deadline(timeoutMillis, () -> callback.accept(new TransactionResult.Unknown(id)));
+    Consumer<TransactionResult> onResult =
+        result -> {
+          deadline.timer.cancel();
+          observedBody.observeResult(result);
+          callback.accept(result);
+        };
+    BiConsumer<Boolean, Long> onReceipt =
+        (isAborted, fingerprint) -> {
+          if (isAborted) {
+            onResult.accept(AbortedReceipts.createResult(id, fingerprint, /* refusal= */ null));
+          } else {
+            observedBody.observeEarlierCommit(fingerprint);
+            onResult.accept(new TransactionResult.Committed(id, /* byEarlierCall= */ true));
+          }
+        };
+    Timer[] read = {Timer.NONE};
+    deadline.startWhenConnected(
+        ImmutableList.of(),
+        () -> read[0] = FinalReceiptRead.startRead(context, id, observedBody, onReceipt, onResult),
+        () -> read[0].cancel());
+  }
+
+  /**
+   * Passes whether an adoption or an import has expired {@code id}, which this member has not
+   * created, or null if a quorum is unavailable. A member may not read the receipt of another
+   * member's ID.
    */
   public void checkForeignIdExpired(
       TransactionId id, long timeoutMillis, Consumer<@Nullable Boolean> callback) {
-    if (id.belongsToMember()) {
+    if (id.belongsToMember() && idScope.isAdopted()) {
+      callback.accept(true);
+    } else if (id.belongsToMember()) {
       checkRestored(timeoutMillis, callback);
     } else {
       new RestoreMark(context, timeoutMillis, () -> callback.accept(null))
@@ -255,61 +356,23 @@ public final class Coordinator {
     if (firstCall != null) {
       firstCall.markShared();
     }
-    if (!isFirstUse || !TransactionIdTag.hasLocalTime(id.uuid())) {
-      connect(ImmutableList.of(), timeoutMillis, call::start);
-      return;
-    }
-    // An import expires such an ID, and so does a slow clock. Before its first request, that is a
-    // refusal.
-    RestoreMark mark = new RestoreMark(context, timeoutMillis, () -> call.start(true));
-    Consumer<Boolean> onChecked =
-        isExpired -> {
-          if (isExpired && firstCalls.containsKey(id)) {
+    connect(
+        ImmutableList.of(),
+        timeoutMillis,
+        isConnected -> {
+          // Before its first request, an ID that is too old to lock can still be refused.
+          if (isConnected
+              && isFirstUse
+              && firstCalls.containsKey(id)
+              && TransactionIdTag.getTimeSource(id.uuid()) == TimeSource.LOCAL
+              && id.getCreationMillis() < context.clock().getIdFloorMillis()) {
             onResult.accept(
                 new TransactionResult.Refused(
                     id,
                     RefusalReason.UNAVAILABLE,
                     "the ID was created before any node told the time, and an import or a slow local clock has made it too old"));
           } else {
-            call.start(true);
-          }
-        };
-    connect(
-        ImmutableList.of(),
-        timeoutMillis,
-        isConnected -> {
-          if (!isConnected) {
-            call.start(false);
-          } else if (id.getCreationMillis() < context.clock().getIdFloorMillis()) {
-            onChecked.accept(true);
-          } else {
-            mark.checkImported(id, foreignIds, onChecked);
-          }
-        });
-  }
-
-  /**
-   * Records that an export is about to be imported, so that every ID with no outcome that may be
-   * older is expired here. Passes false if a quorum is unavailable.
-   */
-  public void markRestored(long timeoutMillis, Consumer<Boolean> callback) {
-    markRestored(/* exportTimestamp= */ 0, timeoutMillis, callback);
-  }
-
-  /**
-   * Like the other overload, for an export of this network at {@code exportTimestamp}. The IDs up
-   * to that time expire too, because the clocks may have been set back since the export.
-   */
-  public void markRestored(long exportTimestamp, long timeoutMillis, Consumer<Boolean> callback) {
-    RestoreMark mark = new RestoreMark(context, timeoutMillis, () -> callback.accept(false));
-    connect(
-        ImmutableList.of(),
-        timeoutMillis,
-        isConnected -> {
-          if (isConnected) {
-            mark.markImport(this, exportTimestamp / 1_000 + 1, () -> callback.accept(true));
-          } else {
-            callback.accept(false);
+            call.start(isConnected);
           }
         });
   }
@@ -389,12 +452,14 @@ public final class Coordinator {
    * Thread-safe.
    */
   public boolean isForeignId(TransactionId id) {
-    return context.environment().network().getLocalPrincipal().isMember() && !ids.hasNetworkTag(id);
+    return context.environment().network().getLocalPrincipal().isMember()
+        && !ids.hasNetworkTag(id)
+        && !ids.hasEarlierTag(id);
   }
 
   /** Passes the final outcome of {@code id}, first committing an aborted receipt if it has none. */
   public void resolveOutcome(TransactionId id, long timeoutMillis, Consumer<Outcome> callback) {
-    if (isForeignId(id) && id.belongsToMember()) {
+    if ((isForeignId(id) && id.belongsToMember()) || ids.hasEarlierTag(id)) {
       runTransaction(
           id,
           timeoutMillis,

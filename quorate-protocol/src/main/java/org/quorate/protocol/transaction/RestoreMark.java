@@ -42,38 +42,8 @@ public final class RestoreMark {
     return Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
   }
 
-  /**
-   * Runs {@code onMarked} once every shard has the {@link ImportWatermark}, and the mark is
-   * written. The watermark is confirmed again afterwards, because a shard that was revived
-   * meanwhile may have found no mark and recorded that there was no import.
-   */
-  void markImport(Coordinator coordinator, long exportMillis, Runnable onMarked) {
-    context.clock().raiseIdFloor(exportMillis);
-    long watermarkMillis = context.clock().getIdMillis();
-    raiseWatermark(
-        watermarkMillis,
-        exportMillis,
-        () ->
-            writeMark(coordinator, () -> raiseWatermark(watermarkMillis, exportMillis, onMarked)));
-  }
-
-  private void raiseWatermark(long watermarkMillis, long exportMillis, Runnable onRaised) {
-    new ImportWatermark(
-            context,
-            watermarkMillis,
-            exportMillis,
-            isRaised -> {
-              if (isRaised) {
-                onRaised.run();
-              } else {
-                onUnavailable.run();
-              }
-            })
-        .start(getRemainingMillis());
-  }
-
   /** Writes the mark, and runs {@code onApplied} once every quorum read finds it. */
-  private void writeMark(Coordinator coordinator, Runnable onApplied) {
+  void writeMark(Coordinator coordinator, Runnable onApplied) {
     coordinator.abortId(
         MARK_ID,
         getRemainingMillis(),
@@ -95,7 +65,7 @@ public final class RestoreMark {
 
   /**
    * Passes whether {@code id}, which lacks the tag of this client's own IDs, has no receipt here
-   * and may have committed in a network whose export was imported.
+   * and may have committed in an earlier generation, or in a network whose export was imported.
    */
   void checkImported(TransactionId id, ForeignIds foreignIds, Consumer<Boolean> callback) {
     ByteString idBytes = ByteString.copyFrom(id.toByteArray());
@@ -106,13 +76,11 @@ public final class RestoreMark {
           ShardRoute route = context.routes().findRoute(Keys.computePosition(getReceiptKey(id)));
           if (receipt.getVersion() > 0) {
             callback.accept(false);
-          } else if (route != null && route.wire().hasImportWatermarkMillis()) {
-            if (foreignIds.isExpiredByImport(idBytes, route.wire().getImportWatermarkMillis())) {
-              checkFinalReceiptAbsent(id, callback);
-            } else {
-              callback.accept(false);
-            }
-          } else if (foreignIds.lacksNetworkTag(idBytes)) {
+          } else if (foreignIds.isExpired(
+              idBytes, route == null ? 0 : route.wire().getImportWatermarkMillis())) {
+            checkFinalReceiptAbsent(id, callback);
+          } else if ((route == null || !route.wire().hasImportWatermarkMillis())
+              && foreignIds.containsId(idBytes)) {
             // Without a watermark the owners still lock a tagged ID, whatever clock has dated it.
             checkRestored(callback);
           } else {

@@ -14,6 +14,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.TransactionIdTag.TimeSource;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.ShardLatencies;
@@ -43,7 +44,7 @@ final class TransactionIds {
         tag,
         shards,
         context.clock().getIdMillis(),
-        /* isLocalTime= */ context.clock().getSampledPeers().isEmpty());
+        context.clock().getSampledPeers().isEmpty() ? TimeSource.LOCAL : TimeSource.NETWORK);
   }
 
   /**
@@ -58,7 +59,7 @@ final class TransactionIds {
         tag,
         route == null ? ImmutableSet.of() : ImmutableSet.of(route.getShard()),
         memberId.getCreationMillis(),
-        TransactionIdTag.hasLocalTime(memberId.uuid()));
+        TransactionIdTag.getTimeSource(memberId.uuid()));
   }
 
   private static TransactionId drawIdInShards(
@@ -66,11 +67,11 @@ final class TransactionIds {
       TransactionIdTag tag,
       Set<Long> shards,
       long epochMillis,
-      boolean isLocalTime) {
+      TimeSource timeSource) {
     Set<Integer> depths = ImmutableSet.copyOf(Collections2.transform(shards, Shards::getDepth));
     for (int drawCount = 1; ; drawCount++) {
       TransactionId id =
-          new TransactionId(tag.drawUuid(epochMillis, isLocalTime, context.environment().random()));
+          new TransactionId(tag.drawUuid(epochMillis, timeSource, context.environment().random()));
       long position =
           Keys.computePosition(Keys.getReceiptKey(ByteString.copyFrom(id.toByteArray())));
       if (shards.isEmpty()

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.quorate.api.Invite;
 import org.quorate.api.Principal;
 import org.quorate.client.CredentialIssuer;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -84,8 +85,8 @@ final class SocketClientHost implements ClientHost {
   }
 
   @Override
-  public String getNetworkId() {
-    return invite.getNetworkId();
+  public IdScope getIdScope() {
+    return IdScope.fromInvite(invite);
   }
 
   private Invite issueInvite(Principal principal) {

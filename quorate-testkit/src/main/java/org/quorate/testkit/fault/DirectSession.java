@@ -12,6 +12,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
@@ -44,7 +45,7 @@ final class DirectSession implements Network, AutoCloseable {
         new ClientSession(
             environment,
             new BootstrapAddresses(invite.getBootstrapAddresses()),
-            invite.getNetworkId());
+            IdScope.fromInvite(invite));
     endpoint.start(
         (sender, message) -> {
           if (inboundFilter.test(message)) {

@@ -16,6 +16,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.transaction.TransactionBody;
@@ -174,7 +175,8 @@ final class JavaClients implements AutoCloseable {
   /** Returns an ID for the holder of {@code invite} that no client knows to be unused. */
   static TransactionId createId(Invite invite, Random random) {
     TransactionIdTag tag =
-        TransactionIdTag.createPortableTag(invite.getNetworkId()).restrictTo(invite.getPrincipal());
+        TransactionIdTag.createPortableTag(IdScope.fromInvite(invite).getName())
+            .restrictTo(invite.getPrincipal());
     return new TransactionId(tag.drawUuid(System.currentTimeMillis(), random));
   }
 

@@ -34,6 +34,8 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.transaction.ImportPreparation;
+import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.KeyWatch;
@@ -65,7 +67,7 @@ public final class SimulatedClient extends SimulatedPeer {
         startProcess(
             environment ->
                 new ClientSession(
-                    environment, () -> List.copyOf(bootstrapPeers), /* networkId= */ ""));
+                    environment, () -> List.copyOf(bootstrapPeers), cluster.getIdScope()));
   }
 
   /** Returns the state machine. Calls on it belong in {@link #execute} and are not recorded. */
@@ -118,6 +120,13 @@ public final class SimulatedClient extends SimulatedPeer {
   public void changeAddress() {
     logEvent("changes its address");
     cluster.getNetwork().changeAddress(getHost());
+  }
+
+  /** Starts one operation of an import's preparation. */
+  public PendingResult<ImportReadiness> startImportPreparation(
+      Duration timeout, Consumer<ImportPreparation> starter) {
+    return startOperation(
+        callback -> starter.accept(new ImportPreparation(session, timeout.toMillis(), callback)));
   }
 
   /** Starts to create an ID. The result is empty if the client cannot learn the network time. */

@@ -32,6 +32,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -86,6 +87,7 @@ public final class SimulatedCluster {
   private final HistoryRecorder recorder = new HistoryRecorder(queue::getMicros, history::add);
   private final DurabilityInvariant durability = new DurabilityInvariant();
   private final List<MessageObserver> agreementInvariants = new ArrayList<>();
+  private IdScope idScope = IdScope.WITHOUT_INVITE;
   private List<Double> cpuSlowdowns = List.of(0.0);
   private @Nullable List<SimulatedNode> bootstrapNodes;
   private @Nullable MessageTracer tracer;
@@ -155,6 +157,15 @@ public final class SimulatedCluster {
     SimulatedClient client = new SimulatedClient(this, host);
     clients.add(client);
     return client;
+  }
+
+  IdScope getIdScope() {
+    return idScope;
+  }
+
+  /** Sets the generation of the IDs of the nodes and clients that start from now on. */
+  public void setIdScope(IdScope idScope) {
+    this.idScope = idScope;
   }
 
   /** Passes {@code factors} in rotation to each node's {@link SimulatedHost#setCpuSlowdown}. */

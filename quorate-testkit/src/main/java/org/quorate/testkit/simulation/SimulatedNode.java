@@ -330,7 +330,7 @@ public final class SimulatedNode extends SimulatedPeer {
         storage,
         new NodeSettings(
             getHost().getPeer(),
-            /* networkId= */ "",
+            cluster.getIdScope(),
             genesis,
             () -> bootstrapPeers,
             storeAuthentic,

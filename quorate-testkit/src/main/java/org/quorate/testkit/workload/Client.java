@@ -161,7 +161,7 @@ final class Client {
         new ClientSession(
             new Environment(process, process, random, counters),
             () -> bootstrapPeers,
-            host.getNetworkId());
+            host.getIdScope());
   }
 
   private void handleMessage(Peer sender, Message message) {

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.api.Principal;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -51,9 +52,9 @@ public interface ClientHost {
   /** Returns the bootstrap peers of a current invite. Called on the loop. */
   List<Peer> getBootstrapPeers();
 
-  /** Returns the ID that members' transaction IDs are tagged with; empty in a simulation. */
-  default String getNetworkId() {
-    return "";
+  /** Returns the generation that transaction IDs are tagged with. */
+  default IdScope getIdScope() {
+    return IdScope.WITHOUT_INVITE;
   }
 
   /** Returns the routes that a client gets in place of a download, or none. */

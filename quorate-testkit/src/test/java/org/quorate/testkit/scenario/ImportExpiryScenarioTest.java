@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +19,9 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.TransactionIdTag.TimeSource;
+import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** An import expires the IDs that may be older than it, and no others. */
@@ -26,47 +29,76 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   private static final TransactionRequest APPEND =
       TransactionRequest.newBuilder().append(KEY, "x").build();
 
-  @Test
-  void importExpiresIdThatLocalClockDatedAfterIt() {
+  /** With only the right to append, a member needs a delegate, which has an ID of its own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "read,write:", "append:"})
+  void importExpiresIdThatLocalClockOfEarlierReleaseDatedAfterIt(String rights) {
     startCluster(3);
-    SimulatedClient client = cluster.addClient();
-    TransactionId id = createOfflineId(client);
+    Principal principal = createPrincipal(rights);
+    SimulatedClient client = cluster.addClient(principal);
+    long wrongMillis = getCreationMillis(client.createTransactionId()) + 3_600_000;
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createPortableTag("")
+                .restrictTo(principal)
+                .drawUuid(wrongMillis, TimeSource.UNCHECKED_LOCAL, new Random(1)));
 
     markImport();
 
-    verifyUnusedIdIsRefusedAndExpired(client, id);
+    assertThat(startCommit(client, id, APPEND).awaitResult())
+        .isEqualTo(new TransactionResult.Expired(id));
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
     assertCommitted(startCommit(client, APPEND));
     verifyRecord(2, "10x");
   }
 
-  /** With only the right to append, the member needs a delegate, which has an ID of its own. */
+  /** No export can then hold the effects of such an ID that is dated after its import. */
   @ParameterizedTest
-  @ValueSource(strings = {"read,write:", "append:"})
-  void importExpiresMemberIdThatLocalClockDatedAfterIt(String rights) {
+  @ValueSource(strings = {"", "read,write:", "append:"})
+  void idThatLocalClockDatedFarAheadNeverCommits(String rights) {
     startCluster(3);
-    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada", rights + KEY));
-    cluster.isolatePeers(List.of(member));
-    member.setClockOffset(Duration.ofHours(1));
-    TransactionId portableId = member.createPortableTransactionId();
-    TransactionId id = createOfflineId(member);
+    SimulatedClient client = cluster.addClient(createPrincipal(rights));
+    client.setClockOffset(Duration.ofMinutes(1));
+    TransactionId portableId = client.createPortableTransactionId();
+    TransactionId boundId = createOfflineId(client, Duration.ofMinutes(1));
 
+    assertRefused(startCommit(client, portableId, APPEND), RefusalReason.ABORTED);
+    assertRefused(startCommit(client, boundId, APPEND), RefusalReason.ABORTED);
+
+    runSeconds(90);
+    assertRefused(startCommit(client, portableId, APPEND), RefusalReason.ABORTED);
+    assertRefused(startCommit(client, boundId, APPEND), RefusalReason.ABORTED);
+    assertCommitted(startCommit(client, APPEND));
+    verifyRecord(2, "10x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "read,write:", "append:"})
+  void idOfClientThatNoNodeAnsweredAfterImportIsAborted(String rights) {
+    startCluster(3);
     markImport();
+    SimulatedClient client = cluster.addClient(createPrincipal(rights));
+    cluster.isolatePeers(List.of(client));
+    TransactionId id = client.createTransactionIdForKeys(List.of(KEY));
+    TransactionId unusedId = client.createTransactionIdForKeys(List.of(KEY));
 
-    assertThat(startCommit(member, portableId, APPEND).awaitResult())
-        .isEqualTo(new TransactionResult.Expired(portableId));
-    verifyUnusedIdIsRefusedAndExpired(member, id);
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
-    assertCommitted(startCommit(member, APPEND));
+    assertRefused(startCommit(client, id, APPEND), RefusalReason.UNAVAILABLE);
+    removeNetworkFaults();
+
+    assertThat(cluster.addClient(createPrincipal(rights)).startResolveOutcome(id).awaitResult())
+        .isEqualTo(Outcome.ABORTED);
+    assertCommitted(startCommit(client, unusedId, APPEND));
     verifyRecord(2, "10x");
   }
 
   @Test
-  void idThatLocalClockDatedCommitsBeforeImportAndKeepsItsOutcome() {
+  void idThatLocalClockDatedCommitsAfterItsDateAndKeepsItsOutcome() {
     startCluster(3);
     SimulatedClient client = cluster.addClient();
-    TransactionId id = createOfflineId(client);
+    TransactionId id = createOfflineId(client, Duration.ofSeconds(8));
     assertCommitted(startCommit(client, id, APPEND));
+    assertThat(getCreationMillis(addClient().createTransactionId()))
+        .isGreaterThan(getCreationMillis(id));
 
     markImport();
 
@@ -125,6 +157,21 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void portableIdOfIdleClientCommitsAfterImportOfFutureExport() {
+    startCluster(3);
+    SimulatedClient idleClient = addClient();
+    long nowMillis = getCreationMillis(idleClient.createTransactionId());
+
+    markImport((nowMillis + Duration.ofHours(1).toMillis()) * 1_000);
+
+    List<TransactionId> ids = new ArrayList<>();
+    idleClient.execute(() -> idleClient.getSession().createPortableTransactionId(3_000, ids::add));
+    waitUntil(() -> !ids.isEmpty());
+    assertCommitted(startCommit(idleClient, ids.get(0), APPEND));
+    verifyRecord(2, "10x");
+  }
+
+  @Test
   @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = AssertionError.class)
   void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
     startCluster(3);
@@ -167,7 +214,8 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     runSeconds(1);
     SimulatedClient importer = addClient();
     cluster.blockLinks(List.of(importer), decisionOwners);
-    importer.execute(() -> importer.getSession().getCoordinator().markRestored(5_000, done -> {}));
+    importer.startImportPreparation(
+        Duration.ofSeconds(5), preparation -> preparation.prepareOwnExport(0));
     runSeconds(6);
     assertThat(startCommit(creator, id, APPEND).awaitResult())
         .isEqualTo(new TransactionResult.Expired(id));
@@ -194,11 +242,14 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
         .isEqualTo(new TransactionResult.Expired(id));
   }
 
-  /** Returns an ID that {@code client} dates by a clock an hour ahead, while no node answers. */
-  private TransactionId createOfflineId(SimulatedClient client) {
-    return createOfflineId(client, Duration.ofHours(1));
+  /** Returns a member with {@code rights} on the key, or without any the administrator. */
+  static Principal createPrincipal(String rights) {
+    return rights.isEmpty()
+        ? Principal.ADMINISTRATOR
+        : MemberScenario.createMember("ada", rights + KEY);
   }
 
+  /** Returns an ID that {@code client} dates by its own clock, while no node answers. */
   private TransactionId createOfflineId(SimulatedClient client, Duration clockOffset) {
     client.setClockOffset(clockOffset);
     cluster.isolatePeers(List.of(client));
@@ -212,14 +263,12 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   }
 
   private void markImport(long exportTimestamp) {
-    SimulatedClient importer = addClient();
-    AtomicBoolean isMarked = new AtomicBoolean();
-    importer.execute(
-        () ->
-            importer
-                .getSession()
-                .getCoordinator()
-                .markRestored(exportTimestamp, 20_000, isMarked::set));
-    waitUntil(isMarked::get);
+    assertThat(
+            addClient()
+                .startImportPreparation(
+                    Duration.ofSeconds(20),
+                    preparation -> preparation.prepareOwnExport(exportTimestamp))
+                .awaitResult())
+        .isEqualTo(ImportReadiness.READY);
   }
 }

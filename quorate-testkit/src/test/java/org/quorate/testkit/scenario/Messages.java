@@ -2,8 +2,10 @@ package org.quorate.testkit.scenario;
 
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Predicate;
+import org.quorate.api.TransactionId;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
@@ -108,5 +110,17 @@ final class Messages {
 
   private static boolean isNode(SimulatedHost host) {
     return host.toString().startsWith("node-");
+  }
+
+  /** Matches the messages that tell how an attempt of {@code id} was decided. */
+  static Predicate<Envelope> matchDecisions(TransactionId id) {
+    ByteString idBytes = ByteString.copyFrom(id.toByteArray());
+    return envelope ->
+        List.of(
+                envelope.message().getRegisterReply().getTransactionId(),
+                envelope.message().getRegisterCopy().getTransactionId(),
+                envelope.message().getOutcomeReply().getTransactionId(),
+                envelope.message().getOutcomeAnnouncement().getTransactionId())
+            .contains(idBytes);
   }
 }

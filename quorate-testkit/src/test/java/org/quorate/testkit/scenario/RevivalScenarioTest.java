@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,11 +22,14 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.TransactionIdTag.TimeSource;
+import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -79,7 +81,7 @@ class RevivalScenarioTest extends ShardedScenario {
     TransactionId id =
         new TransactionId(
             TransactionIdTag.createPortableTag("")
-                .drawUuid(nowMillis, /* isLocalTime= */ true, new Random(1)));
+                .drawUuid(nowMillis, TimeSource.UNCHECKED_LOCAL, new Random(1)));
     SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada"));
 
     assertThat(member.startResolveOutcome(id).awaitResult()).isEqualTo(Outcome.UNKNOWN);
@@ -93,9 +95,9 @@ class RevivalScenarioTest extends ShardedScenario {
     SimulatedClient importer = addClient();
     Predicate<Envelope> markWrite = Messages.COMMIT_PROTOCOL.and(Messages.matchSenders(importer));
     MessageRule droppedWrites = dropMessages(markWrite);
-    AtomicBoolean isMarked = new AtomicBoolean();
-    importer.execute(
-        () -> importer.getSession().getCoordinator().markRestored(300_000, isMarked::set));
+    PendingResult<ImportReadiness> readiness =
+        importer.startImportPreparation(
+            Duration.ofMinutes(5), preparation -> preparation.prepareOwnExport(0));
     awaitMessage(markWrite);
     MessageRule droppedRequests = dropMessages(Messages.matchSenders(importer));
     nodeB.crash();
@@ -110,7 +112,8 @@ class RevivalScenarioTest extends ShardedScenario {
 
     droppedWrites.remove();
     droppedRequests.remove();
-    waitUntil(isMarked::get);
+    waitUntil(readiness::isDone);
+    assertThat(readiness.awaitResult()).isEqualTo(ImportReadiness.READY);
 
     assertThat(resolveOutcome(TransactionId.create(nowMillis, random))).isEqualTo(Outcome.EXPIRED);
   }

@@ -2,13 +2,12 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +21,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
+import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -243,17 +243,8 @@ class TransactionIdScenarioTest extends ShardedScenario {
         hasNetworkTag
             ? client.createPortableTransactionId()
             : TransactionId.create(nowMillis, new Random(1));
-    ByteString idBytes = ByteString.copyFrom(id.toByteArray());
     MessageRule decisions =
-        dropMessages(
-            envelope ->
-                !envelope.recipient().equals(client.getHost())
-                    && List.of(
-                            envelope.message().getRegisterReply().getTransactionId(),
-                            envelope.message().getRegisterCopy().getTransactionId(),
-                            envelope.message().getOutcomeReply().getTransactionId(),
-                            envelope.message().getOutcomeAnnouncement().getTransactionId())
-                        .contains(idBytes));
+        dropMessages(Messages.matchDecisions(id).and(Messages.matchRecipients(client).negate()));
     assertCommitted(startCommit(client, id, createCheckedPut("9")));
     runSeconds(1);
     markImport(addClient());
@@ -320,7 +311,10 @@ class TransactionIdScenarioTest extends ShardedScenario {
     verifyRecords(Map.of(key, createValue(2, "9")));
   }
 
-  /** An earlier release dated this ID by a local clock that was an hour ahead. */
+  /**
+   * An earlier release dated this ID by a local clock that was an hour ahead. It stands for one
+   * whose receipt a revival has lost.
+   */
   @Test
   @ExpectedToFail(value = "postdated-id-passes-import", withExceptions = AssertionError.class)
   void importExpiresOwnOlderIdThatIsDatedAfterIt() {
@@ -334,20 +328,6 @@ class TransactionIdScenarioTest extends ShardedScenario {
     markImport(client);
 
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
-  }
-
-  @Test
-  @ExpectedToFail(value = "id-reapplied-after-import", withExceptions = AssertionError.class)
-  void idOfOtherNetworkDoesNotCommitBeforeImport() {
-    startCluster(3);
-    SimulatedClient client = addClient();
-    TransactionId id =
-        new TransactionId(
-            TransactionIdTag.createPortableTag("other")
-                .drawUuid(getCreationMillis(client.createTransactionId()), new Random(1)));
-
-    assertThat(startCommit(client, id, createDecrement()).awaitResult())
-        .isEqualTo(new TransactionResult.Expired(id));
   }
 
   @Test
@@ -367,9 +347,12 @@ class TransactionIdScenarioTest extends ShardedScenario {
     verifyRecord(11, "0");
   }
 
-  private void markImport(SimulatedClient client) {
-    AtomicBoolean isMarked = new AtomicBoolean();
-    client.execute(() -> client.getSession().getCoordinator().markRestored(20_000, isMarked::set));
-    waitUntil(isMarked::get);
+  private static void markImport(SimulatedClient client) {
+    assertThat(
+            client
+                .startImportPreparation(
+                    Duration.ofSeconds(20), preparation -> preparation.prepareOwnExport(0))
+                .awaitResult())
+        .isEqualTo(ImportReadiness.READY);
   }
 }

@@ -1,0 +1,59 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.protocol.IdScope;
+import org.quorate.protocol.NetworkClock;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.transaction.ForeignIds;
+import org.quorate.protocol.wire.ImportReply;
+import org.quorate.protocol.wire.ImportRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
+
+/** An owner's part before an import: it has the watermark raised, and reports foreign outcomes. */
+public final class ImportService {
+  private final OwnerContext context;
+  private final ForeignIds foreignIds;
+  private final Map<RoleId, ForeignOutcomeScan> scans = new HashMap<>();
+
+  /** Creates a service with no scan. */
+  public ImportService(OwnerContext context, IdScope idScope) {
+    this.context = context;
+    this.foreignIds = new ForeignIds(idScope);
+    context.roles().addListener(role -> scans.remove(role.id));
+  }
+
+  /** Starts what an {@link ImportRequest} asks for, and answers whether that is done. */
+  public void handleRequest(Peer sender, Message message) {
+    ImportRequest request = message.getImportRequest();
+    checkArgument(Shards.isValid(request.getShard()), "invalid shard %s", request.getShard());
+    Role role = context.roles().findActiveRole(Shards.getStart(request.getShard()));
+    if (role == null || !Shards.containsShard(role.getShard(), request.getShard())) {
+      return;
+    }
+    NetworkClock clock = context.peer().clock();
+    clock.raiseIdFloor(request.getExportMillis());
+    // A watermark never falls, so one client's clock must not put it into the future.
+    if (request.getWatermarkMillis() <= clock.getIdMillis()) {
+      role.requestedImportMillis =
+          Math.max(role.requestedImportMillis, request.getWatermarkMillis());
+    }
+    ImportReply.Builder reply =
+        ImportReply.newBuilder()
+            .setVoter(role.getVoter())
+            .setIsReady(role.getImportWatermarkMillis() >= request.getWatermarkMillis());
+    if (reply.getIsReady() && request.getChecksForeignOutcomes()) {
+      ForeignOutcomeScan scan =
+          scans.computeIfAbsent(role.id, id -> new ForeignOutcomeScan(context, role, foreignIds));
+      scan.startIfPossible();
+      reply.setForeignId(scan.getForeignId()).setIsReady(scan.hasFoundNone());
+    }
+    context.peer().sendReply(sender, message, Message.newBuilder().setImportReply(reply));
+  }
+}
