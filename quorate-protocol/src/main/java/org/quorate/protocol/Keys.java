@@ -16,13 +16,16 @@ public final class Keys {
   /** The length of an encoded transaction ID. */
   public static final int TRANSACTION_ID_BYTES = 16;
 
+  /** The length of a result of {@link #computeKeyHash}. */
+  public static final int KEY_HASH_BYTES = 16;
+
   /** Precedes the hex digits of a hashed key in the API. */
   public static final String HASHED_KEY_PREFIX = "\uDCFE";
 
   private static final BaseEncoding HEX = BaseEncoding.base16().lowerCase();
   private static final byte RECEIPT_MARKER = (byte) 0xff;
   private static final byte HASHED_KEY_MARKER = (byte) 0xfe;
-  private static final int KEY_HASH_BYTES = 16;
+
   private static final int HASHED_KEY_BYTES = 1 + Long.BYTES + KEY_HASH_BYTES;
 
   private Keys() {}
@@ -59,8 +62,15 @@ public final class Keys {
     if (isHashedKey(key)) {
       return key;
     }
-    byte[] hash = Hashing.sha256().hashBytes(key.toByteArray()).asBytes();
-    return createHashedKey(computePosition(key), ByteString.copyFrom(hash, 0, KEY_HASH_BYTES));
+    return createHashedKey(computePosition(key), computeKeyHash(key));
+  }
+
+  /** Returns 16 bytes that identify a user's {@code key}. Its position does not. */
+  public static ByteString computeKeyHash(ByteString key) {
+    return isHashedKey(key)
+        ? key.substring(HASHED_KEY_BYTES - KEY_HASH_BYTES)
+        : ByteString.copyFrom(
+            Hashing.sha256().hashBytes(key.toByteArray()).asBytes(), 0, KEY_HASH_BYTES);
   }
 
   /** Returns the hashed key with {@code position} and {@code hash}, which is padded with zeros. */

@@ -120,7 +120,7 @@ final class OpenAttempt {
     this.attemptId = attemptId;
     this.receiptKey = receiptKey;
     this.position = context.rows().getPosition(receiptKey);
-    this.proof = new OutcomeProof(transactionId, peer::admitVoter);
+    this.proof = new OutcomeProof(transactionId, attemptId, peer::admitVoter);
     this.subscribers = new Subscribers(peer);
     // The holders of an unconfirmed attempt's locks ask the current owners.
     this.refusals =

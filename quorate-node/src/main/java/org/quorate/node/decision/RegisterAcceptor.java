@@ -14,6 +14,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Lock;
@@ -83,7 +84,7 @@ public final class RegisterAcceptor {
         if (write.getKey().equals(row.getKey())) {
           storeReceiptLock(row, attemptId, write.getChange());
         } else {
-          reply.addWritePositions(context.rows().getPosition(write.getKey()));
+          reply.addWriteIds(OutcomeProof.computeWriteId(attemptId, write.getKey()));
         }
       }
     }

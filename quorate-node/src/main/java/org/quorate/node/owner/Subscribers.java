@@ -11,6 +11,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
@@ -99,13 +100,24 @@ public final class Subscribers {
                 < MAX_MEMBER_SUBSCRIPTION_COUNT);
   }
 
-  /** A proof needs only the positions of the keys, whose text the subscriber may not read. */
+  /**
+   * A proof needs only the positions and write IDs of the keys, whose text the subscriber may not
+   * read.
+   */
   private static Message.Builder hideKeys(Message message) {
     Message.Builder hidden = message.toBuilder();
     for (int index = 0; index < message.getVotes().getVotesCount(); index++) {
       Vote vote = message.getVotes().getVotes(index);
       ByteString key = Keys.createHashedKey(Keys.computePosition(vote.getKey()), ByteString.EMPTY);
-      hidden.setVotes(hidden.getVotes().toBuilder().setVotes(index, vote.toBuilder().setKey(key)));
+      hidden.setVotes(
+          hidden.getVotes().toBuilder()
+              .setVotes(
+                  index,
+                  vote.toBuilder()
+                      .setKey(key)
+                      .setWriteId(
+                          OutcomeProof.computeWriteId(
+                              message.getVotes().getAttemptId(), vote.getKey()))));
     }
     return hidden;
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -148,12 +149,12 @@ final class Claims {
    * its own votes on those keys cover every earlier append.
    */
   static FluentIterable<Lock> getBlockingAppends(LiveRow row, LockRequest request) {
-    Set<Long> positions = ImmutableSet.copyOf(request.getAppendPositionsList());
+    Set<ByteString> keyHashes = ImmutableSet.copyOf(request.getAppendKeyHashesList());
     return getUnreadyAppends(row, request)
         .filter(
             lock ->
-                lock.getUnorderedPositionsCount() == 0
-                    || !positions.containsAll(lock.getUnorderedPositionsList()));
+                lock.getUnorderedKeyHashesCount() == 0
+                    || !keyHashes.containsAll(lock.getUnorderedKeyHashesList()));
   }
 
   /**

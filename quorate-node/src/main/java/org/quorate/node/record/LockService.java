@@ -82,8 +82,10 @@ final class LockService {
                 < Records.TIMESTAMP_LIMIT
             && request.getEntriesCount() <= Records.MAX_KEY_COUNT
             && request.getPositionsCount() <= Limits.MAX_RECORD_COUNT
-            && request.getAppendPositionsCount() <= Limits.MAX_RECORD_COUNT
-            && request.getUnorderedPositionsCount() <= Limits.MAX_RECORD_COUNT
+            && request.getAppendKeyHashesCount() <= Limits.MAX_RECORD_COUNT
+            && request.getUnorderedKeyHashesCount() <= Limits.MAX_RECORD_COUNT
+            && Iterables.all(
+                request.getUnorderedKeyHashesList(), hash -> hash.size() == Keys.KEY_HASH_BYTES)
             && request.getBackupsCount() <= Shards.OWNER_COUNT,
         "malformed lock request");
     request.getBackupsList().forEach(Peer::checkEncoding);
@@ -381,9 +383,9 @@ final class LockService {
       if (!vote.getFollowsUnreadyAppend()) {
         return LockVoter.isOlder(request, lock);
       }
-      return lock.getUnorderedPositionsCount() > 0
+      return lock.getUnorderedKeyHashesCount() > 0
           ? lock.getMaxTimestamp() >= Records.getOfferedTimestamp(request)
-          : request.getUnorderedPositionsCount() > 0 || LockVoter.isOlder(request, lock);
+          : request.getUnorderedKeyHashesCount() > 0 || LockVoter.isOlder(request, lock);
     }
 
     private boolean isFinal() {

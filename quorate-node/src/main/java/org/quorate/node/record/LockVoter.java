@@ -383,9 +383,9 @@ final class LockVoter {
                   lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
           .setUnconditional(entry.getUnconditional())
           .setReady(lock.getReady() || entry.getReady());
-      if (entry.getChange().hasAppend() && request.getUnorderedPositionsCount() > 0) {
-        lock.clearUnorderedPositions()
-            .addAllUnorderedPositions(request.getUnorderedPositionsList());
+      if (entry.getChange().hasAppend() && request.getUnorderedKeyHashesCount() > 0) {
+        lock.clearUnorderedKeyHashes()
+            .addAllUnorderedKeyHashes(request.getUnorderedKeyHashesList());
       }
     }
     return lock;

@@ -205,7 +205,7 @@ final class ReadService {
     return Claims.isBusy(row)
         || Iterables.any(
             row.getLocks(),
-            lock -> lock.getCommitTimestamp() == 0 && lock.getUnorderedPositionsCount() > 0);
+            lock -> lock.getCommitTimestamp() == 0 && lock.getUnorderedKeyHashesCount() > 0);
   }
 
   private static List<Lock> listHoldingLocks(LiveRow row, long timestamp) {

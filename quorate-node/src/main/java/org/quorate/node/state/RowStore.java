@@ -37,6 +37,7 @@ public final class RowStore {
   private static final long EVICTION_INTERVAL_MILLIS = 100;
   private static final long MAX_LOADED_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 400;
+  private static final int KEY_HASH_HEAP_BYTES = 64;
 
   private final Environment environment;
   private final NodeStore store;
@@ -431,7 +432,7 @@ public final class RowStore {
     return ROW_OVERHEAD_BYTES
         + change.getReplace().getValue().size()
         + change.getAppend().size()
-        + Long.BYTES * lock.getUnorderedPositionsCount();
+        + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashesCount();
   }
 
   private void countLoadedBytes(Record record) {

@@ -70,23 +70,9 @@ class AppendOrderScenarioTest extends ShardedScenario {
   @ValueSource(booleans = {false, true})
   void appendWaitsForChainThroughRecordThatItDoesNotTouch(boolean hasFloorRounds) {
     startAppendCluster(hasFloorRounds);
-    List<SimulatedClient> clients = addClients(4);
-    TransactionId idA = createRemoteId(clients.get(0));
-    advanceNetworkTime(clients.get(0), 10_000);
-    MessageRule otherLocks =
-        holdMessages(
-            LOCK_REQUEST.and(matchSenders(clients.get(0))).and(matchRecipients(otherOwners)));
-    Call callA = startCommit(clients.get(0), idA, createAppend("a", KEY, otherKey));
-    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-    cluster.getQueue().scheduleMillis(2_000, otherLocks::release);
-    Call callB = startCommit(clients.get(1), createAppend("b", KEY, "first"));
-    cluster.runFor(Duration.ofMillis(300));
 
-    assertCommitted(startCommit(clients.get(2), createAppend("c", "first", "second")));
-    assertCommitted(startCommit(clients.get(3), createAppend("d", otherKey)));
+    runChain(KEY, "second");
 
-    assertCommitted(callA);
-    assertCommitted(callB);
     verifyRecords(
         Map.of(
             KEY,
@@ -95,6 +81,44 @@ class AppendOrderScenarioTest extends ShardedScenario {
             createValue(2, "bc"),
             otherKey,
             createValue(3, hasFloorRounds ? "10da" : "10ad")));
+  }
+
+  /** As above, and c appends to a key that has the position of the one on which b follows a. */
+  @Test
+  void appendWaitsForChainThroughRecordWithSamePosition() {
+    startAppendCluster(/* hasFloorRounds= */ false);
+    String sharedKey = PositionCollisionScenarioTest.FIRST_KEY;
+
+    runChain(sharedKey, PositionCollisionScenarioTest.SECOND_KEY);
+
+    verifyRecords(
+        Map.of(
+            sharedKey,
+            createValue(2, "ab"),
+            "first",
+            createValue(2, "bc"),
+            otherKey,
+            createValue(3, "10ad")));
+  }
+
+  private void runChain(String sharedKey, String lastKey) {
+    List<SimulatedClient> clients = addClients(4);
+    TransactionId idA = createRemoteId(clients.get(0));
+    advanceNetworkTime(clients.get(0), 10_000);
+    MessageRule otherLocks =
+        holdMessages(
+            LOCK_REQUEST.and(matchSenders(clients.get(0))).and(matchRecipients(otherOwners)));
+    Call callA = startCommit(clients.get(0), idA, createAppend("a", sharedKey, otherKey));
+    awaitLocks(sharedKey, 1, cluster.getOwners(sharedKey).toArray(SimulatedNode[]::new));
+    cluster.getQueue().scheduleMillis(2_000, otherLocks::release);
+    Call callB = startCommit(clients.get(1), createAppend("b", sharedKey, "first"));
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertCommitted(startCommit(clients.get(2), createAppend("c", "first", lastKey)));
+    assertCommitted(startCommit(clients.get(3), createAppend("d", otherKey)));
+
+    assertCommitted(callA);
+    assertCommitted(callB);
   }
 
   /** The suffixes put a before b, so a read that starts after b has ended must include a. */

@@ -37,7 +37,8 @@ class UnsyncedAcceptScenarioTest extends Scenario {
     client = addClient();
     id = client.createTransactionId();
     ByteString transactionId = ByteString.copyFrom(id.toByteArray());
-    OutcomeProof proof = new OutcomeProof(transactionId, (position, voter) -> true);
+    OutcomeProof proof =
+        new OutcomeProof(transactionId, /* attemptId= */ 1, (position, voter) -> true);
     proof.addRegisterReply(requestEmptyPromise(nodeA));
     proof.addRegisterReply(requestEmptyPromise(nodeC));
     nodeB.setDiskFull(true);

@@ -7,9 +7,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.OutcomeBlocks;
@@ -76,13 +79,18 @@ final class RangeComparison {
       }
       scannedBytes += totals.getByteCount();
       Set<Long> knownDigests = new HashSet<>(probe.getRowDigestsList());
+      Map<ByteString, Long> knownVersions = new HashMap<>();
+      probe
+          .getVersionsList()
+          .forEach(known -> knownVersions.put(known.getStorageKey(), known.getVersion()));
       ListMultimap<Integer, StoredRecord> rowsByPeriod =
           MultimapBuilder.linkedHashKeys().arrayListValues().build();
       table.scanRegion(
           region,
           row -> {
             if (knownDigests.isEmpty()
-                || !(knownDigests.contains(row.computeDigest()) || isObsolete(row, probe))) {
+                || !(knownDigests.contains(row.computeDigest())
+                    || isObsolete(row, knownVersions))) {
               rowsByPeriod.put(row.getPeriod(), row);
             }
           });
@@ -96,10 +104,9 @@ final class RangeComparison {
     }
   }
 
-  private static boolean isObsolete(StoredRecord row, RangeRequest.Probe probe) {
-    return row.getPeriod() == Region.RECORD_PERIOD
-        && probe.containsVersions(row.getPosition())
-        && row.parseRecord().getVersion() < probe.getVersionsOrThrow(row.getPosition());
+  private static boolean isObsolete(StoredRecord row, Map<ByteString, Long> knownVersions) {
+    Long knownVersion = knownVersions.get(row.storageKey());
+    return knownVersion != null && row.parseRecord().getVersion() < knownVersion;
   }
 
   private static Region omitOutcomesBelow(Region region, int period) {

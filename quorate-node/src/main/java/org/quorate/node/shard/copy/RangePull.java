@@ -168,7 +168,10 @@ final class RangePull {
   private void listRow(StoredRecord row, RangeRequest.Probe.Builder probe) {
     probe.addRowDigests(row.computeDigest());
     if (template.getIsRecovery() && row.getPeriod() == Region.RECORD_PERIOD) {
-      probe.putVersions(row.getPosition(), row.parseRecord().getVersion());
+      probe.addVersions(
+          RangeRequest.KnownVersion.newBuilder()
+              .setStorageKey(row.storageKey())
+              .setVersion(row.parseRecord().getVersion()));
     }
   }
 

@@ -65,23 +65,23 @@ final class AppendOrder {
     blockedKeys.clear();
   }
 
-  /** See {@code LockRequest.append_positions}. */
-  List<Long> listAppendPositions() {
-    return listPositions(appendedKeys);
+  /** See {@code LockRequest.append_key_hashes}. */
+  List<ByteString> listAppendKeyHashes() {
+    return listKeyHashes(appendedKeys);
   }
 
-  /** See {@code LockRequest.unordered_positions}. */
-  List<Long> listUnorderedPositions() {
-    return needsOtherGrants() ? ImmutableList.of() : listPositions(unorderedKeys);
+  /** See {@code LockRequest.unordered_key_hashes}. */
+  List<ByteString> listUnorderedKeyHashes() {
+    return needsOtherGrants() ? ImmutableList.of() : listKeyHashes(unorderedKeys);
   }
 
-  /** A sole append has no other append to wait for, and needs no positions. */
-  private List<Long> listPositions(Set<ByteString> keys) {
+  /** A sole append has no other append to wait for, and needs no hashes. */
+  private List<ByteString> listKeyHashes(Set<ByteString> keys) {
     return appendedKeys.size() <= 1
         ? ImmutableList.of()
         : FluentIterable.from(appendedKeys)
             .filter(keys::contains)
-            .transform(Keys::computePosition)
+            .transform(Keys::computeKeyHash)
             .toList();
   }
 

@@ -142,9 +142,9 @@ public final class Attempt implements RegisterCall.Listener {
     this.plan = plan;
     this.listener = listener;
     this.receiptKey = Keys.getReceiptKey(plan.transactionId());
-    this.proof = new OutcomeProof(plan.transactionId(), context::admitVoter);
     this.nonce = context.environment().createId();
     this.attemptId = AttemptIds.computeAttemptId(plan.transactionId(), nonce);
+    this.proof = new OutcomeProof(plan.transactionId(), attemptId, context::admitVoter);
     context.requester().registerHandler(attemptId, this::handleNotice);
   }
 

@@ -83,7 +83,7 @@ final class WritePhase {
 
     this.appends = new AppendOrder(writeSet.getChanges());
     this.round =
-        new Round(request.toBuilder().addAllAppendPositions(appends.listAppendPositions()).build());
+        new Round(request.toBuilder().addAllAppendKeyHashes(appends.listAppendKeyHashes()).build());
   }
 
   WriteSet getWriteSet() {
@@ -191,8 +191,8 @@ final class WritePhase {
         round.header.toBuilder()
             .setCommitTimestamp(commitTimestamp)
             .setExactClaims(exactClaims)
-            .clearUnorderedPositions()
-            .addAllUnorderedPositions(appends.listUnorderedPositions());
+            .clearUnorderedKeyHashes()
+            .addAllUnorderedKeyHashes(appends.listUnorderedKeyHashes());
     // Recovery may adopt a minority's accept of the first proposal, even after empty promises.
     if (!attempt.hasProposed()) {
       header.setTimestamp(commitTimestamp);
@@ -365,7 +365,7 @@ final class WritePhase {
         // A confirmation tells later appends how far this one is ordered, so news does not wait.
         boolean isRepetition =
             hasReportedOrder
-                && appends.listUnorderedPositions().equals(header.getUnorderedPositionsList());
+                && appends.listUnorderedKeyHashes().equals(header.getUnorderedKeyHashesList());
         roundTimer =
             context.schedule(
                 isRepetition ? context.getSlowRoundTripMillis() / 4 : 0,

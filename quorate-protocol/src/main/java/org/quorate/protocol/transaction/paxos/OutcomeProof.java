@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.paxos;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -27,22 +28,33 @@ public final class OutcomeProof {
 
   private final Map<Long, QuorumTally<Boolean>> acceptsByBallot =
       new BoundedMap<>(MAX_BALLOT_COUNT);
-  private final Map<Long, QuorumTally<Boolean>> acknowledgementsByPosition =
+  private final Map<Long, QuorumTally<Boolean>> acknowledgementsByWriteId =
       new BoundedMap<>(Limits.MAX_RECORD_COUNT);
   private final QuorumTally<Boolean> emptyPromises = createTally();
   private boolean isUnanimouslyEmpty;
   private @Nullable RegisterReply chosen;
   private final BiPredicate<Long, Voter> admitsVoter;
   private final long receiptPosition;
+  private final long attemptId;
 
   /**
    * Creates the proof of an attempt of {@code transactionId}.
    *
    * @param admitsVoter tells whether a voter's reply about a position may count
    */
-  public OutcomeProof(ByteString transactionId, BiPredicate<Long, Voter> admitsVoter) {
+  public OutcomeProof(
+      ByteString transactionId, long attemptId, BiPredicate<Long, Voter> admitsVoter) {
+    this.attemptId = attemptId;
     this.admitsVoter = admitsVoter;
     this.receiptPosition = Keys.computePosition(Keys.getReceiptKey(transactionId));
+  }
+
+  /**
+   * Returns a short name of an attempt's write of {@code key}. The random {@code attemptId} keys
+   * the hash, so unlike with positions, no pair of keys collides predictably.
+   */
+  public static long computeWriteId(long attemptId, ByteString key) {
+    return Hashing.sipHash24(attemptId, 0).hashBytes(key.toByteArray()).asLong();
   }
 
   /** Returns whether {@code reply} can be part of a proof. */
@@ -74,8 +86,10 @@ public final class OutcomeProof {
     }
     long position = Keys.computePosition(vote.getKey());
     if (admitsVoter.test(position, vote.getVoter())) {
-      acknowledgementsByPosition
-          .computeIfAbsent(position, unused -> createTally())
+      long writeId =
+          vote.hasWriteId() ? vote.getWriteId() : computeWriteId(attemptId, vote.getKey());
+      acknowledgementsByWriteId
+          .computeIfAbsent(writeId, unused -> createTally())
           .addReply(vote.getVoter(), true);
     }
   }
@@ -88,8 +102,8 @@ public final class OutcomeProof {
     if (chosen == null) {
       return isUnanimouslyEmpty ? Records.ABANDON : null;
     }
-    for (long position : chosen.getWritePositionsList()) {
-      QuorumTally<Boolean> acknowledgements = acknowledgementsByPosition.get(position);
+    for (long writeId : chosen.getWriteIdsList()) {
+      QuorumTally<Boolean> acknowledgements = acknowledgementsByWriteId.get(writeId);
       if (acknowledgements == null || !acknowledgements.hasQuorum()) {
         return null;
       }

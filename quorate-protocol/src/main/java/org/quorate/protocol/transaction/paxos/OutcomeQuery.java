@@ -41,7 +41,7 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
     this(
         context,
         request,
-        new OutcomeProof(request.getTransactionId(), context::admitVoter),
+        new OutcomeProof(request.getTransactionId(), request.getAttemptId(), context::admitVoter),
         callback);
   }
 

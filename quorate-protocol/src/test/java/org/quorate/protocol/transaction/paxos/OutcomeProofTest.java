@@ -14,12 +14,15 @@ import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
 
 class OutcomeProofTest {
-  private static final ByteString KEY = ByteString.copyFromUtf8("drill");
+  private static final ByteString KEY = ByteString.copyFromUtf8("kjcjgfkahcpkelpc");
+  private static final ByteString COLLIDING_KEY = ByteString.copyFromUtf8("aaallcandgnlcped");
   private static final Decision COMMIT = Records.createCommit(7);
 
   private final OutcomeProof proof =
       new OutcomeProof(
-          ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]), (position, voter) -> true);
+          ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]),
+          /* attemptId= */ 0,
+          (position, voter) -> true);
 
   @Test
   void commitNeedsQuorumsOfAcceptsAndAcknowledgements() {
@@ -31,6 +34,19 @@ class OutcomeProofTest {
 
     addVote(Vote.Kind.ACKNOWLEDGED, 2);
     assertThat(proof.findDecision()).isEqualTo(COMMIT);
+  }
+
+  @Test
+  void acknowledgementOfAnotherKeyWithSamePositionDoesNotCount() {
+    assertThat(Keys.computePosition(COLLIDING_KEY)).isEqualTo(Keys.computePosition(KEY));
+    addAccept(Ballots.FIRST_PROPOSAL, 0);
+    addAccept(Ballots.FIRST_PROPOSAL, 1);
+    addVote(Vote.Kind.ACKNOWLEDGED, 0);
+
+    addVote(COLLIDING_KEY, Vote.Kind.ACKNOWLEDGED, 1);
+    addVote(COLLIDING_KEY, Vote.Kind.ACKNOWLEDGED, 2);
+
+    assertThat(proof.findDecision()).isNull();
   }
 
   @Test
@@ -62,7 +78,7 @@ class OutcomeProofTest {
             .setBallot(ballot)
             .setVoter(createVoter(1, index))
             .setRegister(Register.newBuilder().setAccepted(COMMIT))
-            .addWritePositions(Keys.computePosition(KEY))
+            .addWriteIds(OutcomeProof.computeWriteId(/* attemptId= */ 0, KEY))
             .build());
   }
 
@@ -76,8 +92,12 @@ class OutcomeProofTest {
   }
 
   private void addVote(Vote.Kind kind, int index) {
+    addVote(KEY, kind, index);
+  }
+
+  private void addVote(ByteString key, Vote.Kind kind, int index) {
     proof.addVote(
-        Vote.newBuilder().setKind(kind).setKey(KEY).setVoter(createVoter(1, index)).build());
+        Vote.newBuilder().setKind(kind).setKey(key).setVoter(createVoter(1, index)).build());
   }
 
   private static Voter createVoter(long epoch, int index) {
