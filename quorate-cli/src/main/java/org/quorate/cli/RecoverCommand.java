@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.QuorateClient;
 import org.quorate.protocol.Shards;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +68,7 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--open",
-      description = "Open the shards that were created empty, with no import.")
+      description = "Open the revived shards that still wait for other shards, or for an import.")
   private boolean opensShards;
 
   @Option(
@@ -114,21 +113,18 @@ final class RecoverCommand implements Callable<Integer> {
     checkArgument(
         generation == null && !keepsGeneration,
         "--generation and --keep-generation need --data-directory");
-    if (opensShards) {
-      checkArgument(
-          prefix == null && !createsEmpty,
-          "--open cannot be combined with --shard or --create-empty");
-      output.println("Records of these shards that were not imported will read as never written.");
-      confirmation.requireConsent("open the shards that await an import");
-      try (QuorateClient client = QuorateClient.connect(inviteOption.getInvite())) {
-        ShardOpening.openShards(client, output::println);
-      }
-      return ExitCodes.SUCCESS;
-    }
+    checkArgument(
+        !opensShards || (prefix == null && !createsEmpty),
+        "--open cannot be combined with --shard or --create-empty");
     Long shard = prefix == null ? null : parseShard(prefix);
-    new ShardRevival(
-            shard, createsEmpty, doubtPeriod, confirmation, output, spec.commandLine().getErr())
-        .reviveShards(inviteOption.getInvite(), waitDuration);
+    ShardRevival revival =
+        new ShardRevival(
+            shard, createsEmpty, doubtPeriod, confirmation, output, spec.commandLine().getErr());
+    if (opensShards) {
+      revival.openShards(inviteOption.getInvite());
+    } else {
+      revival.reviveShards(inviteOption.getInvite(), waitDuration);
+    }
     return ExitCodes.SUCCESS;
   }
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -38,7 +40,8 @@ record ShardRevival(
       - Commits that only the missing owners acknowledged; all commits, where no copy is left.
       - A transaction with a record or its decision record there may be left half applied, in
         other shards too. Its ID may resolve as aborted although it committed, or commit again.
-      - Versions may fall below those that clients have seen, and are then used again.
+        Such transactions are listed before the shards open.
+      Every version in these shards rises, so versions that clients have read no longer match.
       If the missing owners can return, start them instead: their shards then resume with no loss.
       After a revival they set their records aside in files. If they are only cut off and still
       serve clients, stop them first.""";
@@ -47,7 +50,7 @@ record ShardRevival(
   void reviveShards(Invite invite, Duration waitDuration) throws IOException {
     try (QuorateClient client = QuorateClient.connect(invite)) {
       List<RevivalPlan> plans = waitForStablePlans(client, waitDuration);
-      if (plans.isEmpty()) {
+      if (plans.isEmpty() && client.getNetworkStatus().findPendingRevivals().isEmpty()) {
         if (selectedShard != null) {
           throw new IOException(
               "shard " + TextForms.formatShard(selectedShard) + " has a quorum and is not revived");
@@ -55,36 +58,85 @@ record ShardRevival(
         output.println("every shard has a quorum; nothing to revive");
         return;
       }
-      if (!plans.stream().allMatch(RevivalPlan::isNetworkKnown)) {
-        throw new IOException(
-            "not revived: " + describeFailure(ReviveReply.Result.NETWORK_UNKNOWN));
-      }
-      plans.forEach(this::printPlan);
-      InDoubtReport.printReport(client, plans, doubtPeriod, output);
-      output.println(LOSSES);
       List<String> failures = new ArrayList<>();
-      List<RevivalPlan> approved = new ArrayList<>();
-      for (RevivalPlan plan : plans) {
-        if (createsEmpty || !plan.survivors().isEmpty()) {
-          approved.add(plan);
-        } else {
-          failures.add(formatName(plan) + ": no copy is left; --create-empty creates it empty");
-        }
-      }
-      if (!approved.isEmpty()) {
-        confirmation.requireConsent("revive the shards");
-        executePlans(client, approved, failures);
-      }
+      List<Long> mergedShards = plans.isEmpty() ? List.of() : confirmPlans(client, plans, failures);
+      failures.addAll(settleShards(client, mergedShards, /* skipsBarrier= */ false));
       if (!failures.isEmpty()) {
         throw new IOException("not revived:\n" + String.join("\n", failures));
       }
     }
   }
 
-  private void executePlans(QuorateClient client, List<RevivalPlan> approved, List<String> failures)
-      throws IOException {
+  /** Opens every closed shard, without waiting for the transactions in flight or for an import. */
+  void openShards(Invite invite) throws IOException {
+    output.println(
+        """
+        Records that a shard created empty has not imported will read as never written.
+        A shard that has not settled may lack the writes of the transactions listed as undecided,
+        and of those whose decision record is in a shard without a quorum.""");
+    confirmation.requireConsent("open the closed shards");
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      List<String> failures = settleShards(client, List.of(), /* skipsBarrier= */ true);
+      if (!failures.isEmpty()) {
+        throw new IOException(String.join("\n", failures));
+      }
+      ShardOpening.openShards(client, output::println);
+    }
+  }
+
+  /** Finishes every pending revival, also of an earlier run, and returns the failures. */
+  private List<String> settleShards(
+      QuorateClient client, List<Long> mergedShards, boolean skipsBarrier) {
+    RevivalReport report =
+        client
+            .getOperatorCalls()
+            .settleShards(
+                client.getNetworkStatus(),
+                new RevivalSettlement.Options(
+                    skipsBarrier, doubtPeriod, list -> InDoubtReport.printReport(list, output)));
+    report
+        .openedShards()
+        .forEach(shard -> output.println("revived shard " + TextForms.formatShard(shard)));
+    List<String> failures = new ArrayList<>(report.failures());
+    if (failures.isEmpty() && !report.openedShards().containsAll(mergedShards)) {
+      failures.add("the owner of a merged shard stopped answering");
+    }
+    if (!failures.isEmpty()) {
+      failures.add(
+          "Run this command again once every shard has a quorum or can be revived."
+              + " With --open it does not wait for the other shards.");
+    }
+    return failures;
+  }
+
+  /** Prints {@code plans}, executes them with consent, and returns the merged shards. */
+  private List<Long> confirmPlans(
+      QuorateClient client, List<RevivalPlan> plans, List<String> failures) throws IOException {
+    if (!plans.stream().allMatch(RevivalPlan::isNetworkKnown)) {
+      throw new IOException("not revived: " + describeFailure(ReviveReply.Result.NETWORK_UNKNOWN));
+    }
+    plans.forEach(this::printPlan);
+    output.println(LOSSES);
+    List<RevivalPlan> approved = new ArrayList<>();
+    for (RevivalPlan plan : plans) {
+      if (createsEmpty || !plan.survivors().isEmpty()) {
+        approved.add(plan);
+      } else {
+        failures.add(formatName(plan) + ": no copy is left; --create-empty creates it empty");
+      }
+    }
+    if (approved.isEmpty()) {
+      return List.of();
+    }
+    confirmation.requireConsent("revive the shards");
+    return executePlans(client, approved, failures);
+  }
+
+  private List<Long> executePlans(
+      QuorateClient client, List<RevivalPlan> approved, List<String> failures) throws IOException {
     // The operator may have taken a long time to answer.
     List<RevivalPlan> currentPlans = collectPlans(client);
+    List<Long> mergedShards = new ArrayList<>();
     for (RevivalPlan plan : approved) {
       String failure =
           currentPlans.stream()
@@ -93,7 +145,8 @@ record ShardRevival(
               .map(current -> describeFailure(client.getOperatorCalls().reviveShard(current)))
               .orElse("its owners have changed since the plan was printed; run this command again");
       if (failure.isEmpty()) {
-        output.println("revived " + formatName(plan));
+        mergedShards.add(plan.getShard());
+        output.println("merged " + formatName(plan));
         if (plan.configuration().getAwaitsImport()) {
           output.println(
               "  it stays closed until a full export is imported, or 'quorate recover --invite FILE --open'");
@@ -102,6 +155,7 @@ record ShardRevival(
         failures.add(formatName(plan) + ": " + failure);
       }
     }
+    return mergedShards;
   }
 
   /** Returns the plans of the shards that had no quorum, in one epoch, at every poll. */

@@ -1,10 +1,13 @@
 package org.quorate.client;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.client.revival.Revival;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.LeaveRequest;
@@ -68,7 +71,8 @@ public final class OperatorCalls {
 
   /**
    * Revives a shard whose majority is gone for good, which may lose commits. Blocks for as long as
-   * the survivors answer and the merge continues.
+   * the survivors answer and the merge continues. The shard stays closed until {@link
+   * #settleShards}.
    */
   public ReviveReply.Result reviveShard(RevivalPlan plan) {
     connection.checkCallable();
@@ -76,6 +80,16 @@ public final class OperatorCalls {
         connection.<ReviveReply.Result>startOperation(
             ReviveReply.Result.FAILED,
             (session, callback) -> Revival.reviveShard(session.getContext(), plan, callback)));
+  }
+
+  /** Settles and opens the shards whose revival {@code status} shows as pending. Blocks. */
+  public RevivalReport settleShards(NetworkStatus status, RevivalSettlement.Options options) {
+    connection.checkCallable();
+    return ClientConnection.waitForResult(
+        connection.<RevivalReport>startOperation(
+            new RevivalReport(ImmutableList.of(), ImmutableList.of("the client is closed"), null),
+            (session, callback) ->
+                RevivalSettlement.settleShards(session.getContext(), status, options, callback)));
   }
 
   private <T> @Nullable T runOperation(ClientConnection.Operation<@Nullable T> operation) {

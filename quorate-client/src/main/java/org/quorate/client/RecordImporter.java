@@ -35,6 +35,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.bulk.Batches;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.transaction.ImportPreparation;
@@ -58,6 +59,11 @@ final class RecordImporter {
   private record Item(String key, VersionedValue record) {
     long getVersion() {
       return record.getVersion();
+    }
+
+    /** Returns the version in a shard with {@code floor}, or 0 if the item has none. */
+    long raiseVersion(long floor) {
+      return getVersion() == 0 ? 0 : VersionFloors.raiseVersion(getVersion(), floor);
     }
 
     int getSize() {
@@ -255,11 +261,12 @@ final class RecordImporter {
     return stored;
   }
 
-  private boolean shouldWrite(Item item, VersionedValue current) {
-    if (mode == ImportMode.OVERWRITE || current.getVersion() == 0) {
-      return item.getVersion() > current.getVersion() || !item.hasValueOf(current);
+  private boolean shouldWrite(Item item, VersionedValue current, long floor) {
+    boolean isNewer = item.raiseVersion(floor) > current.getVersion();
+    if (mode == ImportMode.OVERWRITE || current.getVersion() <= floor) {
+      return isNewer || !item.hasValueOf(current);
     }
-    return mode == ImportMode.OVERWRITE_OLDER && item.getVersion() > current.getVersion();
+    return mode == ImportMode.OVERWRITE_OLDER && isNewer;
   }
 
   /** A retry may take a new ID even after an unknown result: the version checks admit only one. */
@@ -273,9 +280,13 @@ final class RecordImporter {
           skipsRead ? ImmutableMap.of() : readRecords(client, batch);
       TransactionRequest.Builder builder = TransactionRequest.newBuilder();
       List<String> skippedKeys = new ArrayList<>();
+      ImportFloors floors =
+          new ImportFloors(
+              client.getConnection(), Lists.transform(batch, Item::key), timeoutMillis);
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
-        if (shouldWrite(item, current)) {
+        long floor = floors.findFloor(item.key(), current.getVersion());
+        if (shouldWrite(item, current, floor)) {
           if (item.getVersion() > 0) {
             checkReadiness(writeReadiness);
           }
@@ -285,8 +296,8 @@ final class RecordImporter {
               .write(
                   item.key(),
                   value == null
-                      ? new Write.Delete(item.getVersion())
-                      : new Write.Put(value, item.getVersion()));
+                      ? new Write.Delete(item.raiseVersion(floor))
+                      : new Write.Put(value, item.raiseVersion(floor)));
         } else if (!item.hasValueOf(current)) {
           if (item.getVersion() > 0 && mayBeForeign) {
             // A retry of an exported transaction may have written the stored record.

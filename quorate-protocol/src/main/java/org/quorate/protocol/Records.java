@@ -114,6 +114,13 @@ public final class Records {
     return Maps.transformValues(records, Records::hashValue);
   }
 
+  /** Returns whether {@code record} stands for a key without a row. See {@link VersionFloors}. */
+  public static boolean isUnwritten(Record record) {
+    return record.getTimestamp() == 0
+        && record.getVersion() % VersionFloors.STEP == 0
+        && !record.hasValue();
+  }
+
   /** Returns whether {@code version} is too close to an overflow for any commit to follow it. */
   public static boolean isVersionExhausted(long version) {
     return version < 0 || version > MAX_WRITABLE_VERSION;

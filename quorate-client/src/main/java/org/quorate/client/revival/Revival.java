@@ -19,7 +19,8 @@ import org.quorate.protocol.wire.Route;
 
 /**
  * Carries out a {@link RevivalPlan} on a client's event loop: check, fence, activate. It may stop
- * after any message, and a later plan then supersedes it.
+ * after any message, and a later plan then supersedes it. The shard stays closed until a {@link
+ * RevivalSettlement}.
  */
 public final class Revival {
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -79,24 +80,33 @@ public final class Revival {
     if (lostRoute != null) {
       request.setLostRoute(lostRoute.wire());
     }
+    pollStep(context, recipient, request, result -> handleResult(step, result));
+  }
+
+  /** Repeats {@code request} while it is PENDING. No answer counts as FAILED. */
+  static void pollStep(
+      PeerContext context,
+      Peer recipient,
+      ReviveRequest.Builder request,
+      Consumer<Result> callback) {
     context
         .requester()
         .call(
             recipient,
             Message.newBuilder().setReviveRequest(request),
             REQUEST_TIMEOUT_MILLIS,
-            reply ->
-                handleResult(
-                    step,
-                    recipient,
-                    reply == null ? Result.FAILED : reply.getReviveReply().getResult()));
+            reply -> {
+              Result result = reply == null ? Result.FAILED : reply.getReviveReply().getResult();
+              if (result == Result.PENDING) {
+                context.schedule(
+                    POLL_INTERVAL_MILLIS, () -> pollStep(context, recipient, request, callback));
+              } else {
+                callback.accept(result);
+              }
+            });
   }
 
-  private void handleResult(Step step, Peer recipient, Result result) {
-    if (result == Result.PENDING) {
-      context.schedule(POLL_INTERVAL_MILLIS, () -> sendRequest(step, recipient));
-      return;
-    }
+  private void handleResult(Step step, Result result) {
     if (result != Result.DONE) {
       stepResult = result;
     }

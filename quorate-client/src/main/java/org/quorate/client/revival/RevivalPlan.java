@@ -11,16 +11,19 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.ShardStatus;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -127,6 +130,7 @@ public record RevivalPlan(
                     .setEpoch(Epochs.computeRevivalEpoch(findHighestEpoch(status)))
                     .addOwners(owner.peer().encode()))
             .setAwaitsImport(generation < 0)
+            .setPendingRevival(createPendingRevival(status, holders, shard))
             .addIncarnations(requireNonNull(owner.reply()).getNode().getIncarnation());
     long latestEpoch = 0;
     for (NodeStatus holder : holders) {
@@ -138,7 +142,12 @@ public record RevivalPlan(
         Configuration held = role.getConfiguration();
         if (held.getRoute().getEpoch() > latestEpoch) {
           latestEpoch = held.getRoute().getEpoch();
-          configuration.setAwaitsImport(held.getAwaitsImport());
+          configuration
+              .setAwaitsImport(held.getAwaitsImport())
+              .setPreviousVersionFloor(held.getPreviousVersionFloor())
+              .setRoute(
+                  configuration.getRoute().toBuilder()
+                      .setVersionFloor(held.getRoute().getVersionFloor()));
         }
         // A watermark of 0 is not kept, because the holder may have missed an import.
         long importMillis = held.getRoute().getImportWatermarkMillis();
@@ -171,6 +180,36 @@ public record RevivalPlan(
         ImmutableList.copyOf(Lists.transform(diverged, NodeStatus::peer)),
         roleGeneration < 0 && !usesOrphan && generation >= 0,
         generation >= 0 || !status.shards().isEmpty());
+  }
+
+  private static PendingRevival createPendingRevival(
+      NetworkStatus status, List<NodeStatus> holders, long shard) {
+    // All shards count, because nobody may remember the route of the lost one.
+    long highestFloor =
+        Stream.concat(
+                status.shards().stream().map(other -> other.route().wire()),
+                status.nodes().stream()
+                    .filter(NodeStatus::isReachable)
+                    .flatMap(
+                        node ->
+                            Stream.concat(
+                                node.getRoles().stream(), findFormerRoles(node, shard).stream()))
+                    .map(role -> role.getConfiguration().getRoute()))
+            .mapToLong(Route::getVersionFloor)
+            .reduce(0, Math::max);
+    // An unfinished revival may have taken later writes than the commits that it had lost.
+    long mergedTimestamp =
+        holders.stream()
+            .flatMap(holder -> findRoles(holder, shard).stream())
+            .map(StatusReply.Role::getConfiguration)
+            .filter(Configuration::hasPendingRevival)
+            .mapToLong(held -> held.getPendingRevival().getMergedTimestamp())
+            .reduce(Records.TIMESTAMP_LIMIT, Math::min);
+    return PendingRevival.newBuilder()
+        .setTakesLostWrites(true)
+        .setHighestKnownFloor(highestFloor)
+        .setMergedTimestamp(mergedTimestamp)
+        .build();
   }
 
   private static long countOrphanedShards(NodeStatus node, long shard) {

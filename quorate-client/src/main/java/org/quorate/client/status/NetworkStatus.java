@@ -1,5 +1,7 @@
 package org.quorate.client.status;
 
+import static com.google.common.collect.ImmutableList.toImmutableList;
+
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -53,14 +55,16 @@ public record NetworkStatus(
 
   /**
    * Returns the current configurations that serve no application, because a new network lacks three
-   * owners or an empty shard awaits an import.
+   * owners, a revival has not finished, or an empty shard awaits an import.
    */
   public Set<Configuration> findClosedConfigurations() {
     Set<Configuration> closed = new LinkedHashSet<>();
     for (NodeStatus node : nodes) {
       for (StatusReply.Role role : node.getRoles()) {
         Configuration configuration = role.getConfiguration();
-        if ((configuration.getAwaitsOwners() || configuration.getAwaitsImport())
+        if ((configuration.getAwaitsOwners()
+                || configuration.getAwaitsImport()
+                || configuration.hasPendingRevival())
             && shards.stream()
                 .anyMatch(shard -> shard.route().wire().equals(configuration.getRoute()))) {
           closed.add(configuration);
@@ -68,6 +72,13 @@ public record NetworkStatus(
       }
     }
     return closed;
+  }
+
+  /** Returns the current configurations whose revival has not finished. */
+  public List<Configuration> findPendingRevivals() {
+    return findClosedConfigurations().stream()
+        .filter(Configuration::hasPendingRevival)
+        .collect(toImmutableList());
   }
 
   /** Returns whether every key belongs to an open shard with a quorum. */

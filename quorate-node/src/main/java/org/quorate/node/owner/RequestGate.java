@@ -19,6 +19,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
@@ -108,9 +109,14 @@ public final class RequestGate {
         || (senderEpoch > epoch && senderEpoch != OutcomeQuery.LEARNER_EPOCH);
   }
 
-  /** A shard that awaits an import still serves decision records, so that other shards settle. */
+  /**
+   * A shard that a revival has closed still serves decision records, so that other shards settle.
+   */
   private static boolean isClosed(Role role, Peer sender, Message message, long position) {
     Configuration configuration = role.getConfiguration();
+    if (configuration.hasPendingRevival()) {
+      return !isWriteDelivery(sender, message) && usesRecords(message, position);
+    }
     if (!configuration.getAwaitsImport()) {
       return configuration.getAwaitsOwners();
     }
@@ -118,6 +124,18 @@ public final class RequestGate {
         || Iterables.any(role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()))) {
       return false;
     }
+    return usesRecords(message, position);
+  }
+
+  private static boolean isWriteDelivery(Peer sender, Message message) {
+    return message.hasLockRequest()
+        && !sender.principal().isMember()
+        && Iterables.all(
+            message.getLockRequest().getEntriesList(),
+            entry -> entry.getMode() == LockRequest.Mode.WRITE);
+  }
+
+  private static boolean usesRecords(Message message, long position) {
     Predicate<ByteString> isRecordKey =
         key -> !Keys.isReceiptKey(key) && Keys.computePosition(key) == position;
     return switch (message.getBodyCase()) {

@@ -23,6 +23,7 @@ import org.quorate.protocol.MessageParts;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
@@ -151,7 +152,8 @@ final class LockService {
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
-      KeyRequest keyRequest = new KeyRequest(sender, message, entry, budget);
+      KeyRequest keyRequest =
+          new KeyRequest(sender, message, applyVersionFloor(role, entry), budget);
       if (keyRequest.answerIfDecided(role, row)) {
         return;
       }
@@ -161,6 +163,19 @@ final class LockService {
               : keyRequest.answerOrQueue(role, row));
     }
     sendVotes(sender, message, votes, budget);
+  }
+
+  /** A vote on version 0 asks for a key without a row, which has the floor as its version. */
+  private static LockRequest.Entry applyVersionFloor(Role role, LockRequest.Entry entry) {
+    long floor = role.route.wire().getVersionFloor();
+    Change change = entry.getChange();
+    return floor > 0
+            && entry.getMode() == LockRequest.Mode.VOTE
+            && change.hasReplace()
+            && change.getReplace().getExpectedVersion() == 0
+            && !Keys.isReceiptKey(entry.getKey())
+        ? entry.toBuilder().setChange(VersionFloors.raiseChange(change, floor, floor)).build()
+        : entry;
   }
 
   private static Vote createVote(Role role, LockRequest.Entry entry, Vote.Kind kind) {

@@ -159,7 +159,7 @@ final class LockVoter {
 
   private Vote.Kind classifyRequest(
       Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    if (lacksReadLock(role, row, request, entry)) {
+    if (lacksReadLock(role, entry)) {
       return Vote.Kind.LATE;
     }
     if (entry.getMode() == LockRequest.Mode.WRITE) {
@@ -218,8 +218,7 @@ final class LockVoter {
    * that an adoption or a revival has separated from its lock is exempt, because other shards may
    * have applied its COMMIT.
    */
-  private boolean lacksReadLock(
-      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+  private static boolean lacksReadLock(Role role, LockRequest.Entry entry) {
     QuorumOrigin origin = entry.getLockOrigin();
     if (!QuorumOrigins.lacksState(role.route.wire(), origin)) {
       return false;
@@ -228,19 +227,17 @@ final class LockVoter {
       return true;
     }
     return isBeforeGenerationOf(role, origin.getEpoch())
-        ? !precedesRevival(role, row, request)
+        ? !takesLostWrite(role, entry.getChange())
         : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
   }
 
   /**
-   * Returns whether the attempt of {@code request} began before the revival of {@code role}. A
-   * merged lock shows that without a clock. The time of the ID does not, because a client may store
-   * an ID and use it later.
+   * Returns whether the revived {@code role} takes a write of the lost chain. A {@code change}
+   * below the floor belongs to a chain that an earlier revival has replaced.
    */
-  private boolean precedesRevival(Role role, LiveRow row, LockRequest request) {
-    Lock stored = row.getLock(request.getAttemptId());
-    return (stored != null && isBeforeGenerationOf(role, stored.getGrantEpoch()))
-        || request.getTimestamp() / 1_000 < context.roles().getRestoreMillis(role);
+  private static boolean takesLostWrite(Role role, Change change) {
+    return role.getConfiguration().getPendingRevival().getTakesLostWrites()
+        && change.getReplace().getExpectedVersion() >= role.route.wire().getVersionFloor();
   }
 
   private static boolean isBeforeGenerationOf(Role role, long epoch) {

@@ -104,14 +104,17 @@ final class RecordRepairer {
 
   /**
    * Merges {@code record} if this node has a role that covers it and it is not deleted. A role with
-   * a fence takes no record, because its revival would not merge it and may reuse its version.
+   * a fence takes no record, because its revival would not merge it and may reuse its version. A
+   * version below the floor is from before a revival.
    */
   void mergeOwnedRecord(Record record) {
     ByteString key = record.getKey();
     Role role = context.roles().findLatestRole(context.rows().getPosition(key));
     if (role != null
         && role.state.getFencesCount() == 0
-        && !(Keys.isReceiptKey(key) && role.isBelowDeleteWatermark(Keys.getTransactionId(key)))) {
+        && (Keys.isReceiptKey(key)
+            ? !role.isBelowDeleteWatermark(Keys.getTransactionId(key))
+            : record.getVersion() > role.route.wire().getVersionFloor())) {
       context.rows().mergeRecord(record);
     }
   }

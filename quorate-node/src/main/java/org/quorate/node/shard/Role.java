@@ -104,6 +104,9 @@ public final class Role {
   /** True once an operator has asked to open this configuration, which awaits an import. */
   public boolean isOpenRequested;
 
+  /** The floor of the successor, once this role's step of a pending revival has ended; else 0. */
+  public long nextVersionFloor;
+
   /** The highest import watermark that an import has asked this configuration's successors for. */
   public long requestedImportMillis;
 

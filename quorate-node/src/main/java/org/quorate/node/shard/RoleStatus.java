@@ -127,6 +127,11 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "This network serves no request until it has three owners. Start two more nodes, or create"
               + " a network with \"quorate init --single-node\".");
+    } else if (role.getConfiguration().hasPendingRevival() && !role.state.hasSuccessors()) {
+      status.addWarnings(
+          "The revival of "
+              + role
+              + " has not finished, so the shard is closed. Unless \"quorate recover --invite FILE\" is running, run it again.");
     } else if (role.getConfiguration().getAwaitsImport() && !role.state.hasSuccessors()) {
       status.addWarnings(
           "After a revival with no copy, "

@@ -18,6 +18,7 @@ import org.quorate.node.shard.handoff.SuccessorAcceptor;
 import org.quorate.node.shard.health.FailureDetector;
 import org.quorate.node.shard.health.HeartbeatService;
 import org.quorate.node.shard.restart.EpochProber;
+import org.quorate.node.shard.restart.ReceiptLocks;
 import org.quorate.node.shard.restart.RevivalService;
 import org.quorate.node.shard.restart.RoleResumer;
 import org.quorate.node.shard.retention.RecordArchive;
@@ -113,6 +114,9 @@ public final class ShardManager {
         .put(
             Message.BodyCase.REPLACING_ROUTE,
             (sender, message) -> handleReplacingRoute(message.getReplacingRoute()))
+        .put(
+            Message.BodyCase.RECEIPT_LOCK_REQUEST,
+            (sender, message) -> ReceiptLocks.handleRequest(context, sender, message))
         .put(Message.BodyCase.COMMIT_LIST_REQUEST, revivals::handleCommitListRequest)
         .put(
             Message.BodyCase.EPOCH_PROBE,

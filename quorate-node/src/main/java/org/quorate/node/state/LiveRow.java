@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -21,6 +23,7 @@ public final class LiveRow {
 
   final Map<Long, Register> registers = new LinkedHashMap<>(2);
   private final LargeRecordCache cache;
+  private final LongUnaryOperator versionFloors;
 
   /** Null until it is first read, and after {@link #cache} has dropped it. */
   @Nullable Record cachedRecord;
@@ -33,12 +36,14 @@ public final class LiveRow {
       long position,
       ByteString storageKey,
       LargeRecordCache cache,
+      LongUnaryOperator versionFloors,
       Map<Long, Lock> locks) {
     this.storageKey = storageKey;
     this.locks = locks;
     this.key = key;
     this.position = position;
     this.cache = cache;
+    this.versionFloors = versionFloors;
   }
 
   public ByteString getKey() {
@@ -49,8 +54,16 @@ public final class LiveRow {
     return position;
   }
 
-  /** Returns the record. It may read the store. */
+  /** Returns the record, or the shard's version floor if there is none. It may read the store. */
   public Record getRecord() {
+    Record stored = getStoredRecord();
+    long floor =
+        stored.getVersion() > 0 || Keys.isReceiptKey(key) ? 0 : versionFloors.applyAsLong(position);
+    return floor == 0 ? stored : stored.toBuilder().setVersion(floor).build();
+  }
+
+  /** Returns the record, which has version 0 if there is none. It may read the store. */
+  public Record getStoredRecord() {
     return cachedRecord != null ? cachedRecord : cache.loadRecord(this);
   }
 
@@ -91,7 +104,8 @@ public final class LiveRow {
 
   /** Returns the row as it moves to another owner, without this owner's votes (R6). */
   public Row toRow() {
-    Row.Builder row = Row.newBuilder().setRecord(getRecord()).addAllRegisters(registers.values());
+    Row.Builder row =
+        Row.newBuilder().setRecord(getStoredRecord()).addAllRegisters(registers.values());
     for (Lock lock : locks.values()) {
       row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp().clearPredecessorIds());
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
@@ -163,7 +164,7 @@ public final class PinnedRows {
         store.putNumber(BOUND_KEY, writtenBound);
       }
     }
-    if (leasesByPinId.isEmpty() || (record.getVersion() == 0 && locks.isEmpty())) {
+    if (leasesByPinId.isEmpty() || (Records.isUnwritten(record) && locks.isEmpty())) {
       return;
     }
     for (Pin pin : getPins()) {

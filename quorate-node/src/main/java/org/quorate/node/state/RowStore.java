@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
@@ -59,6 +60,7 @@ public final class RowStore {
 
   private Consumer<LiveRow> listener = row -> {};
   private LongConsumer lockRemovalListener = attemptId -> {};
+  private LongUnaryOperator versionFloors = position -> 0;
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
   private long loadedBytes;
@@ -93,6 +95,11 @@ public final class RowStore {
     lockRemovalListener = listener;
   }
 
+  /** Sets the function from a position to the version of its keys that have no record. */
+  public void setVersionFloors(LongUnaryOperator floors) {
+    versionFloors = floors;
+  }
+
   public PinnedRows getPinnedRows() {
     return pinnedRows;
   }
@@ -116,7 +123,7 @@ public final class RowStore {
     return row != null ? row.position : Keys.computePosition(key);
   }
 
-  /** Returns the row of {@code key}, which has version 0 if the key is new. */
+  /** Returns the row of {@code key}. */
   public LiveRow getRow(ByteString key) {
     LiveRow row = rowsByKey.get(key);
     if (row == null) {
@@ -204,7 +211,7 @@ public final class RowStore {
    * @return whether the record was newer
    */
   public boolean installRecord(LiveRow row, Record record) {
-    if (!Records.isNewer(record, row.getRecord())) {
+    if (Records.isUnwritten(record) || !Records.isNewer(record, row.getStoredRecord())) {
       return false;
     }
     ByteString key = selectStoredKey(row, record);
@@ -372,6 +379,7 @@ public final class RowStore {
         Keys.isReceiptKey(key) ? Keys.computePosition(key) : RecordCodec.decodePosition(storageKey),
         storageKey,
         largeRecords,
+        position -> versionFloors.applyAsLong(position),
         twin == null ? new LinkedHashMap<>(2) : twin.locks);
   }
 
@@ -413,7 +421,7 @@ public final class RowStore {
 
   /** A value that was first merged under its hashed key gets the text from a later merge. */
   private boolean suppliesKeyText(LiveRow row, Record record) {
-    return record.getVersion() == row.getRecord().getVersion()
+    return record.getVersion() == row.getStoredRecord().getVersion()
         && record.hasValue()
         && !Keys.isHashedKey(row.key)
         && Keys.isHashedKey(table.readRecord(row.storageKey).getKey());

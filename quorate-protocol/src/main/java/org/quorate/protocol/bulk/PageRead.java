@@ -371,7 +371,7 @@ final class PageRead {
       }
       page.put(entry.getKey(), Records.foldUpdates(record, commitsByAttempt.values()));
     }
-    page.values().removeIf(record -> record.getVersion() == 0);
+    page.values().removeIf(Records::isUnwritten);
     listener.handlePage(ImmutableList.copyOf(page.values()), pageEnd);
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.testkit.history;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,11 @@ public final class CallRecorder {
   public synchronized void recordRequest(TransactionRequest request) {
     List<Mutation> writes = new ArrayList<>();
     request.getWrites().forEach((key, write) -> writes.add(recorder.convertWrite(key, write)));
-    endExecution(new Request(recorder.getMicros(), request.getExpectedVersions(), writes));
+    endExecution(
+        new Request(
+            recorder.getMicros(),
+            Maps.transformValues(request.getExpectedVersions(), recorder::convertVersion),
+            writes));
   }
 
   /** Ends the call, which has just returned {@code result}. */

@@ -13,6 +13,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
+import org.quorate.protocol.VersionFloors;
 
 /**
  * Turns client calls into {@link Operation}s and passes them to a sink, one at a time. Thread-safe.
@@ -25,6 +26,7 @@ public final class HistoryRecorder {
   private final Consumer<Operation> sink;
   private final List<String> ledgerPrefixes = new CopyOnWriteArrayList<>();
   private final Set<CallRecorder> openCalls = new LinkedHashSet<>();
+  private volatile boolean subtractsVersionFloors;
 
   /** Creates a recorder. {@code sink} is a {@link HistoryWriter}, a checker or a list's add. */
   public HistoryRecorder(LongSupplier clockMicros, Consumer<Operation> sink) {
@@ -102,7 +104,10 @@ public final class HistoryRecorder {
         (key, record) -> {
           byte[] bytes = record.getBytes();
           reads.add(
-              new Read(key, record.getVersion(), bytes == null ? null : convertValue(key, bytes)));
+              new Read(
+                  key,
+                  convertVersion(record.getVersion()),
+                  bytes == null ? null : convertValue(key, bytes)));
         });
     return reads;
   }
@@ -123,5 +128,14 @@ public final class HistoryRecorder {
 
   private Value convertValue(String key, byte[] bytes) {
     return Value.summarize(bytes, ledgerPrefixes.stream().anyMatch(key::startsWith));
+  }
+
+  /** From now on records each version without the floor that a revival has added to it. */
+  public void subtractVersionFloors() {
+    subtractsVersionFloors = true;
+  }
+
+  long convertVersion(long version) {
+    return subtractsVersionFloors ? version % VersionFloors.STEP : version;
   }
 }

@@ -26,8 +26,9 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
-import org.quorate.client.revival.Revival;
 import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
 import org.quorate.protocol.Peer;
@@ -318,21 +319,37 @@ public final class SimulatedClient extends SimulatedPeer {
 
   /** Returns what {@code quorate status} would print. */
   public NetworkStatus getNetworkStatus() {
-    PendingResult<NetworkStatus> result =
-        startOperation(
-            callback ->
-                StatusCollector.collectStatus(
-                    session,
-                    getProcess(),
-                    cluster.getBootstrapPeers(this),
-                    timeoutMillis,
-                    callback));
-    return result.awaitResult();
+    return startOperation(this::collectStatus).awaitResult();
   }
 
-  /** Starts to revive a shard, as {@code quorate recover} does. */
+  private void collectStatus(Consumer<NetworkStatus> callback) {
+    StatusCollector.collectStatus(
+        session, getProcess(), cluster.getBootstrapPeers(this), timeoutMillis, callback);
+  }
+
+  /**
+   * Starts what {@code quorate recover --shard} does. The result is that of the merge; the shard
+   * stays closed if another one has no quorum.
+   */
   public PendingResult<ReviveReply.Result> startRevival(RevivalPlan plan) {
-    return startOperation(callback -> Revival.reviveShard(session.getContext(), plan, callback));
+    return startOperation(
+        callback -> createRecovery(RevivalSettlement.Options.DEFAULT).reviveShard(plan, callback));
+  }
+
+  /** Starts what {@code quorate recover --invite FILE --wait 0s --yes} does. */
+  public PendingResult<RevivalReport> startRecovery() {
+    return startOperation(
+        callback -> createRecovery(RevivalSettlement.Options.DEFAULT).reviveShards(callback));
+  }
+
+  /** Starts to finish the pending revivals alone. */
+  public PendingResult<RevivalReport> startSettlement(RevivalSettlement.Options options) {
+    return startOperation(callback -> createRecovery(options).settleShards(callback));
+  }
+
+  private SimulatedRecovery createRecovery(RevivalSettlement.Options options) {
+    cluster.getRecorder().subtractVersionFloors();
+    return new SimulatedRecovery(session.getContext(), this::collectStatus, options);
   }
 
   /** Returns an unused ID. */

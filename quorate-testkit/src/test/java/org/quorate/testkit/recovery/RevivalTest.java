@@ -94,8 +94,7 @@ class RevivalTest {
     assertThat(rules).allMatch(rule -> rule.getMatchCount() > 0);
     rules.forEach(MessageRule::remove);
     // Without co-owners, the new owner answers from what it has merged.
-    MessageRule staging =
-        cluster.dropMessages(MessageFilters.matchKind(Message.BodyCase.STAGE_REQUEST));
+    MessageRule staging = preventNewOwners();
 
     reviveAllShards();
 
@@ -149,8 +148,7 @@ class RevivalTest {
   void survivorsKeepTheirCopiesWhenNewOwnerIsLostBeforeItHasCoOwners() {
     startCluster(9, ClusterSettings.createDefault(/* seed= */ 3));
     loseNodes(owners.subList(0, 4));
-    MessageRule staging =
-        cluster.dropMessages(MessageFilters.matchKind(Message.BodyCase.STAGE_REQUEST));
+    MessageRule staging = preventNewOwners();
     reviveAllShards();
     cluster.runFor(Duration.ofMinutes(1));
     assertThat(cluster.getOwners(KEY)).hasSize(1);
@@ -328,6 +326,12 @@ class RevivalTest {
     cluster.writeRecords(records);
     cluster.runFor(Duration.ofSeconds(1));
     owners = cluster.getOwners(KEY);
+  }
+
+  private MessageRule preventNewOwners() {
+    return cluster.dropMessages(
+        envelope ->
+            envelope.message().hasStageRequest() && envelope.sender() != envelope.recipient());
   }
 
   private void loseNodes(List<SimulatedNode> nodes) {

@@ -136,8 +136,7 @@ class ClonedNodeScenarioTest extends Scenario {
     // The revived shard grows to the largest odd owner count that the survivors allow.
     int expectedOwnerCount = (ownerCount - lostCount - 1) | 1;
     waitUntil(() -> cluster.getOwners(KEY).size() == expectedOwnerCount);
-
-    verifyRecord(1, "10");
+    verifyRecord(FLOOR + 1, "10");
   }
 
   /** The two owners see what the clone and C see in {@link #cloneInPartitionDoesNotResume}. */

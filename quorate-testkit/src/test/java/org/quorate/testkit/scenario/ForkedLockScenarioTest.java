@@ -343,7 +343,7 @@ class ForkedLockScenarioTest extends ForkScenario {
 
     acceptCommit(client, id, getCreationMillis(laterId), origin);
 
-    assertChosenRecord(1, "10");
+    assertChosenRecord(FLOOR + 1, "10");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 
@@ -355,11 +355,11 @@ class ForkedLockScenarioTest extends ForkScenario {
     QuorumOrigin origin = createOrigin(/* branchOffset= */ 0);
     TransactionId id = addClient().createTransactionId();
     reviveOnNodeA();
-    assertCommitted(startCommit(createCheckedPut("ada")));
+    assertCommitted(startCommit(createRevivedPut("ada")));
 
     acceptCommit(addClient(), id, getCreationMillis(id), origin, readVersion);
 
-    assertChosenRecord(2, "ada");
+    assertChosenRecord(FLOOR + 2, "ada");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 

@@ -71,14 +71,15 @@ class LostShardScenarioTest extends ShardedScenario {
   void attemptWithStaleRouteLocksNoRecordBeforeReceipt() {
     startShardedCluster(createSettings());
     SimulatedClient holder = addClient();
-    SimulatedClient client = cluster.addClient();
-    TransactionId id = createRemoteId(client);
+    TransactionId id = createRemoteId(holder);
     dropMessages(
         Messages.LOCK_REQUEST
             .and(Messages.matchSenders(holder))
             .and(Messages.matchRecipients(keyOwners)));
     startTransaction(holder, id, createReadAndCommit(KEY, createBlindPut("0")));
     waitUntil(() -> decisionOwners.stream().allMatch(node -> node.getStatus().getLockCount() > 0));
+    SimulatedClient client = cluster.addClient();
+    client.createTransactionId();
     installUnsplitRoute(client);
     List<Envelope> waits = watchMessages(Messages.matchVote(Vote.Kind.WAITING));
     List<Envelope> grants =

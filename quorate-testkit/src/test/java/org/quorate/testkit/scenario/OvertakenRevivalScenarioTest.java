@@ -107,7 +107,8 @@ class OvertakenRevivalScenarioTest extends Scenario {
     staging.remove();
 
     confirmation.release();
-    assertCommitted(startCommit(createCheckedPut("revived")));
+    finishRevival();
+    assertCommitted(startCommit(createRevivedPut("revived")));
     cluster.addNode();
     runSeconds(60);
 
@@ -140,7 +141,8 @@ class OvertakenRevivalScenarioTest extends Scenario {
     handoffs.remove();
 
     confirmation.release();
-    assertCommitted(startCommit(createCheckedPut("revived")));
+    finishRevival();
+    assertCommitted(startCommit(createRevivedPut("revived")));
     cluster.addNode();
     runSeconds(60);
 
@@ -190,6 +192,12 @@ class OvertakenRevivalScenarioTest extends Scenario {
     awaitMatches(heldRequests, 1);
     elections.remove();
     return heldRequests;
+  }
+
+  /** Repeats the settlement, which the isolation of the new owner may have ended. */
+  private void finishRevival() {
+    revival.awaitResult();
+    assertThat(cluster.addClient().startRecovery().awaitResult().failures()).isEmpty();
   }
 
   private void healPartitionExceptForNewOwner() {

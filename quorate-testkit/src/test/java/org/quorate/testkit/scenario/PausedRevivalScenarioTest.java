@@ -57,7 +57,10 @@ class PausedRevivalScenarioTest extends Scenario {
     nodeA.resume();
 
     waitUntil(() -> getCount(nodeA, "shards_revived") == 1);
-    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    removeNetworkFaults();
+    recoverShards();
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
   }
 
   private void startFinalLossCheck() {

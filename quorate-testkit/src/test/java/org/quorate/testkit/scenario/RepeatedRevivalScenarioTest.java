@@ -92,7 +92,7 @@ class RepeatedRevivalScenarioTest extends Scenario {
     nodeB.crash();
     nodeC.start();
     reviveShard(List.of(nodeC));
-    assertCommitted(startCommit(createCheckedPut("second")));
+    assertCommitted(startCommit(createRevivedPut("second")));
     runSeconds(1);
     // A restored store does not resume.
     nodeC.restoreFiles(nodeC.captureDisk());
@@ -109,7 +109,8 @@ class RepeatedRevivalScenarioTest extends Scenario {
         .noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
     toNodeC.heal();
     fromNodeC.heal();
-    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "second"));
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(2 * FLOOR + 2, "second"));
   }
 
   /** Revives the shard on A and B, which have version 3. Returns the rule for stage requests. */
@@ -121,7 +122,10 @@ class RepeatedRevivalScenarioTest extends Scenario {
     assertCommitted(startCommit(createBlindPut("bob")));
     runSeconds(1);
     lostOwners.forEach(SimulatedNode::crash);
-    MessageRule staging = dropMessages(STAGE_REQUEST.and(envelope -> dropsStaging));
+    MessageRule staging =
+        dropMessages(
+            STAGE_REQUEST.and(
+                envelope -> dropsStaging && envelope.sender() != envelope.recipient()));
     reviveShard(List.of(nodeA, nodeB));
     return staging;
   }
@@ -146,7 +150,7 @@ class RepeatedRevivalScenarioTest extends Scenario {
     firstNodes.forEach(SimulatedNode::crash);
     nodeC.start();
     reviveShard(List.of(nodeC));
-    assertCommitted(startCommit(createCheckedPut("second")));
+    assertCommitted(startCommit(createRevivedPut("second")));
 
     firstNodes.forEach(SimulatedNode::start);
     runSeconds(120);
@@ -154,11 +158,11 @@ class RepeatedRevivalScenarioTest extends Scenario {
     for (SimulatedNode node : cluster.getRunningNodes()) {
       cluster.setBootstrapNodes(List.of(node));
       assertThat(addClient().readSnapshot(List.of(KEY)))
-          .containsEntry(KEY, createValue(2, "second"));
+          .containsEntry(KEY, createValue(FLOOR + 2, "second"));
     }
     assertThat(cluster.getOwners(KEY))
         .hasSize(3 + addedNodeCount)
-        .allMatch(owner -> getStoredRecord(owner, KEY).getVersion() == 2);
+        .allMatch(owner -> getStoredRecord(owner, KEY).getVersion() == FLOOR + 2);
     assertThat(firstNodes)
         .flatExtracting(SimulatedNode::getArchivedRecords)
         .extracting(record -> record.getValue().toStringUtf8())

@@ -223,7 +223,7 @@ class RevivalScenarioTest extends ShardedScenario {
     reviveShards();
 
     List<Call> rivals =
-        List.of(startCommit(client, createCheckedPut("ada")), startCommit(createCheckedPut("bob")));
+        List.of(startCommit(client, createCheckedPut("ada")), startCommit(createRevivedPut("bob")));
 
     assertThat(countCommits(rivals)).isOne();
   }

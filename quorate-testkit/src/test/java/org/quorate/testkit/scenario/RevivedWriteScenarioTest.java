@@ -12,12 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
-import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Record;
-import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -40,7 +37,6 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "revival-refuses-postdated-write", withExceptions = AssertionError.class)
   void revivedShardTakesWriteWithFutureTimestampWhoseLockNoSurvivorHas() {
     startWithTimestampOffset(Duration.ofMinutes(5));
     SimulatedClient client = addClient();
@@ -60,12 +56,10 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   }
 
   /**
-   * The write follows a version that no survivor has, so it outranks the revived shard's commit.
+   * The write follows a version that no survivor has, and copies of it arrive after the revived
+   * shard's commit.
    */
   @Test
-  @ExpectedToFail(
-      value = "late-write-overwrites-revived-shard",
-      withExceptions = AssertionError.class)
   void lateWriteReplacesNoCommitThatOneOwnerHasMissed() {
     assertLateWriteReplacesNoCommit(/* laggingOwnerCount= */ 1);
   }
@@ -90,15 +84,16 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
     runSeconds(1);
     client.crash();
-    MessageRule deliveries = dropMessages(CHANGE.and(matchValue("delayed")));
+    MessageRule deliveries = holdMessages(CHANGE.and(matchValue("delayed")));
     List.of(isolation, elections, writes).forEach(MessageRule::remove);
-    reviveLostShard();
+    reviveLostShard(deliveries);
     runSeconds(60);
     List<SimulatedNode> laggingOwners = cluster.getOwners(KEY).subList(0, laggingOwnerCount);
     MessageRule lag = dropMessages(matchValue("revived").and(matchRecipients(laggingOwners)));
-    assertCommitted(startCommit(createCheckedPut("revived")));
-
-    deliveries.remove();
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(FLOOR + 3, "delayed"));
+    assertCommitted(startCommit(createBlindPut("revived")));
+    deliveries.deliverHeldMessages();
     runSeconds(30);
     lag.remove();
     runSeconds(60);
@@ -111,12 +106,17 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     return Messages.matchMessage(message -> message.toByteString().toStringUtf8().contains(value));
   }
 
-  private void reviveLostShard() {
+  /**
+   * Asserts that the shard stays closed while {@code writes} blocks the write, and then opens it.
+   */
+  private void reviveLostShard(MessageRule writes) {
     runSeconds(30);
-    for (RevivalPlan plan : RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())) {
-      assertThat(cluster.addClient().startRevival(plan).awaitResult())
-          .isEqualTo(ReviveReply.Result.DONE);
-    }
+    assertThat(cluster.addClient().startRecovery().awaitResult().failures())
+        .isNotEmpty()
+        .allMatch(failure -> failure.contains("has not settled"));
+    assertUnreadable(addClient());
+    writes.remove();
+    recoverShards();
   }
 
   /**
@@ -146,8 +146,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
     runSeconds(1);
     client.crash();
-    reviveLostShard();
-    writes.remove();
+    reviveLostShard(writes);
     runSeconds(60);
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))

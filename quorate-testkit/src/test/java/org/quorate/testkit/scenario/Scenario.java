@@ -25,10 +25,12 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalReport;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
@@ -60,6 +62,9 @@ abstract class Scenario {
 
   static final Duration RETENTION = Duration.ofSeconds(40);
   static final String KEY = "stock/drill";
+
+  /** The version floor of a shard after its first revival. */
+  static final long FLOOR = VersionFloors.STEP;
 
   /** A key with this many pending guarded updates is busy. */
   static final int BUSY_LOCK_COUNT = 16;
@@ -155,6 +160,11 @@ abstract class Scenario {
   /** Returns a request that needs no read round, so that its key is a voted key. */
   static TransactionRequest createCheckedPut(String value) {
     return TransactionRequest.newBuilder().expect(KEY, 1).put(KEY, value).build();
+  }
+
+  /** Like {@link #createCheckedPut}, after a revival has raised version 1. */
+  static TransactionRequest createRevivedPut(String value) {
+    return TransactionRequest.newBuilder().expect(KEY, FLOOR + 1).put(KEY, value).build();
   }
 
   /** Returns a request that starts with a read round, which read-locks its key. */
@@ -397,6 +407,14 @@ abstract class Scenario {
 
   static void assertUnreadable(SimulatedClient client) {
     assertThat(client.startSnapshot(List.of(KEY)).awaitResult()).isEmpty();
+  }
+
+  /** Revives and opens every shard that has no quorum. */
+  final RevivalReport recoverShards() {
+    RevivalReport report = cluster.addClient().startRecovery().awaitResult();
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.openedShards()).isNotEmpty();
+    return report;
   }
 
   final Outcome resolveOutcome(TransactionId id) {

@@ -82,7 +82,7 @@ final class DeltaOutlines {
       }
     }
     Record source = outline.getRecord();
-    Record own = hashValue(local.getRecord());
+    Record own = hashValue(local.getStoredRecord());
     // The values order two records that are otherwise equal, and their hashes do not.
     return !Records.isNewer(removeValue(own), removeValue(source))
         && (Records.isNewer(source, own) || Records.isNewer(own, source));

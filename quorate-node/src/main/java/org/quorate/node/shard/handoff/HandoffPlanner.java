@@ -19,6 +19,7 @@ import org.quorate.node.shard.handoff.OwnerSelection.Candidate;
 import org.quorate.node.shard.handoff.OwnerSelection.Health;
 import org.quorate.node.shard.health.FailureDetector;
 import org.quorate.node.shard.health.PeerHealth;
+import org.quorate.node.shard.restart.RevivalCompletion;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -114,6 +115,12 @@ public final class HandoffPlanner {
    */
   @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
     List<Candidate> owners = describeOwners();
+    if (role.getConfiguration().hasPendingRevival()) {
+      boolean isRepair = Iterables.any(owners, this::isRenamed);
+      return isForced || isHandoffRequested() || isRepair
+          ? buildPlan(owners, isRepair, role.getShard())
+          : null;
+    }
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
     long failedMillis = measureFailure(owners);
@@ -193,7 +200,10 @@ public final class HandoffPlanner {
   }
 
   private boolean isHandoffRequested() {
-    return role.isOpenRequested || role.isImportMarkRequested() || markCheck.isMarkAbsent();
+    return role.isOpenRequested
+        || role.nextVersionFloor > 0
+        || role.isImportMarkRequested()
+        || markCheck.isMarkAbsent();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -413,6 +423,9 @@ public final class HandoffPlanner {
     }
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
+    if (role.nextVersionFloor > 0) {
+      RevivalCompletion.advanceSuccessor(role, route, configuration);
+    }
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();
     for (Candidate owner : owners) {

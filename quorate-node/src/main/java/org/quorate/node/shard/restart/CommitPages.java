@@ -82,9 +82,6 @@ final class CommitPages {
     rowCount++;
     Record record = stored.parseRecord();
     boolean isReceipt = Keys.isReceiptKey(record.getKey());
-    if (!isReceipt) {
-      reply.setHighestTimestamp(Math.max(reply.getHighestTimestamp(), record.getTimestamp()));
-    }
     if (record.getTimestamp() < request.getMinTimestamp()) {
       return;
     }

@@ -1,6 +1,7 @@
 package org.quorate.node.shard.restart;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -23,6 +24,11 @@ import org.quorate.protocol.wire.Route;
 public final class RevivalFences {
   /** How long a fenced role outlasts its last use, unless the revived shard gains owners first. */
   private static final long FENCE_HOLD_MILLIS = 600_000;
+
+  /**
+   * Two handoffs open a revived shard, one adds owners, and the next shows that they were active.
+   */
+  private static final int HELD_EPOCH_COUNT = 4;
 
   private final PeerContext context;
   private final RoleTable roles;
@@ -162,14 +168,22 @@ public final class RevivalFences {
     for (Fence fence : role.state.getFencesList()) {
       Route revived = fence.getRoute();
       long position = Shards.getStart(revived.getShard());
-      if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : 2)
+      if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : HELD_EPOCH_COUNT)
               || (!isDraining && hasSoleOwner(position, revived)))
           && !hasLostChainContinued(fence)
           && !context.routes().isFork(revived)) {
-        return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS;
+        return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS
+            || isAwaitingFloor(position, revived);
       }
     }
     return false;
+  }
+
+  /** A shard that has not settled has one copy for as long as it waits for its operator. */
+  private boolean isAwaitingFloor(long position, Route revived) {
+    return hasSoleOwner(position, revived)
+        && requireNonNull(context.routes().findRoute(position)).wire().getVersionFloor()
+            == revived.getVersionFloor();
   }
 
   /** A restart of a sole owner raises the epoch of the {@code revived} shard, and adds no copy. */

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
@@ -23,6 +25,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.ReviveRequest;
@@ -41,6 +44,7 @@ public final class RevivalService {
   private final ShardContext context;
   private final RoleTable roles;
   private final CopyManager copies;
+  private final RevivalCompletion completion;
   private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
   private final Map<ReviveRequest, LossCheck> lossChecks = new BoundedMap<>(MAX_MERGE_COUNT);
 
@@ -48,6 +52,7 @@ public final class RevivalService {
     this.context = context;
     this.roles = context.roles();
     this.copies = copies;
+    this.completion = new RevivalCompletion(context);
   }
 
   /** Returns the shards that this node is merging as their new owner, possibly without a role. */
@@ -76,6 +81,7 @@ public final class RevivalService {
           case VERIFY -> pollVerification(request);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(route);
+          case FINISH -> completion.pollCompletion(route);
           case OPEN -> requestOpening(request.getConfiguration());
           case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
@@ -254,10 +260,7 @@ public final class RevivalService {
   private void mergeSources(ReviveRequest request, List<Peer> sources, int sourceIndex) {
     Configuration configuration = request.getConfiguration();
     if (sourceIndex == sources.size()) {
-      // The merge may have taken minutes, in which the lost owners may have returned and committed.
-      new MergeVerification(
-              context, request, result -> activateConfiguration(request, sources, result))
-          .start(sources);
+      verifyMerge(request, sources);
       return;
     }
     Consumer<@Nullable RoleState> onEnd =
@@ -273,8 +276,34 @@ public final class RevivalService {
         .start();
   }
 
-  private void activateConfiguration(ReviveRequest request, List<Peer> sources, Result lossResult) {
-    Configuration configuration = request.getConfiguration();
+  /** The merge may have taken minutes, in which the lost owners may have returned and committed. */
+  private void verifyMerge(ReviveRequest request, List<Peer> sources) {
+    LongAccumulator latest = new LongAccumulator(Math::max, 0);
+    new RecordScan(
+            context,
+            request.getConfiguration().getRoute().getShard(),
+            record -> latest.accumulate(record.getTimestamp()),
+            () ->
+                new MergeVerification(
+                        context,
+                        request,
+                        result -> activateConfiguration(request, sources, latest.get(), result))
+                    .start(sources))
+        .start();
+  }
+
+  private Configuration addMergedTimestamp(Configuration configuration, long latestTimestamp) {
+    PendingRevival.Builder pending = configuration.getPendingRevival().toBuilder();
+    // A wrong clock can date a commit in the future.
+    pending.setMergedTimestamp(
+        Longs.min(
+            pending.getMergedTimestamp(), latestTimestamp, context.peer().clock().getTimestamp()));
+    return configuration.toBuilder().setPendingRevival(pending).build();
+  }
+
+  private void activateConfiguration(
+      ReviveRequest request, List<Peer> sources, long latestTimestamp, Result lossResult) {
+    Configuration configuration = addMergedTimestamp(request.getConfiguration(), latestTimestamp);
     Route route = configuration.getRoute();
     Result result = lossResult == Result.DONE ? fenceRoles(request) : lossResult;
     if (result != Result.DONE) {

@@ -220,7 +220,7 @@ public final class RowCollector {
     for (LiveRow row : rows) {
       if (!Keys.isReceiptKey(row.getKey()) && unverifiedRows.requiresArchive(row.getPosition())) {
         Record record = row.getRecord();
-        if (record.getVersion() > 0) {
+        if (!Records.isUnwritten(record)) {
           records.add(record);
         }
         for (Lock lock : row.getLocks()) {

@@ -84,7 +84,9 @@ public final class RequestPlanner {
     for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {
       ByteString key = Keys.encodeKey(expected.getKey());
       Record record = records.get(key);
-      if (record != null && record.getVersion() != expected.getValue()) {
+      if (record != null
+          && record.getVersion() != expected.getValue()
+          && !(expected.getValue() == 0 && Records.isUnwritten(record))) {
         return new FailedCondition(
             RefusalKind.VERSION_MISMATCH,
             expected.getKey(),
@@ -143,7 +145,8 @@ public final class RequestPlanner {
    * {@code records} becomes a version-checked write.
    *
    * @param readKeys the keys that the application read
-   * @param records at least {@code readKeys} and the result of {@link #findKeysToRead}
+   * @param records at least {@code readKeys} and the result of {@link #findKeysToRead}, with no
+   *     {@link #findVersionMismatch}
    */
   public static Map<ByteString, Change> createChanges(
       TransactionRequest request, Set<ByteString> readKeys, Map<ByteString, Record> records) {
@@ -151,9 +154,12 @@ public final class RequestPlanner {
     for (ByteString key : readKeys) {
       checked.put(key, expectVersion(requireNonNull(records.get(key)).getVersion()));
     }
-    request
-        .getExpectedVersions()
-        .forEach((key, version) -> checked.put(Keys.encodeKey(key), expectVersion(version)));
+    for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {
+      ByteString key = Keys.encodeKey(expected.getKey());
+      // The two differ if version 0 is expected of an unwritten key in a revived shard.
+      Record record = records.get(key);
+      checked.put(key, expectVersion(record == null ? expected.getValue() : record.getVersion()));
+    }
     Map<ByteString, Change> changes = new LinkedHashMap<>();
     for (Map.Entry<String, Write> entry : request.getWrites().entrySet()) {
       ByteString key = Keys.encodeKey(entry.getKey());

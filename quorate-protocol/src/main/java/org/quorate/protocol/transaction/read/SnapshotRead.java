@@ -361,7 +361,7 @@ public final class SnapshotRead {
       if (decision.getCommitTimestamp() > timestamp) {
         return reply.setLatestTimestamp(decision.getCommitTimestamp()).build();
       }
-      if (Records.isCommit(decision)) {
+      if (decision.getCommitTimestamp() > held.getRecord().getTimestamp()) {
         if (!lock.hasChange()) {
           return null;
         }

@@ -1,0 +1,134 @@
+package org.quorate.client.revival;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
+import org.quorate.client.status.NodeStatus;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.CommitListReply;
+import org.quorate.protocol.wire.CommitListRequest;
+import org.quorate.protocol.wire.Message;
+
+/** Reads the pages of an {@link InDoubtList} from some nodes. */
+final class InDoubtCollector {
+  private static final int MAX_COMMIT_COUNT = 200_000;
+  private static final int MAX_PARALLEL_NODE_COUNT = 32;
+  private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
+
+  private final PeerContext context;
+  private final long mergedTimestamp;
+  private final CommitListRequest firstRequest;
+  private final Consumer<InDoubtList> callback;
+  private final Queue<Peer> waitingNodes = new ArrayDeque<>();
+  private final Map<ByteString, InDoubtList.Transaction> lockHoldersById = new LinkedHashMap<>();
+  private final NavigableMap<Long, InDoubtList.Transaction> commitsByTimestamp = new TreeMap<>();
+  private final Set<String> omissions = new TreeSet<>();
+  private int runningCount;
+
+  /** Creates a collector of all lock holders, and of the commits from {@code minTimestamp} on. */
+  InDoubtCollector(
+      PeerContext context,
+      long mergedTimestamp,
+      long minTimestamp,
+      Consumer<InDoubtList> callback) {
+    this.context = context;
+    this.mergedTimestamp = mergedTimestamp;
+    this.firstRequest =
+        CommitListRequest.newBuilder()
+            .setEnd(Shards.POSITION_LIMIT)
+            .setMinTimestamp(Math.max(0, minTimestamp))
+            .build();
+    this.callback = callback;
+  }
+
+  void start(List<NodeStatus> nodes) {
+    nodes.stream().filter(NodeStatus::isReachable).forEach(node -> waitingNodes.add(node.peer()));
+    startNodes();
+  }
+
+  private void startNodes() {
+    while (runningCount < MAX_PARALLEL_NODE_COUNT && !waitingNodes.isEmpty()) {
+      runningCount++;
+      requestPage(waitingNodes.remove(), firstRequest);
+    }
+    if (runningCount == 0) {
+      callback.accept(
+          new InDoubtList(
+              mergedTimestamp,
+              ImmutableList.copyOf(
+                  Iterables.concat(lockHoldersById.values(), commitsByTimestamp.values())),
+              omissions));
+    }
+  }
+
+  private void requestPage(Peer node, CommitListRequest request) {
+    context
+        .requester()
+        .call(
+            node,
+            Message.newBuilder().setCommitListRequest(request),
+            REQUEST_TIMEOUT_MILLIS,
+            reply -> handlePage(node, request, reply));
+  }
+
+  private void handlePage(Peer node, CommitListRequest request, @Nullable Message reply) {
+    if (reply == null || reply.getCommitListReply().getCoveredEnd() <= request.getStart()) {
+      omissions.add("some rows of " + node + ", which stopped answering");
+      finishNode();
+      return;
+    }
+    CommitListReply page = reply.getCommitListReply();
+    page.getEntriesList().forEach(this::addEntry);
+    if (page.getCoveredEnd() < request.getEnd()) {
+      requestPage(node, request.toBuilder().setStart(page.getCoveredEnd()).build());
+    } else if (page.getNextPeriod() > request.getPeriod()) {
+      requestPage(node, firstRequest.toBuilder().setPeriod(page.getNextPeriod()).build());
+    } else {
+      finishNode();
+    }
+  }
+
+  private void finishNode() {
+    runningCount--;
+    startNodes();
+  }
+
+  private void addEntry(CommitListReply.Entry entry) {
+    ByteString id = entry.getTransactionId();
+    InDoubtList.Transaction transaction =
+        entry.getTimestamp() == 0
+            ? lockHoldersById.computeIfAbsent(
+                id, unused -> createTransaction(/* isCommitted= */ false))
+            : commitsByTimestamp.computeIfAbsent(
+                entry.getTimestamp(), unused -> createTransaction(/* isCommitted= */ true));
+    if (!id.isEmpty()) {
+      transaction.ids().add(TransactionId.fromByteArray(id.toByteArray()));
+    }
+    if (!entry.getKey().isEmpty()) {
+      transaction.keys().add(entry.getKey());
+    }
+    if (commitsByTimestamp.size() > MAX_COMMIT_COUNT) {
+      commitsByTimestamp.pollLastEntry();
+      omissions.add("the commits after the first " + MAX_COMMIT_COUNT);
+    }
+  }
+
+  private static InDoubtList.Transaction createTransaction(boolean isCommitted) {
+    return new InDoubtList.Transaction(isCommitted, new LinkedHashSet<>(), new LinkedHashSet<>());
+  }
+}

@@ -1,0 +1,24 @@
+package org.quorate.client.revival;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import org.quorate.api.TransactionId;
+
+/**
+ * The transactions that a revival may have left half applied: those that hold a lock, and every
+ * commit that the survivors may have missed. A receipt names no keys, so the list includes
+ * transactions that never touched a lost shard.
+ *
+ * @param mergedTimestamp the survivors' latest commit timestamp, in the shard where it is lowest
+ * @param omissions what the list lacks, each as a noun phrase
+ */
+public record InDoubtList(
+    long mergedTimestamp, List<Transaction> transactions, Set<String> omissions) {
+  /**
+   * What survives of one transaction, or of several with one commit timestamp.
+   *
+   * @param keys the keys that still show it; a tombstone has a hashed key
+   */
+  public record Transaction(boolean isCommitted, Set<TransactionId> ids, Set<ByteString> keys) {}
+}

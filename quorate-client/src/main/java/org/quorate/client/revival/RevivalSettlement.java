@@ -1,0 +1,143 @@
+package org.quorate.client.revival;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.status.NetworkStatus;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.protocol.wire.ReviveRequest;
+
+/**
+ * Finishes the revival of every shard that a {@link Revival} has left closed, on a client's event
+ * loop: pass the {@link ReceiptBarrier}, list the transactions in doubt, and have the owners open
+ * their shards. It may stop after any message, and can then be run again.
+ */
+public final class RevivalSettlement {
+  /**
+   * The operator's choices.
+   *
+   * @param skipsBarrier whether to open the shards although writes may still be on their way
+   * @param doubtPeriod the age of the oldest commit to list, or null to derive it from the
+   *     survivors
+   * @param onListed runs on the event loop before any shard opens, because no later run repeats it
+   */
+  public record Options(
+      boolean skipsBarrier, @Nullable Duration doubtPeriod, Consumer<InDoubtList> onListed) {
+    public static final Options DEFAULT = new Options(false, null, unused -> {});
+  }
+
+  /** Co-owners have reconciled a commit that is this much older than their latest one. */
+  private static final long RECONCILIATION_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+  private final PeerContext context;
+  private final NetworkStatus status;
+  private final Options options;
+  private final Consumer<RevivalReport> callback;
+  private final List<Configuration> closed;
+  private final List<Long> openedShards = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+  private @Nullable InDoubtList inDoubt;
+
+  private RevivalSettlement(
+      PeerContext context,
+      NetworkStatus status,
+      Options options,
+      Consumer<RevivalReport> callback) {
+    this.context = context;
+    this.status = status;
+    this.options = options;
+    this.callback = callback;
+    this.closed = status.findPendingRevivals();
+  }
+
+  /** Settles the shards that {@code status} shows as closed. Their lost chains have stopped. */
+  public static void settleShards(
+      PeerContext context,
+      NetworkStatus status,
+      Options options,
+      Consumer<RevivalReport> callback) {
+    new RevivalSettlement(context, status, options, callback).start();
+  }
+
+  private void start() {
+    if (closed.isEmpty()) {
+      reportIfFinished();
+    } else if (options.skipsBarrier()) {
+      listTransactions();
+    } else {
+      // A shard without a quorum ends the barrier, so those are asked first.
+      Set<Long> shards = new LinkedHashSet<>(status.findShardsWithoutQuorum());
+      status.shards().forEach(shard -> shards.add(shard.route().getShard()));
+      new ReceiptBarrier(
+              context, Lists.transform(closed, Configuration::getRoute), this::handleBarrier)
+          .start(shards);
+    }
+  }
+
+  private void handleBarrier(@Nullable String failure) {
+    if (failure == null) {
+      listTransactions();
+    } else {
+      closed.forEach(configuration -> addFailure(configuration, failure));
+    }
+  }
+
+  private void listTransactions() {
+    long mergedTimestamp =
+        Collections.min(
+            Lists.transform(
+                closed, configuration -> configuration.getPendingRevival().getMergedTimestamp()));
+    Duration period = options.doubtPeriod();
+    long minTimestamp =
+        period == null
+            ? mergedTimestamp - RECONCILIATION_MARGIN_MICROS
+            : context.clock().getTimestamp() - TimeUnit.MILLISECONDS.toMicros(period.toMillis());
+    new InDoubtCollector(context, mergedTimestamp, minTimestamp, this::openShards)
+        .start(status.nodes());
+  }
+
+  private void openShards(InDoubtList listed) {
+    inDoubt = listed;
+    options.onListed().accept(listed);
+    for (Configuration configuration : closed) {
+      Revival.pollStep(
+          context,
+          Peer.decode(configuration.getRoute().getOwners(0)),
+          ReviveRequest.newBuilder()
+              .setStep(ReviveRequest.Step.FINISH)
+              .setConfiguration(configuration),
+          result -> {
+            if (result == ReviveReply.Result.DONE) {
+              openedShards.add(configuration.getRoute().getShard());
+              reportIfFinished();
+            } else {
+              addFailure(configuration, "its owner stopped answering or restarted");
+            }
+          });
+    }
+  }
+
+  private void addFailure(Configuration configuration, String cause) {
+    failures.add(
+        RevivalReport.formatShard(configuration.getRoute().getShard())
+            + " stays closed, because "
+            + cause);
+    reportIfFinished();
+  }
+
+  private void reportIfFinished() {
+    if (openedShards.size() + failures.size() == closed.size()) {
+      callback.accept(new RevivalReport(openedShards, failures, inDoubt));
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package org.quorate.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.InDoubtList;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.client.revival.RevivalSettlement;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.testkit.simulation.PendingResult;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
+
+/** A revived shard opens only once the transactions in flight have settled. */
+class RevivalSettlementScenarioTest extends ShardedScenario {
+
+  @Test
+  void waitsForAttemptWhoseProposalIsInTransit() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    MessageRule recovery = dropMessages(Messages.RECOVERY);
+    MessageRule secondRound =
+        holdMessages(matchSenders(client).and(CHANGE.or(Messages.REGISTER_REQUEST)));
+    Call call = startReadLockedTransfer(client, KEY);
+    awaitMatches(secondRound, 1);
+    client.pause();
+    loseKeyMajority();
+
+    PendingResult<RevivalReport> revival = cluster.addClient().startRecovery();
+    List<Envelope> requests = watchMessages(matchMessage(Message::hasReceiptLockRequest));
+    cluster.waitUntil(() -> !requests.isEmpty(), Duration.ofMinutes(2));
+    runSeconds(20);
+    assertThat(revival.isDone()).isFalse();
+    recovery.remove();
+    assertThat(revival.awaitResult().failures()).isEmpty();
+    decisionOwners.forEach(SimulatedNode::restart);
+    cluster.waitUntilSettled();
+    secondRound.release();
+    runSeconds(5);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "10", otherKey, "10"));
+  }
+
+  /** The sources of the revival keep their own copies of the lock, and become owners again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeLockAppliesAfterVersionsHaveRisen(boolean hasRow) {
+    startShardedCluster(createSettings());
+    String key = hasRow ? KEY : findUnwrittenKey();
+    MessageRule outcomes =
+        dropMessages(Messages.OUTCOME.and(matchRecipients(listNodesExcept(decisionOwners))));
+    SimulatedClient client = addClient();
+    Call call = startReadLockedTransfer(client, key);
+    assertCommitted(call);
+    awaitLocks(key, 1, keyOwners.toArray(SimulatedNode[]::new));
+    loseKeyMajority();
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+    runSeconds(60);
+
+    assertThat(inDoubt.transactions())
+        .anyMatch(listed -> !listed.isCommitted() && listed.ids().contains(call.id()));
+    assertThat(cluster.getOwners(key)).containsAll(keyOwners.subList(4, 7));
+    outcomes.remove();
+    long version = FLOOR + (hasRow ? 2 : 1);
+    awaitLocks(key, 0, cluster.getOwners(key).toArray(SimulatedNode[]::new));
+    assertThat(cluster.getOwners(key))
+        .extracting(owner -> getStoredRecord(owner, key).getVersion())
+        .containsOnly(version);
+    verifyRecords(Map.of(key, createValue(version, "7"), otherKey, createValue(2, "13")));
+  }
+
+  @Test
+  void listsCommitThatOnlyLostOwnersHad() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
+    Call call = startTransfer(addClient());
+    assertCommitted(call);
+    runSeconds(1);
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    partition.heal();
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(inDoubt.transactions())
+        .contains(
+            new InDoubtList.Transaction(true, Set.of(call.id()), Set.of(Keys.encodeKey(otherKey))));
+  }
+
+  @Test
+  void opensBesideShardWithoutQuorumOnlyOnRequestAndKeepsItsLocks() {
+    startShardedCluster(createSettings());
+    MessageRule outcomes = dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
+    assertCommitted(startReadLockedTransfer(addClient(), KEY));
+    runSeconds(1);
+    decisionOwners.forEach(SimulatedNode::pause);
+    loseKeyMajority();
+    outcomes.remove();
+    SimulatedClient operator = cluster.addClient();
+    RevivalPlan plan =
+        Iterables.find(
+            RevivalPlan.createPlans(operator.getNetworkStatus()),
+            candidate -> isInShard(Keys.encodeKey(KEY), candidate.getShard()));
+    assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(ReviveReply.Result.DONE);
+    assertThat(operator.startSettlement(RevivalSettlement.Options.DEFAULT).awaitResult().failures())
+        .singleElement()
+        .asString()
+        .contains("stays closed", "has no quorum");
+    assertUnreadable(operator);
+
+    RevivalReport report =
+        operator
+            .startSettlement(
+                new RevivalSettlement.Options(/* skipsBarrier= */ true, null, list -> {}))
+            .awaitResult();
+
+    assertThat(report.openedShards()).containsExactly(plan.getShard());
+    assertThat(operator.readSnapshot(List.of(findUnwrittenKey())).values())
+        .containsExactly(new VersionedValue(FLOOR, null));
+    decisionOwners.forEach(SimulatedNode::resume);
+    runSeconds(60);
+    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
+        .isEqualTo(Map.of(KEY, "7", otherKey, "13"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 40})
+  void keepsTransfersWholeAcrossMoveOfNetwork(int intervalMillis) {
+    startCluster(24);
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "account/" + index).toList();
+    writeRecords(Maps.toMap(keys, key -> "100"));
+    Random random = new Random(intervalMillis);
+    Map<TransactionId, List<String>> accountsById = new LinkedHashMap<>();
+    for (SimulatedClient client : addClients(20)) {
+      int index = random.nextInt(keys.size());
+      List<String> accounts =
+          List.of(
+              keys.get(index),
+              keys.get((index + 1 + random.nextInt(keys.size() - 1)) % keys.size()));
+      accountsById.put(
+          startTransaction(client, createTransfer(accounts, random.nextBoolean())).id(), accounts);
+      cluster.runFor(Duration.ofMillis(intervalMillis));
+    }
+    assertThat(cluster.countLocks()).isPositive();
+    cluster.getClients().forEach(SimulatedClient::crash);
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
+
+    recoverShards();
+
+    Map<String, Long> expected = new HashMap<>(Maps.toMap(keys, key -> 100L));
+    accountsById.forEach(
+        (id, accounts) -> {
+          if (resolveOutcome(id) == Outcome.COMMITTED) {
+            expected.merge(accounts.get(0), -1L, Long::sum);
+            expected.merge(accounts.get(1), 1L, Long::sum);
+          }
+        });
+    assertThat(Maps.transformValues(auditRecords(keys), Scenario::parseNumber)).isEqualTo(expected);
+  }
+
+  private static TransactionBody createTransfer(List<String> accounts, boolean isGuarded) {
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .add(accounts.get(0), -1, 0, 1_000)
+            .add(accounts.get(1), 1, 0, 1_000)
+            .build();
+    return isGuarded
+        ? transaction -> transaction.commit(request)
+        : transaction ->
+            transaction.read(accounts, records -> transaction.commit(request), () -> {});
+  }
+
+  private Call startReadLockedTransfer(SimulatedClient client, String key) {
+    return startCommit(
+        client,
+        createRemoteId(client),
+        TransactionRequest.newBuilder().put(key, "7").put(otherKey, "13").build());
+  }
+
+  private void loseKeyMajority() {
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    runSeconds(15);
+  }
+
+  private List<SimulatedNode> listNodesExcept(List<SimulatedNode> excluded) {
+    return cluster.getNodes().stream().filter(node -> !excluded.contains(node)).toList();
+  }
+
+  private String findUnwrittenKey() {
+    long shard = getRoute().getShard();
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "new/" + index)
+        .filter(key -> isInShard(Keys.encodeKey(key), shard))
+        .findFirst()
+        .orElseThrow();
+  }
+}

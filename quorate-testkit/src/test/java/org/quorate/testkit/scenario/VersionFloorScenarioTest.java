@@ -1,0 +1,245 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.CHANGE;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Repair;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** The versions of a revived shard lie above those that only its lost owners had. */
+class VersionFloorScenarioTest extends MemberScenario {
+  private static final String LOST_KEY = "calendar/lost";
+  private static final VersionedValue UNWRITTEN = new VersionedValue(FLOOR, null);
+
+  @Test
+  void watchSeesNoVersionFall() {
+    startWithoutNodeA();
+    List<Map<String, VersionedValue>> snapshots = new ArrayList<>();
+    var unused = addClient().startWatch(List.of(KEY, LOST_KEY), snapshots::add);
+    waitUntil(() -> !snapshots.isEmpty());
+
+    reviveOnNodeA();
+    runSeconds(60);
+
+    assertThat(snapshots)
+        .containsExactly(
+            Map.of(KEY, createValue(2, "lost"), LOST_KEY, createValue(1, "lost")),
+            Map.of(KEY, createValue(FLOOR + 1, "10"), LOST_KEY, UNWRITTEN));
+  }
+
+  @Test
+  void refusesEveryEarlierVersion() {
+    startWithoutNodeA();
+    reviveOnNodeA();
+
+    for (long version = 0; version <= 2; version++) {
+      assertRefused(startCommit(createPut(KEY, version)), RefusalReason.CONFLICT);
+    }
+    assertRefused(startCommit(createPut(LOST_KEY, 1)), RefusalReason.CONFLICT);
+  }
+
+  @CartesianTest
+  void createsKeyOnce(
+      @CartesianTest.Values(longs = {0, FLOOR}) long expectedVersion,
+      @CartesianTest.Values(booleans = {false, true}) boolean readsKey) {
+    startWithoutNodeA();
+    reviveOnNodeA();
+    cluster.addNodes(2);
+    cluster.waitUntilSettled();
+    TransactionRequest request = createPut(LOST_KEY, expectedVersion);
+
+    List<Call> rivals =
+        addClients(3).stream()
+            .map(
+                client ->
+                    readsKey
+                        ? startTransaction(client, createReadAndCommit(LOST_KEY, request))
+                        : startCommit(client, request))
+            .toList();
+
+    assertCommitsAndRefusals(rivals, 1, RefusalReason.CONFLICT);
+    assertThat(addClient().readSnapshot(List.of(LOST_KEY)))
+        .containsEntry(LOST_KEY, createValue(FLOOR + 1, "new"));
+  }
+
+  /** The member coordinates the first request itself, and needs a delegate for the others. */
+  @Test
+  void memberWritesUnwrittenKeysAboveFloor() {
+    startWithoutNodeA();
+    reviveOnNodeA();
+    SimulatedClient member = addMember("ada");
+
+    assertCommitted(startCommit(member, createPut(LOST_KEY, 0)));
+    assertCommitted(
+        startCommit(
+            member, TransactionRequest.newBuilder().expect(BAN, 0).append(HISTORY, "a").build()));
+    assertCommitted(
+        startTransaction(
+            member,
+            createReadAndCommit(
+                CALENDAR, TransactionRequest.newBuilder().put("inbox/bob", "b").build())));
+
+    VersionedValue checked = new VersionedValue(FLOOR + 1, null);
+    assertThat(addClient().readSnapshot(List.of(LOST_KEY, BAN, HISTORY, CALENDAR, "inbox/bob")))
+        .isEqualTo(
+            Map.of(
+                LOST_KEY,
+                createValue(FLOOR + 1, "new"),
+                BAN,
+                checked,
+                HISTORY,
+                createValue(FLOOR + 1, "a"),
+                CALENDAR,
+                checked,
+                "inbox/bob",
+                createValue(FLOOR + 1, "b")));
+  }
+
+  @Test
+  void exportFoldsUpdateOntoFloorAndOmitsUnwrittenKey() {
+    startWithoutNodeA();
+    reviveOnNodeA();
+    // The owner folds overlapping updates by a read.
+    dropMessages(Messages.FROM_NODE.and(Messages.READ_REQUEST));
+    TransactionRequest credit = TransactionRequest.newBuilder().add(DEPOSIT, 1, 0, 100).build();
+    assertThat(
+            countCommits(
+                addClients(3).stream().map(client -> startCommit(client, credit)).toList()))
+        .isEqualTo(3);
+    startTransaction(
+        addClient(), transaction -> transaction.read(List.of(LOST_KEY), records -> {}, () -> {}));
+    awaitLocks(LOST_KEY, 1, nodeA);
+
+    assertThat(addClient().startExport(List.of(), () -> 0).awaitResult().records())
+        .isEqualTo(Map.of(KEY, createValue(FLOOR + 1, "10"), DEPOSIT, createValue(FLOOR + 3, "3")));
+  }
+
+  @Test
+  void floorSurvivesSplitsAndRestarts() {
+    startWithoutNodeA();
+    reviveOnNodeA();
+    cluster.addNodes(19);
+    cluster.waitUntilSettled();
+    cluster.getRunningNodes().forEach(SimulatedNode::restart);
+    cluster.waitUntilSettled();
+
+    assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
+    assertThat(addClient().readSnapshot(RECORDS.keySet()).values()).containsOnly(UNWRITTEN);
+  }
+
+  @Test
+  void floorPassesImportedVersionsExceptThoseNearTheLimit() {
+    startCluster(3);
+    long ignoredVersion = VersionFloors.MIN_IGNORED_VERSION;
+    Record.Builder tombstone = Record.newBuilder().setTimestamp(1);
+    installRecords(
+        List.of(
+            tombstone.setKey(Keys.encodeKey(BAN)).setVersion(5 * FLOOR + 7).build(),
+            tombstone.setKey(Keys.encodeKey(SECRET)).setVersion(ignoredVersion).build()));
+
+    reviveOnNodeA();
+
+    assertThat(
+            Maps.transformValues(
+                addClient().readSnapshot(List.of(LOST_KEY, KEY, BAN, SECRET)),
+                VersionedValue::getVersion))
+        .isEqualTo(
+            Map.of(
+                LOST_KEY,
+                6 * FLOOR,
+                KEY,
+                6 * FLOOR + 1,
+                BAN,
+                11 * FLOOR + 7,
+                SECRET,
+                ignoredVersion));
+  }
+
+  @Test
+  void ownerMergesNoRecordOfLostChain() {
+    startWithoutNodeA();
+    Record lost = getStoredRecord(nodeB, LOST_KEY);
+    reviveOnNodeA();
+    SimulatedClient client = addClient();
+
+    client
+        .getSession()
+        .getContext()
+        .send(
+            nodeA.getHost().getPeer(),
+            Message.newBuilder().setRepair(Repair.newBuilder().addRecords(lost)));
+    runSeconds(1);
+
+    assertThat(client.readSnapshot(List.of(LOST_KEY))).containsEntry(LOST_KEY, UNWRITTEN);
+  }
+
+  @Test
+  void secondRevivalRefusesWriteOfFirstLostChain() {
+    startWithoutNodeA();
+    MessageRule writes = holdMessages(CHANGE);
+    SimulatedClient client = addClient();
+    startCommit(client, createBlindPut("late"));
+    Message write = awaitMessage(CHANGE).message();
+    client.crash();
+    writes.remove();
+    reviveOnNodeA();
+    nodeA.restoreFiles(nodeA.captureDisk());
+    nodeA.start();
+    runSeconds(15);
+    MessageRule barrier = dropMessages(matchMessage(Message::hasReceiptLockRequest));
+    SimulatedClient operator = cluster.addClient();
+    var unused = operator.startRecovery();
+    awaitMatches(barrier, 1);
+
+    operator
+        .getSession()
+        .getContext()
+        .send(nodeA.getHost().getPeer(), write.toBuilder().clearRouteBranches());
+
+    assertThat(
+            awaitMessage(Messages.VOTES.and(matchRecipients(operator)))
+                .message()
+                .getVotes()
+                .getVotes(0)
+                .getRefusesWrite())
+        .isTrue();
+  }
+
+  /** Commits version 2 of {@link #KEY} and version 1 of {@link #LOST_KEY} on B and C alone. */
+  private void startWithoutNodeA() {
+    startCluster(3);
+    nodeA.crash();
+    writeRecords(Map.of(KEY, "lost", LOST_KEY, "lost"));
+  }
+
+  private void reviveOnNodeA() {
+    nodeB.crash();
+    nodeC.crash();
+    nodeA.restart();
+    runSeconds(15);
+    recoverShards();
+  }
+
+  private static TransactionRequest createPut(String key, long expectedVersion) {
+    return TransactionRequest.newBuilder().expect(key, expectedVersion).put(key, "new").build();
+  }
+}
