@@ -114,6 +114,9 @@ final class BulkSender {
   /** When the latest acknowledged chunk was sent. */
   private long acknowledgedSentMillis = Long.MIN_VALUE;
 
+  /** When the first full chunk was sent since one was last acknowledged. It outlasts transfers. */
+  private long firstUnacknowledgedMillis = Long.MAX_VALUE;
+
   private long timeoutMillis = Long.MIN_VALUE;
   private Timer timer = Timer.NONE;
 
@@ -166,6 +169,11 @@ final class BulkSender {
     shared.transfersById.put(transfer.id, transfer);
     addPendingBytes(message.length);
     shared.outbox.scheduleFlush(connection);
+  }
+
+  /** Returns whether no full chunk has been acknowledged within the timeout of a transfer. */
+  boolean losesFullChunks(long nowMillis) {
+    return firstUnacknowledgedMillis <= nowMillis - ABORT_TIMEOUT_MILLIS;
   }
 
   private long computeExpiryMillis() {
@@ -232,6 +240,10 @@ final class BulkSender {
   }
 
   private void applyAck(Transfer transfer, Frame.Ack ack, long nowMillis) {
+    // The first chunk of every transfer fills its datagram.
+    if (ack.containsChunk(0)) {
+      firstUnacknowledgedMillis = Long.MAX_VALUE;
+    }
     int inFlightAcked = clearAcknowledged(transfer.inFlight, ack);
     int ackedCount = inFlightAcked + clearAcknowledged(transfer.unsent, ack);
     if (ackedCount == 0) {
@@ -317,6 +329,9 @@ final class BulkSender {
       window.getPacer().consumeTokens(1);
       shared.bandwidthLimit.consumeTokens(DatagramTransport.MAX_DATAGRAM_BYTES);
       transfer.expiryMillis = Long.MAX_VALUE;
+      if (index == 0) {
+        firstUnacknowledgedMillis = Math.min(firstUnacknowledgedMillis, nowMillis);
+      }
       transfer.unsent.clear(index);
       transfer.inFlight.set(index);
       inFlightCount++;

@@ -133,6 +133,12 @@ final class Connection {
     return nowMillis < getReplyWindowEndMillis();
   }
 
+  boolean passesOnlySmallDatagrams(long nowMillis) {
+    return bulkSender != null
+        && bulkSender.losesFullChunks(nowMillis)
+        && wasHeardRecently(nowMillis);
+  }
+
   long getReplyWindowEndMillis() {
     return lastReceivedMillis + REPLY_WINDOW_MILLIS;
   }

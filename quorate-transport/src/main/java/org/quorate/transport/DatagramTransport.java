@@ -33,6 +33,8 @@ public final class DatagramTransport implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatagramTransport.class);
   private static final int MAX_LOCAL_MESSAGES = 65_536;
   private static final Frame CHALLENGE_RESPONSE = new Frame.Ping(/* isChallenge= */ false);
+  private static final ByteString HEARTBEAT_PADDING =
+      ByteString.copyFrom(new byte[MAX_DATAGRAM_BYTES]);
 
   private record LocalMessage(Peer sender, Message message) {}
 
@@ -86,7 +88,7 @@ public final class DatagramTransport implements Network {
       return;
     }
     credentials.prepareSend(connection, connection.lastUsedMillis);
-    byte[] encoded = encodeMessage(message);
+    byte[] encoded = encodeMessage(padHeartbeat(connection, message));
     if (peer.publicKey().equals(Peer.UNKNOWN_KEY)) {
       encoded = credentials.signAnyNodeMessage(encoded);
     }
@@ -98,6 +100,20 @@ public final class DatagramTransport implements Network {
       connection.bulkSender = new BulkSender(bulkState, connection);
     }
     connection.bulkSender.addMessage(encoded, isBackground(message), getPageRequestId(message));
+  }
+
+  /**
+   * Makes a heartbeat a transfer while the path passes only small datagrams. The failure detector
+   * then misses it, and its acknowledgement ends the padding.
+   */
+  private Message padHeartbeat(Connection connection, Message message) {
+    if (!message.hasHeartbeat() || !connection.passesOnlySmallDatagrams(context.getNowMillis())) {
+      return message;
+    }
+    context.counters().increment(TransportCounters.HEARTBEATS_PADDED);
+    return message.toBuilder()
+        .setHeartbeat(message.getHeartbeat().toBuilder().setPadding(HEARTBEAT_PADDING))
+        .build();
   }
 
   /** Returns the ID of the request that a page of a shard copy answers; 0 for other messages. */

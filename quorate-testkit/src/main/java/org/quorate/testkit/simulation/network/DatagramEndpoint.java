@@ -88,6 +88,9 @@ public final class DatagramEndpoint extends SimulatedEndpoint {
           source,
           remote.address(),
           recipient -> {
+            if (packetBytes > Math.min(host.getPathMtuBytes(), recipient.getPathMtuBytes())) {
+              return LinkModel.LOST;
+            }
             long delayMicros = network.sampleDelayMicros(host, recipient);
             return delayMicros == LinkModel.LOST ? LinkModel.LOST : queueMicros + delayMicros;
           },

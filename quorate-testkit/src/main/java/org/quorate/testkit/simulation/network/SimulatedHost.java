@@ -38,6 +38,7 @@ public final class SimulatedHost {
   private boolean dishonest;
   private TransportOptions transportOptions = TransportOptions.DEFAULT;
   private long maxUplinkBytesPerSecond = Long.MAX_VALUE;
+  private int pathMtuBytes = Integer.MAX_VALUE;
   private long clockOffsetMillis;
   private long queueDelayMillis;
   private double cpuSlowdown;
@@ -117,6 +118,15 @@ public final class SimulatedHost {
 
   TransportOptions getTransportOptions() {
     return transportOptions;
+  }
+
+  /** Drops each larger packet from and to this host, in a cluster that uses datagrams. */
+  public void limitPathMtu(int packetBytes) {
+    pathMtuBytes = packetBytes;
+  }
+
+  int getPathMtuBytes() {
+    return pathMtuBytes;
   }
 
   long getMaxUplinkBytesPerSecond() {
