@@ -1,7 +1,8 @@
 -------------------------------- MODULE Fork --------------------------------
 (* Restored nodes that no probe reaches resume an earlier configuration, and *)
-(* may commit and hand off. The partition then heals. Each side is one party, *)
-(* both have equal size, and routes list all their resumptions.              *)
+(* may hand off and then commit. The partition then heals. Each side is one  *)
+(* party, and routes list all their resumptions. If both have resumed the    *)
+(* last common epoch, Conflict takes over.                                   *)
 EXTENDS Integers, FiniteSets
 
 CONSTANTS
@@ -27,7 +28,9 @@ GetUnshared(first, second) == {r \in first.resumptions \ second.resumptions : r.
 
 IsFork(route, other) ==
   \E own \in GetUnshared(route, other) : \A rival \in GetUnshared(other, route) :
-    own.epoch < rival.epoch \/ (own.epoch = rival.epoch /\ (own.time > rival.time \/ Weakening = "NoTieBreak"))
+    own.epoch < rival.epoch \/ (own.epoch = rival.epoch /\ Weakening = "RivalResumptionIsFork")
+
+IsConflict(route, other) == GetUnshared(route, other) # {} /\ ~IsFork(route, other) /\ ~IsFork(other, route)
 
 Init ==
   /\ chain = {[epoch |-> 1, resumptions |-> {}]}
@@ -46,7 +49,8 @@ ResumeImage ==
   /\ UNCHANGED <<chain, clock, isMerged>>
 
 CommitInFork ==
-  /\ restored.phase = "active" /\ restored' = [restored EXCEPT !.hasDiverged = TRUE]
+  /\ restored.phase = "active" /\ (~restored.isResumed \/ Weakening = "ResumedRoleCommits")
+  /\ restored' = [restored EXCEPT !.hasDiverged = TRUE]
   /\ UNCHANGED <<chain, clock, isMerged>>
 
 HandOffInFork ==
@@ -60,10 +64,10 @@ RestartInFork ==
 
 (* The restored nodes retire their role, and join the chosen chain with the rows that they keep. *)
 Rejoin ==
-  LET discardsRows == IsFork(restored.route, Current) \/ (restored.isResumed /\ Weakening # "KeepResumedRows")
-  IN /\ restored.phase = "active" /\ restored' = [restored EXCEPT !.phase = "rejoined"]
-     /\ isMerged' = (restored.hasDiverged /\ ~discardsRows)
-     /\ UNCHANGED <<chain, clock>>
+  /\ restored.phase = "active" /\ ~IsConflict(restored.route, Current)
+  /\ restored' = [restored EXCEPT !.phase = "rejoined"]
+  /\ isMerged' = (restored.hasDiverged /\ ~IsFork(restored.route, Current))
+  /\ UNCHANGED <<chain, clock>>
 
 Next == HandOff \/ ResumeImage \/ CommitInFork \/ HandOffInFork \/ RestartInFork \/ Rejoin
 
