@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.quorate.testkit.simulation.network.Envelope;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -58,7 +60,7 @@ final class ProfileRunOptions {
   private List<Double> cpuSlowdowns = List.of(0.0);
 
   /** Runs the profile {@code nameOrFile} and returns the exit code. */
-  int runProfile(String nameOrFile, long seed, PrintWriter output) throws IOException {
+  int runProfile(String nameOrFile, long seed, @Nullable Predicate<Envelope> traceFilter, PrintWriter output) throws IOException {
     checkArgument(
         idleDuration == null || idleDuration.toMillis() > 0,
         "--idle must be positive, got %s",
@@ -73,13 +75,17 @@ final class ProfileRunOptions {
       settings = settings.withNodeCount(nodeCount);
     }
     if (settings.profile().churn().sessions().hasOfflineNodes()) {
-      return runSessions(settings, output);
+      checkArgument(traceFilter == null, "a trace does not apply to profile \"%s\", whose nodes have sessions", settings.profileName());
+return runSessions(settings, output);
     }
     try (RunHistory history = new RunHistory(workload.getHistoryFile(), Share.ALL)) {
       SimulatedTestbed testbed =
           new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, usesDatagrams);
       testbed.setCpuSlowdowns(cpuSlowdowns);
-      if (installsRoutes) {
+      if (traceFilter != null) {
+testbed.getCluster().traceMessages(output, traceFilter);
+}
+if (installsRoutes) {
         testbed.enableRouteInstallation();
       }
       ShareResult result =

@@ -38,36 +38,10 @@ final class RandomRunOptions {
       description = "Seeds that run at once (default: one per core).")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--trace", description = "With --seed: print every fault, call and message.")
-  private boolean trace;
-
-  @Option(names = "--trace-events", description = "With --seed: print only faults and calls.")
-  private boolean traceEvents;
-
-  @Option(
-      names = "--trace-key",
-      paramLabel = "KEY",
-      description = "Trace the messages that name this key. Repeatable; filters add up.")
-  private List<String> traceKeys = new ArrayList<>();
-
-  @Option(
-      names = "--trace-transaction",
-      paramLabel = "ID",
-      description = "Trace the messages that name this transaction.")
-  private List<String> traceTransactions = new ArrayList<>();
-
-  @Option(
-      names = "--trace-node",
-      paramLabel = "NAME",
-      description = "Trace the messages of a peer such as node-3 or client-0.")
-  private List<String> traceNodes = new ArrayList<>();
-
   /** Replays {@code seed}, or runs the range if it is null. Returns the exit code. */
-  int runSeeds(@Nullable Long seed, PrintWriter output, PrintWriter errors)
+  int runSeeds(@Nullable Long seed, @Nullable Predicate<Envelope> filter, PrintWriter output, PrintWriter errors)
       throws InterruptedException, ExecutionException {
     checkArgument(seed == null || seedRange == null, "--seed and --seeds exclude each other");
-    Predicate<Envelope> filter = createTraceFilter();
-    checkArgument(seed != null || filter == null, "a trace needs --seed");
     SeedSummary summary = seed == null ? runRange(errors) : replaySeed(seed, filter, output);
     summary.printReport(output);
     return summary.getFailedSeedCount() == 0
@@ -120,17 +94,5 @@ final class RandomRunOptions {
     SeedSummary summary = new SeedSummary();
     summary.addResult(result);
     return summary;
-  }
-
-  private @Nullable Predicate<Envelope> createTraceFilter() {
-    List<Predicate<Envelope>> filters = new ArrayList<>();
-    traceKeys.forEach(key -> filters.add(MessageFilters.matchKey(key)));
-    traceTransactions.forEach(
-        id -> filters.add(MessageFilters.matchTransaction(TransactionId.parse(id))));
-    traceNodes.forEach(name -> filters.add(MessageFilters.matchHostName(name)));
-    if (filters.isEmpty() && (trace || traceEvents)) {
-      return envelope -> trace;
-    }
-    return filters.stream().reduce(Predicate::or).orElse(null);
   }
 }

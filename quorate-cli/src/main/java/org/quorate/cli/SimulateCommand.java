@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.quorate.testkit.simulation.network.Envelope;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +44,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Mixin(name = "random")
   private RandomRunOptions randomRuns;
 
+ @Mixin private TraceOptions trace;
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException, IOException {
     CommandSpec otherMode =
@@ -52,12 +56,14 @@ final class SimulateCommand implements Callable<Integer> {
           profileName == null ? "%s needs --profile" : "%s does not apply with --profile",
           option.longestName());
     }
-    // Every simulated node would log each of its handoffs, and each injected fault.
+    Predicate<Envelope> filter = trace.createFilter();
+checkArgument(seed != null || filter == null, "a trace needs --seed");
+// Every simulated node would log each of its handoffs, and each injected fault.
     Logs.setNodeLevel(profileName == null ? Level.SEVERE : Level.WARNING);
     if (profileName != null) {
       return profileRun.runProfile(
-          profileName, seed == null ? 1 : seed, spec.commandLine().getOut());
+          profileName, seed == null ? 1 : seed, filter, spec.commandLine().getOut());
     }
-    return randomRuns.runSeeds(seed, spec.commandLine().getOut(), spec.commandLine().getErr());
+    return randomRuns.runSeeds(seed, filter, spec.commandLine().getOut(), spec.commandLine().getErr());
   }
 }

@@ -337,7 +337,7 @@ public final class SimulatedTestbed implements Testbed, NodeControl, ClientHost 
     return Footprint.measureIdleCluster(cluster, duration);
   }
 
-  SimulatedCluster getCluster() {
+  public SimulatedCluster getCluster() {
     return cluster;
   }
 
