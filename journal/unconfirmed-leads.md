@@ -7,13 +7,12 @@ reading the code unless a run is named. Suspected losses and wrong answers come 
 
 - A second revival, an adoption or a fast clock of the operator may raise a shard's restore time, so that it takes a later write of the lost chain.
 - `SnapshotRead` applies the lock of a write from before a revival without comparing it with the record's timestamp.
-- A paused delegate may commit after its member's revocation. A suspend that stops its monotonic clock also stops its start deadline.
 
 ## Progress
 
 - In one run of 40 nodes on overloaded processors, a connected watch of three busy keys delivered nothing for 28 s, and four calls overran their timeouts.
 - In one run with wide-area delays, nothing committed for 13 s after nine of ten nodes had restarted.
-- An ID may settle late if the only holder of its lock is down for a few seconds, or if it is postdated. Release reports omit a delegated member's ID.
+- An ID may settle late if the only holder of its lock is down for a few seconds, or if it is postdated.
 - A member that can only read may defer the writers of a lightly used key for half of the time.
 - `set-aside/` can fill a small disk.
 - Growth from 1 to 3 owners keeps no margin below the disk limit.

@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.testkit.simulation.network.Envelope;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +8,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.testkit.bench.BenchmarkRun;
@@ -19,6 +18,7 @@ import org.quorate.testkit.bench.SessionRun;
 import org.quorate.testkit.bench.ShareOptions;
 import org.quorate.testkit.bench.ShareResult;
 import org.quorate.testkit.bench.SimulatedTestbed;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.workload.Share;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,7 +60,9 @@ final class ProfileRunOptions {
   private List<Double> cpuSlowdowns = List.of(0.0);
 
   /** Runs the profile {@code nameOrFile} and returns the exit code. */
-  int runProfile(String nameOrFile, long seed, @Nullable Predicate<Envelope> traceFilter, PrintWriter output) throws IOException {
+  int runProfile(
+      String nameOrFile, long seed, @Nullable Predicate<Envelope> traceFilter, PrintWriter output)
+      throws IOException {
     checkArgument(
         idleDuration == null || idleDuration.toMillis() > 0,
         "--idle must be positive, got %s",
@@ -75,17 +77,20 @@ final class ProfileRunOptions {
       settings = settings.withNodeCount(nodeCount);
     }
     if (settings.profile().churn().sessions().hasOfflineNodes()) {
-      checkArgument(traceFilter == null, "a trace does not apply to profile \"%s\", whose nodes have sessions", settings.profileName());
-return runSessions(settings, output);
+      checkArgument(
+          traceFilter == null,
+          "a trace does not apply to profile \"%s\", whose nodes have sessions",
+          settings.profileName());
+      return runSessions(settings, output);
     }
     try (RunHistory history = new RunHistory(workload.getHistoryFile(), Share.ALL)) {
       SimulatedTestbed testbed =
           new SimulatedTestbed(settings, Invite.DEFAULT_GENESIS, usesDatagrams);
       testbed.setCpuSlowdowns(cpuSlowdowns);
       if (traceFilter != null) {
-testbed.getCluster().traceMessages(output, traceFilter);
-}
-if (installsRoutes) {
+        testbed.getCluster().traceMessages(output, traceFilter);
+      }
+      if (installsRoutes) {
         testbed.enableRouteInstallation();
       }
       ShareResult result =

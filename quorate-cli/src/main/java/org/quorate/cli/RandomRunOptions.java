@@ -3,17 +3,13 @@ package org.quorate.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.TransactionId;
 import org.quorate.testkit.simulation.network.Envelope;
-import org.quorate.testkit.simulation.network.MessageFilters;
 import org.quorate.testkit.simulation.swarm.RandomRun;
 import org.quorate.testkit.simulation.swarm.RunResult;
 import org.quorate.testkit.simulation.swarm.SeedSummary;
@@ -39,7 +35,11 @@ final class RandomRunOptions {
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
   /** Replays {@code seed}, or runs the range if it is null. Returns the exit code. */
-  int runSeeds(@Nullable Long seed, @Nullable Predicate<Envelope> filter, PrintWriter output, PrintWriter errors)
+  int runSeeds(
+      @Nullable Long seed,
+      @Nullable Predicate<Envelope> filter,
+      PrintWriter output,
+      PrintWriter errors)
       throws InterruptedException, ExecutionException {
     checkArgument(seed == null || seedRange == null, "--seed and --seeds exclude each other");
     SeedSummary summary = seed == null ? runRange(errors) : replaySeed(seed, filter, output);

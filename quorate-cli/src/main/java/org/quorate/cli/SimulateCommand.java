@@ -1,15 +1,15 @@
 package org.quorate.cli;
 
-import org.quorate.testkit.simulation.network.Envelope;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
+import org.quorate.testkit.simulation.network.Envelope;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,7 +44,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Mixin(name = "random")
   private RandomRunOptions randomRuns;
 
- @Mixin private TraceOptions trace;
+  @Mixin private TraceOptions trace;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException, IOException {
@@ -57,13 +57,14 @@ final class SimulateCommand implements Callable<Integer> {
           option.longestName());
     }
     Predicate<Envelope> filter = trace.createFilter();
-checkArgument(seed != null || filter == null, "a trace needs --seed");
-// Every simulated node would log each of its handoffs, and each injected fault.
+    checkArgument(seed != null || filter == null, "a trace needs --seed");
+    // Every simulated node would log each of its handoffs, and each injected fault.
     Logs.setNodeLevel(profileName == null ? Level.SEVERE : Level.WARNING);
     if (profileName != null) {
       return profileRun.runProfile(
           profileName, seed == null ? 1 : seed, filter, spec.commandLine().getOut());
     }
-    return randomRuns.runSeeds(seed, filter, spec.commandLine().getOut(), spec.commandLine().getErr());
+    return randomRuns.runSeeds(
+        seed, filter, spec.commandLine().getOut(), spec.commandLine().getErr());
   }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ import org.quorate.protocol.wire.Votes;
 
 /** The owner of decision records. It passes each message to its attempt's {@link OpenAttempt}. */
 public final class DecisionOwner {
+  /** No lock has this attempt ID. Its register records that a delegated ID needs an outcome. */
+  public static final long PLACEHOLDER_ATTEMPT_ID = 0;
+
   private static final int MAX_OPEN_ATTEMPT_COUNT = 16_384;
   private static final int MAX_RECOVERY_COUNT = 32;
   private static final long RECOVERY_SLICE_MILLIS = 10_000;
@@ -68,8 +72,11 @@ public final class DecisionOwner {
       Peer sender, LockRequest request, Role role, ByteString receiptKey) {
     if (!Keys.isReceiptOf(receiptKey, request.getTransactionId())) {
       // A delegate has locked a member's receipt. Its register is in its own decision record.
-      receiptTimers.restartTimer(role, receiptKey);
+      receiptTimers.ensureTimer(role, receiptKey);
       return;
+    }
+    if (!request.getMemberTransactionId().isEmpty()) {
+      openDelegatedId(request.getMemberTransactionId(), receiptTimers::ensureTimer);
     }
     // A resolver that can send but not receive must not postpone the next one.
     if (!request.getAbortsTransaction()) {
@@ -84,6 +91,27 @@ public final class DecisionOwner {
         request.getTransactionId(),
         request.getAttemptId(),
         attempt -> attempt.handleProgress(sender, delayMillis, request.getLearner()));
+  }
+
+  /** Notes that a member waits for its delegate. Only the member postpones the abort of its ID. */
+  public void handleDelegationNotice(Peer sender, Message message) {
+    openDelegatedId(message.getDelegationNotice().getTransactionId(), receiptTimers::restartTimer);
+  }
+
+  /** Stores a register, from which a restart or a handoff restores the timer (promise 4). */
+  private void openDelegatedId(ByteString transactionId, BiConsumer<Role, ByteString> startTimer) {
+    ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
+    Role role = context.roles().findLatestRole(context.rows().getPosition(receiptKey));
+    if (role == null
+        || role.isBelowLockWatermark(transactionId)
+        || context.store().isBacklogged()) {
+      return;
+    }
+    LiveRow row = context.rows().getRow(receiptKey);
+    if (row.getRecord().getVersion() == 0) {
+      recordDecision(row, PLACEHOLDER_ATTEMPT_ID, Records.ABANDON);
+      startTimer.accept(role, receiptKey);
+    }
   }
 
   /** Notes that the call of {@code request} still runs, though not by this node's network time. */

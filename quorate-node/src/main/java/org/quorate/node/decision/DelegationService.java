@@ -44,7 +44,7 @@ import org.quorate.protocol.wire.Message;
  * than its start, and tickets that are older than a forgotten delegation's start are invalid.
  */
 public final class DelegationService {
-  /** With the 15 s after which an ID is aborted, this settles it within 30 s (promise 4). */
+  /** Ends a vanished member's delegation within the 15 s after which its ID is aborted. */
   private static final long MAX_TIMEOUT_MILLIS = 12_000;
 
   private static final int MAX_RESULT_COUNT = 4_096;

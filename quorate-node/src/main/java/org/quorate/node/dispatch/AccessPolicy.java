@@ -9,6 +9,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.Right;
 import org.quorate.api.TransactionId;
+import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.AttemptIds;
@@ -119,6 +120,8 @@ public final class AccessPolicy {
       case ROUTE_REQUEST, ADMISSION_REQUEST, ACKNOWLEDGEMENT_REQUEST -> {}
       case DELEGATION_REQUEST ->
           checkOwnId(member, message.getDelegationRequest().getTransactionId());
+      case DELEGATION_NOTICE ->
+          checkOwnId(member, message.getDelegationNotice().getTransactionId());
       case READ_REQUEST -> checkRead(member, message.getReadRequest());
       case REPAIR_HINT -> checkReadable(member, message.getRepairHint().getKey());
       case WATCH_REQUEST -> {
@@ -201,6 +204,7 @@ public final class AccessPolicy {
   private void checkLocks(Principal member, LockRequest request) throws DeniedException {
     checkOwnAttempt(
         member, request.getTransactionId(), request.getAttemptId(), request.getAttemptNonce());
+    checkAllowed(request.getMemberTransactionId().isEmpty(), "only nodes act as delegates");
     for (LockRequest.Entry entry : request.getEntriesList()) {
       if (entry.hasChange() || !Keys.isReceiptOf(entry.getKey(), request.getTransactionId())) {
         checkChange(member, entry.getKey(), entry.getChange());
@@ -330,6 +334,12 @@ public final class AccessPolicy {
                   message.getOutcomeRequest().getTransactionId(),
                   message.getOutcomeRequest().getAttemptId(),
                   0);
+      case DELEGATION_NOTICE ->
+          admitAttempt(
+              sender,
+              message.getDelegationNotice().getTransactionId(),
+              DecisionOwner.PLACEHOLDER_ATTEMPT_ID,
+              0);
       case VALUE_OFFER ->
           Iterables.all(
               message.getValueOffer().getEntriesList(),

@@ -89,6 +89,12 @@ final class LockService {
                 request.getUnorderedKeyHashesList(), hash -> hash.size() == Keys.KEY_HASH_BYTES)
             && request.getBackupsCount() <= Shards.OWNER_COUNT,
         "malformed lock request");
+    if (!request.getMemberTransactionId().isEmpty()) {
+      checkArgument(
+          Keys.isReceiptKey(Keys.getReceiptKey(request.getMemberTransactionId())),
+          "invalid member transaction ID length %s",
+          request.getMemberTransactionId().size());
+    }
     request.getBackupsList().forEach(Peer::checkEncoding);
     if (!request.getLearner().isEmpty()) {
       Peer.checkEncoding(request.getLearner());

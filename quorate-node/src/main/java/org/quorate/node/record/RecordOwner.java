@@ -112,6 +112,7 @@ public final class RecordOwner {
         .put(
             Message.BodyCase.OUTCOME_ANNOUNCEMENT,
             (sender, message) -> applyOutcome(message.getOutcomeAnnouncement()))
+        .put(Message.BodyCase.DELEGATION_NOTICE, decisions::handleDelegationNotice)
         .put(Message.BodyCase.PROGRESS, decisions::handleProgress)
         .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
         .put(Message.BodyCase.VOTE_COPY, decisions::handleVoteCopy)

@@ -413,9 +413,14 @@ public final class Coordinator {
           }
 
           @Override
+          public ByteString getMemberTransactionId() {
+            return ByteString.copyFrom(memberId.toByteArray());
+          }
+
+          @Override
           public Map<ByteString, Change> getMemberReceipt() {
             return ImmutableMap.of(
-                Keys.getReceiptKey(ByteString.copyFrom(memberId.toByteArray())),
+                Keys.getReceiptKey(getMemberTransactionId()),
                 RequestPlanner.createReceiptChange(
                     Receipt.newBuilder().setRequestFingerprint(fingerprint)));
           }

@@ -27,6 +27,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.read.ReadBarrier;
 import org.quorate.protocol.transaction.read.SnapshotRead;
+import org.quorate.protocol.wire.DelegationNotice;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
 import org.quorate.protocol.wire.Message;
@@ -43,6 +44,9 @@ final class Delegation {
   private static final long MIN_SILENT_MILLIS = 1_500;
   private static final int MAX_DOUBLING_COUNT = 4;
   private static final long MIN_SLOW_FUNCTION_MILLIS = 250;
+
+  /** A notice is not retransmitted, so four fit in the 15 s after which an ID is aborted. */
+  private static final long NOTICE_INTERVAL_MILLIS = IdRenewal.INTERVAL_MILLIS / 2;
 
   /** The reads of a rerun, its delegation, and the rounds of the delegate. */
   private static final int RERUN_ROUND_TRIP_COUNT = 6;
@@ -177,6 +181,7 @@ final class Delegation {
     }
     if (submission != null) {
       submission.step.cancel();
+      submission.noticeTimer.cancel();
       context.requester().unregisterHandler(submission.delegationId);
       submission = null;
     }
@@ -190,6 +195,7 @@ final class Delegation {
         context.requester().registerHandler((sender, reply) -> handleReply(reply));
     private final long startMillis = context.getMonotonicMillis();
     private Timer step = Timer.NONE;
+    private Timer noticeTimer = Timer.NONE;
 
     Submission(
         DelegationRequest.Builder request,
@@ -219,6 +225,7 @@ final class Delegation {
               context.getMonotonicMillis() + delegateClockOffsetMillis, validityMillis));
       body.observeStep(CommitStep.SENDING_LOCKS);
       callDelegate();
+      sendNotices();
       Message.Builder copy =
           Message.newBuilder().setRequestId(delegationId).setDelegationRequest(request);
       if (context.getCopyCount() > 1
@@ -228,6 +235,18 @@ final class Delegation {
       request.clearEntries();
       body.observeStep(CommitStep.SENT_LOCKS);
       body.observeStep(CommitStep.SENT_NEXT_STEP);
+    }
+
+    /** The decision owners abort the ID once these stop, even if the delegate has failed. */
+    private void sendNotices() {
+      ByteString transactionId = request.getTransactionId();
+      Message.Builder notice =
+          Message.newBuilder()
+              .setDelegationNotice(DelegationNotice.newBuilder().setTransactionId(transactionId));
+      for (Peer owner : context.routes().findOwners(Keys.getReceiptKey(transactionId))) {
+        context.send(owner, notice);
+      }
+      noticeTimer = context.schedule(NOTICE_INTERVAL_MILLIS, this::sendNotices);
     }
 
     private boolean isSmallRequest() {

@@ -73,6 +73,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public ByteString getMemberTransactionId() {
+    return body.getMemberTransactionId();
+  }
+
+  @Override
   public Map<ByteString, Change> getMemberReceipt() {
     return body.getMemberReceipt();
   }

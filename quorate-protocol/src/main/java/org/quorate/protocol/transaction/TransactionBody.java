@@ -38,6 +38,11 @@ public interface TransactionBody {
   /** Reports, before the result, the timestamp at which the ID has committed, if it is known. */
   default void observeCommitTimestamp(long timestamp) {}
 
+  /** Returns, for a delegate, the member's ID. It is empty for any other coordinator. */
+  default ByteString getMemberTransactionId() {
+    return ByteString.EMPTY;
+  }
+
   /** Returns, for a delegate, the member's receipt, which it commits like a record. */
   default Map<ByteString, Change> getMemberReceipt() {
     return ImmutableMap.of();

@@ -572,7 +572,8 @@ final class TransactionCall implements Attempt.Listener {
             abandonedAttemptNonce,
             snapshotTimestamp,
             admission,
-            /* isUnprompted= */ false);
+            /* isUnprompted= */ false,
+            body.getMemberTransactionId());
     return new Attempt(context, plan, this);
   }
 

@@ -632,6 +632,7 @@ public final class Attempt implements RegisterCall.Listener {
         .setRecoveryDelayMillis(getRecoveryDelayMillis())
         .setAbandonedAttemptNonce(plan.abandonedAttemptNonce())
         .setLearner(getLearner())
+        .setMemberTransactionId(plan.memberTransactionId())
         .setMayQueue(mayQueue);
   }
 

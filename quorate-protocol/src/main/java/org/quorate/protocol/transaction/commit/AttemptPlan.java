@@ -10,6 +10,7 @@ import org.quorate.protocol.rpc.Admission;
  * @param snapshotTimestamp see {@code LockRequest.snapshot_timestamp}
  * @param admission gives the first round's requests their shedding rank
  * @param isUnprompted see {@code LockRequest.unprompted}
+ * @param memberTransactionId see {@code LockRequest.member_transaction_id}
  */
 public record AttemptPlan(
     ByteString transactionId,
@@ -19,4 +20,5 @@ public record AttemptPlan(
     long abandonedAttemptNonce,
     long snapshotTimestamp,
     Admission admission,
-    boolean isUnprompted) {}
+    boolean isUnprompted,
+    ByteString memberTransactionId) {}

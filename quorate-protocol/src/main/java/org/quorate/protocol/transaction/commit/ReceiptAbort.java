@@ -78,7 +78,8 @@ public final class ReceiptAbort {
             abandonedAttemptNonce,
             /* snapshotTimestamp= */ 0,
             Admission.createExempt(context),
-            isUnprompted);
+            isUnprompted,
+            /* memberTransactionId= */ ByteString.EMPTY);
     Attempt attempt = new Attempt(context, plan, listener);
     attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;
