@@ -126,7 +126,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - X1 An export is one snapshot while commits and handoffs go on; import reproduces keys, values, versions and deletions. (docs/import-export.md)
 - X2 FILE is owner-only, and replaced only if it is an export and the new one is complete. Stdout is written at the end. (docs/import-export.md)
 - X3 Export restarts up to 4 times, and exits 1 without a quorum; `--allow-partial` lists `missing_shards` and exits 0. (docs/import-export.md)
-- X4 `--prefix` omits deletions; `--since` gives all changes, and refuses a base from a fork or from before an adoption or revival; a chain restores with `--overwrite-older`. (docs/import-export.md)
+- X4 `--prefix` omits deletions; `--since` gives all changes, and refuses a base from a fork, an earlier release, or from before an adoption or revival; a chain restores with `--overwrite-older`. (docs/import-export.md)
 - X5 An export's extra disk is freed at its end, or 90 s after its client vanishes. (docs/import-export.md)
 - X6 Import writes nothing after an invalid line, a lone header or trailer, or a wrong count. BOM, CRLF and empty lines pass. (docs/import-export.md)
 - X7 Import writes only never-written keys, unless `--overwrite-older` or `--overwrite`; versions never fall; skipped and repeated keys are named. (docs/import-export.md)
@@ -192,7 +192,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - D11 A node's invite cannot issue or revoke credentials, learn the full invite, or pass as a member. Revocation cuts it off from other nodes. (docs/limits-and-trust.md)
 - D12 A gateway serves `Authorization: Bearer INVITE` with that invite's rights and no token. A missing right, status and metrics get 403. An expired, revoked or forged invite gets 401, and ends a watch with `event: error`. Other callers get the gateway's own access, which may be a member's. (docs/http-api.md)
 - D13 A gateway keeps 256 idle callers' clients (a thread and 3 files each), and closes the least recently used. Without a token it answers 401 to a bearer value that is no invite. TypeScript takes `invite`. (docs/http-api.md, CHANGELOG.md)
-- D14 After an adoption, credentials are issued again from the new invite. (docs/recovery.md)
+- D14 After an adoption, credentials are issued again from the new invite. An export has every revocation made 60 s before it, and an import into that network applies them; `recover` says from what time to repeat the others. (docs/recovery.md)
 
 ## Members' rights and delegation
 

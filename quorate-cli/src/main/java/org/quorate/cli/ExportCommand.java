@@ -83,10 +83,7 @@ final class ExportCommand extends ClientCommand {
 
   private ExportSummary readEarlierExport(Path earlierFile) throws IOException {
     ExportSummary earlier = ExportFile.readSummary(earlierFile);
-    checkArgument(
-        earlier.timestamp() > 0,
-        "%s is of release 0.1.0 and has no timestamp; make one full export first",
-        earlierFile);
+
     checkArgument(
         !Files.exists(file) || !Files.isSameFile(file, earlierFile),
         "the changes since %s would replace that export; choose another FILE",

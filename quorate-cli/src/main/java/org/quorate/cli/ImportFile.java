@@ -57,6 +57,9 @@ final class ImportFile {
         lines -> {
           lines.forEachRemaining(record -> builder.add(hashKey(record.getKey()).asLong()));
           summaries.addAll(lines.getSummaries());
+          if (!lines.getOtherRevocations().isEmpty()) {
+            summaries.add(new ExportSummary("", 0, "", List.of(), 0, lines.getOtherRevocations()));
+          }
           hasOnlySelections = lines.hasOnlySelections();
         });
     long[] hashes = builder.build().sorted().toArray();
@@ -90,7 +93,7 @@ final class ImportFile {
     return hasOnlySelections;
   }
 
-  /** Returns the exports in the file. */
+  /** Returns the exports in the file, and one of no network for any revocations outside them. */
   List<ExportSummary> getSummaries() {
     return summaries;
   }

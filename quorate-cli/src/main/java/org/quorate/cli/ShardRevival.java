@@ -58,6 +58,7 @@ record ShardRevival(
         output.println("every shard has a quorum; nothing to revive");
         return;
       }
+
       List<String> failures = new ArrayList<>();
       List<Long> mergedShards = plans.isEmpty() ? List.of() : confirmPlans(client, plans, failures);
       failures.addAll(settleShards(client, mergedShards, /* skipsBarrier= */ false));
@@ -117,6 +118,8 @@ record ShardRevival(
     }
     plans.forEach(this::printPlan);
     output.println(LOSSES);
+    output.println(
+        RevocationAdvice.formatAdvice(client.getNetworkStatus().findLatestRevocationMillis()));
     List<RevivalPlan> approved = new ArrayList<>();
     for (RevivalPlan plan : plans) {
       if (createsEmpty || !plan.survivors().isEmpty()) {

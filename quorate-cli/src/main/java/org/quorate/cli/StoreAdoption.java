@@ -29,7 +29,7 @@ record StoreAdoption(
   private static final String LOSSES =
       """
       Adopted stores vote again as if they were the originals. What may be lost:
-      - Every commit after the stores were copied. Nothing, if all nodes had stopped before.
+      - Every commit and revocation after the stores were copied. Nothing, if no node has run since.
       - If the stores were copied at different times, a transaction of that interval may be lost
         or half applied.
       - Versions may fall below those that clients have seen, and a lost transaction's ID can
@@ -61,10 +61,13 @@ record StoreAdoption(
     confirmation.requireConsent("adopt the stores");
 
     List<String> failures = new ArrayList<>();
+    long latestRevocationMillis = 0;
     for (Path nodeDirectory : nodeDirectories) {
       try {
-        Adoption.adoptStore(
-            nodeDirectory, new JdbcSqliteEngine(), newGeneration, bootstrapAddresses);
+        Adoption.Result result =
+            Adoption.adoptStore(
+                nodeDirectory, new JdbcSqliteEngine(), newGeneration, bootstrapAddresses);
+        latestRevocationMillis = Math.max(latestRevocationMillis, result.latestRevocationMillis());
         output.println("adopted " + nodeDirectory);
       } catch (CorruptStoreException exception) {
         failures.add(nodeDirectory + " (" + exception.getMessage() + ")");
@@ -94,6 +97,7 @@ record StoreAdoption(
             + " the copies were too far apart: revive it with 'quorate recover --invite FILE'."
             + " If it misses a running node, compare their generations instead, and adopt that node"
             + " with --generation.");
+    output.println(RevocationAdvice.formatAdvice(latestRevocationMillis));
     if (!failures.isEmpty()) {
       throw new IOException(
           "damaged stores were not adopted; their nodes start empty and copy from the others: "

@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,7 @@ import org.quorate.client.UnfinishedTransaction;
 import org.quorate.client.status.Readiness;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 
 /** Credentials through the command and the Java API, against three embedded nodes on loopback. */
@@ -333,6 +336,78 @@ class CredentialEndToEndTest {
   }
 
   @Test
+  void importIntoRestoredNetworkRevokesMembersAgain(@TempDir Path backup) throws Exception {
+    revokeSubjects(List.of("before-backup"));
+    Instant backupTime = Instant.now();
+    closeNodes();
+    assertThat(
+            new ProcessBuilder("cp", "-a", directory + "/.", backup.toString()).start().waitFor())
+        .isZero();
+    startStoredNodes(directory);
+    // They need several notices.
+    List<String> subjects = IntStream.range(0, 25).mapToObj(index -> "member-" + index).toList();
+    List<Invite> members =
+        subjects.stream()
+            .map(subject -> issuer.createMemberInvite(subject, CALENDARS, null))
+            .toList();
+    revokeSubjects(subjects);
+    Invite reissued = issuer.createMemberInvite("member-0", CALENDARS, null);
+    Path export = backup.resolve("export.jsonl");
+    assertThat(runCommand("export", writeInvite(fullInvite), export.toString()).exitCode())
+        .isZero();
+    closeNodes();
+
+    String advice =
+        runCommand("recover", "--data-directory=" + backup, "--generation=7", "--yes").output();
+    assertThat(Instant.parse(advice.replaceAll("(?s).*the revocations since (\\S+).*", "$1")))
+        .isBetween(backupTime.minusSeconds(120), backupTime.minusSeconds(59));
+    startStoredNodes(backup);
+    assertThat(
+            runCommand("put", writeInvite(members.get(0).withGeneration(7)), KEY, "1").exitCode())
+        .isZero();
+    assertThat(
+            runCommand("import", writeInvite(fullInvite.withGeneration(7)), export.toString())
+                .exitCode())
+        .isZero();
+
+    assertThat(members)
+        .allSatisfy(
+            member ->
+                assertThat(
+                        runCommand("put", writeInvite(member.withGeneration(7)), KEY, "2").errors())
+                    .contains("is revoked"));
+    assertThat(runCommand("put", writeInvite(reissued.withGeneration(7)), KEY, "3").exitCode())
+        .isZero();
+  }
+
+  @Test
+  void importRefusesWrongSignatureOfOwnExportAndIgnoresOtherNetworks() throws IOException {
+    String full = writeInvite(fullInvite);
+    String member = writeInvite(issuer.createMemberInvite("ben", CALENDARS, null));
+    revokeSubjects(List.of("ada"));
+    String export = runCommand("export", full).output();
+    String signed = export.replaceAll("(?s).*\"revocation\":\"([^\"]+).*", "$1");
+    String altered =
+        export.replace(
+            signed,
+            Credentials.encodeRevocation(
+                Credentials.decodeRevocation(signed).toBuilder()
+                    .setSubjectHash(Credentials.hashSubject("ben"))
+                    .build()));
+    Path file = directory.resolve("export.jsonl");
+
+    Files.writeString(file, altered);
+    CommandResult ownImport = runCommand("import", full, file.toString());
+    Files.writeString(file, altered.replace(fullInvite.getNetworkId(), "0".repeat(16)));
+    CommandResult foreignImport = runCommand("import", full, file.toString());
+
+    assertThat(ownImport.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(ownImport.errors()).contains("nothing was imported", "has not signed");
+    assertThat(foreignImport.exitCode()).isZero();
+    assertThat(runCommand("put", member, KEY, "ben").exitCode()).isZero();
+  }
+
+  @Test
   void misplacedInviteIsNotEchoed() throws IOException {
     String text = fullInvite.encode();
     String option = writeInvite(fullInvite);
@@ -349,6 +424,24 @@ class CredentialEndToEndTest {
               assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
               assertThat(result.errors()).doesNotContain(text.substring(10, 40));
             });
+  }
+
+  private void revokeSubjects(List<String> subjects) throws IOException {
+    try (QuorateClient client = QuorateClient.connect(fullInvite)) {
+      subjects.forEach(subject -> issuer.revokeCredentials(client, subject));
+    }
+  }
+
+  private void startStoredNodes(Path parentDirectory) throws Exception {
+    for (int index = 0; index < 3; index++) {
+      nodes.put(
+          index,
+          QuorateNode.start(
+              createConfig(index)
+                  .setDataDirectory(parentDirectory.resolve("node-" + index))
+                  .build()));
+    }
+    waitUntilReady(nodes.get(0).getInvite());
   }
 
   private void restartAllNodes(Invite invite) throws Exception {

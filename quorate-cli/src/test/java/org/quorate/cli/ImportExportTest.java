@@ -193,6 +193,26 @@ class ImportExportTest {
         .isEqualToNormalizingWhitespace(expectedRecords);
   }
 
+  /** Earlier releases could adopt a backup in the same generation, and their routes omit that. */
+  @Test
+  void refusesChangesSinceExportOfEarlierRelease() throws IOException {
+    String invite = startNetwork();
+    Path base = directory.resolve("base.jsonl");
+    Files.writeString(
+        base,
+        runCommand("export", invite)
+            .output()
+            .replace("\"format_version\":3", "\"format_version\":2")
+            .replace("\"revocation_count\":0,", "")
+            .replace("/0+v3", "/0"));
+
+    CommandResult increment = runCommand("export", invite, "--since", base.toString());
+
+    assertThat(increment.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(increment.errors()).contains("release before 0.3.0", "make a full export");
+    assertThat(runCommand("import", invite, base.toString()).exitCode()).isZero();
+  }
+
   @Test
   void migratesPrefixWithIncrementThatHidesDeletedKeys() throws IOException {
     String source = startNetwork();

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +19,15 @@ import java.util.function.Consumer;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Credentials;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.bulk.ExportOrigin;
+import org.quorate.protocol.bulk.RevocationFetch;
 import org.quorate.protocol.bulk.StoreExport;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Revocation;
 
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
@@ -76,7 +83,7 @@ final class RecordExporter {
     String network = ExportOrigin.formatNetwork(connection.getInvite());
     ExportSummary since = options.since();
     if (since != null) {
-      String earlierNetwork = ExportOrigin.parseNetwork(since.network());
+      String earlierNetwork = ExportOrigin.parse(since.network()).network();
       checkArgument(
           earlierNetwork.equals(network),
           "the earlier export is of network %s, and this is %s; make a full export",
@@ -116,7 +123,38 @@ final class RecordExporter {
         timestamp,
         options.prefix(),
         missingShards,
-        recordCount);
+        recordCount,
+        fetchRevocations(timeoutMillis));
+  }
+
+  /** Every node has all revocations, so any shard that the export has read will do. */
+  private List<String> fetchRevocations(long timeoutMillis) {
+    Optional<List<Revocation>> revocations =
+        ClientConnection.waitForResult(
+            connection.<Optional<List<Revocation>>>startOperation(
+                Optional.empty(),
+                (session, callback) ->
+                    new RevocationFetch(session, timeoutMillis, callback)
+                        .start(findExportedPosition(session))));
+    isSnapshotLost = !revocations.isPresent();
+    return Lists.transform(
+        revocations.orElseThrow(
+            () ->
+                new UnavailableException(
+                    "no quorum sent its revocations within the timeout of "
+                        + timeoutMillis
+                        + " ms")),
+        Credentials::encodeRevocation);
+  }
+
+  private long findExportedPosition(ClientSession session) {
+    for (ShardRoute route : session.getRouteCache().getRoutes()) {
+      String prefix = Shards.formatPrefix(route.getShard());
+      if (!Iterables.any(missingShards, prefix::startsWith)) {
+        return Shards.getStart(route.getShard());
+      }
+    }
+    return 0;
   }
 
   private void startExport(

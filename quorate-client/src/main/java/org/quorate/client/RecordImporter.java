@@ -84,6 +84,7 @@ final class RecordImporter {
   private final List<QuorateClient> workers = new ArrayList<>();
   private final long timeoutMillis;
   private final ImportMode mode;
+  private final List<ExportSummary> exports;
   private final List<ExportSummary> ownExports;
 
   /** False if all records are known to be from exports of this generation. */
@@ -115,6 +116,7 @@ final class RecordImporter {
     this.workerOptions = workerOptions;
     this.timeoutMillis = workerOptions.timeout().toMillis();
     this.mode = mode;
+    this.exports = exports;
     String network = ExportOrigin.formatNetwork(connection.getInvite());
     ownExports =
         ImmutableList.copyOf(
@@ -126,6 +128,7 @@ final class RecordImporter {
   }
 
   ImportCounts importRecords(Iterator<Map.Entry<String, VersionedValue>> input) {
+    RevocationImporter.importRevocations(connection, exports, timeoutMillis);
     PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
     ImportWindow limit = new ImportWindow(connection);
     try {

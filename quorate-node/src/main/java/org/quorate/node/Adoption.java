@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.OptionalLong;
 import org.quorate.api.Invite;
+import org.quorate.node.revocation.RevocationTable;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
@@ -24,10 +25,17 @@ import org.quorate.protocol.wire.RoleState;
  * to another generation of the invite, which cannot exchange messages with the original network.
  */
 public final class Adoption {
+  /**
+   * The state of an adopted store.
+   *
+   * @param latestRevocationMillis the latest cutoff of its revocations, or 0 if it has none
+   */
+  public record Result(Invite invite, long latestRevocationMillis) {}
+
   private Adoption() {}
 
   /**
-   * Adopts the store in {@code dataDirectory}, and returns the invite that it now has.
+   * Adopts the store in {@code dataDirectory}.
    *
    * @param generation the new generation, which is the same on every machine of one copy of the
    *     network. It may be empty if the store needs no other node, and is then random. A store that
@@ -35,7 +43,7 @@ public final class Adoption {
    * @param bootstrapAddresses the invite's new addresses, or none to keep the current ones
    * @throws IllegalArgumentException if {@code generation} is empty and the store needs other nodes
    */
-  public static Invite adoptStore(
+  public static Result adoptStore(
       Path dataDirectory,
       SqliteEngine engine,
       OptionalLong generation,
@@ -94,7 +102,12 @@ public final class Adoption {
             store.recordIdentity();
           },
           QuorateNode.COMMIT_TIMEOUT);
-      return next;
+      return new Result(
+          next,
+          runtime.callOnLoop(
+              () ->
+                  new RevocationTable(store.getStorage(), revocation -> false)
+                      .getLatestCutoffMillis()));
     }
   }
 

@@ -68,6 +68,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final ShardManager shards;
   private final RecordOwner owner;
   private final AccessPolicy access;
+  private final RevocationTable revocations;
   private final CredentialGate credentialGate;
   private final RevocationGossip revocationGossip;
   private final MessageDispatcher dispatcher;
@@ -80,7 +81,7 @@ public final class NodeStateMachine implements MessageHandler {
     startMillis = environment.getMonotonicMillis();
     LoadShedder shedder = new LoadShedder(environment);
     NetworkClock clock = new NetworkClock(environment.scheduler());
-    RevocationTable revocations = new RevocationTable(storage, settings.revocationVerifier());
+    revocations = new RevocationTable(storage, settings.revocationVerifier());
     credentialGate = new CredentialGate(environment, clock, this::hasTimeAgreement, revocations);
     addresses = new AddressBook(credentialGate, settings.self());
     Environment forwarding =
@@ -222,6 +223,7 @@ public final class NodeStateMachine implements MessageHandler {
             .setNode(dht.getSelf())
             .setSubject(credentialGate.getLocalPrincipal().subject())
             .setSecretNumber(credentialGate.getLocalPrincipal().secretNumber())
+            .setLatestRevocationMillis(revocations.getLatestCutoffMillis())
             .setRoutingEntryCount(dht.countRoutingEntries())
             .setCachedRouteCount(routes.countRoutes())
             .setLockCount(owner.countLocks())

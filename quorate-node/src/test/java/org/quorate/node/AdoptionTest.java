@@ -117,7 +117,8 @@ class AdoptionTest {
 
   private Invite adoptStore(String name, List<String> addresses) throws IOException {
     return Adoption.adoptStore(
-        root.resolve(name), new JdbcSqliteEngine(), OptionalLong.empty(), addresses);
+            root.resolve(name), new JdbcSqliteEngine(), OptionalLong.empty(), addresses)
+        .invite();
   }
 
   private NodeConfig.Builder configureNode(String name) {

@@ -8,6 +8,7 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.EnumSet;
@@ -18,6 +19,7 @@ import org.quorate.api.Principal;
 import org.quorate.api.Right;
 import org.quorate.protocol.wire.CredentialClaims;
 import org.quorate.protocol.wire.CredentialRejection;
+import org.quorate.protocol.wire.Revocation;
 
 /** Converts principals to and from their wire form. */
 public final class Credentials {
@@ -32,6 +34,14 @@ public final class Credentials {
 
   /** The length of {@link #hashSubject}. */
   public static final int SUBJECT_HASH_BYTES = 16;
+
+  /** The first byte of a subject's hash selects the bucket of its revocations. */
+  public static final int REVOCATION_BUCKET_COUNT = 256;
+
+  /** A notice with this many revocations fits one datagram. */
+  public static final int MAX_NOTICE_REVOCATION_COUNT = 10;
+
+  private static final int MAX_REVOCATION_LENGTH = 256;
 
   private static final ImmutableList<Right> RIGHTS = ImmutableList.copyOf(Right.values());
 
@@ -111,5 +121,34 @@ public final class Credentials {
     Set<Right> rights = EnumSet.allOf(Right.class);
     rights.removeIf(right -> (entry.getRights() & 1 << RIGHTS.indexOf(right)) == 0);
     return new Permission(rights, entry.getKeys());
+  }
+
+  /** Returns the form in which an export holds {@code revocation}. */
+  public static String encodeRevocation(Revocation revocation) {
+    return BaseEncoding.base64().encode(revocation.toByteArray());
+  }
+
+  /**
+   * Parses the result of {@link #encodeRevocation}, without checking its signature.
+   *
+   * @throws IllegalArgumentException if {@code text} is malformed
+   */
+  public static Revocation decodeRevocation(String text) {
+    checkArgument(
+        text.length() <= MAX_REVOCATION_LENGTH,
+        "the revocation has %s characters; the limit is %s",
+        text.length(),
+        MAX_REVOCATION_LENGTH);
+    Revocation revocation;
+    try {
+      revocation = Revocation.parseFrom(BaseEncoding.base64().decode(text));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new IllegalArgumentException("the revocation is malformed", exception);
+    }
+    checkArgument(
+        revocation.getSubjectHash().size() == SUBJECT_HASH_BYTES
+            && !revocation.getSignature().isEmpty(),
+        "the revocation lacks its subject or its signature");
+    return revocation;
   }
 }

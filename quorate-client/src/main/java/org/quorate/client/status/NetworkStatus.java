@@ -81,6 +81,18 @@ public record NetworkStatus(
         .collect(toImmutableList());
   }
 
+  /** Returns the latest cutoff of the revocations that the answering nodes have, or 0. */
+  public long findLatestRevocationMillis() {
+    long latestMillis = 0;
+    for (NodeStatus node : nodes) {
+      StatusReply reply = node.reply();
+      if (reply != null) {
+        latestMillis = Math.max(latestMillis, reply.getLatestRevocationMillis());
+      }
+    }
+    return latestMillis;
+  }
+
   /** Returns whether every key belongs to an open shard with a quorum. */
   public boolean isAvailable() {
     return findShardsWithoutQuorum().isEmpty() && findClosedConfigurations().isEmpty();

@@ -17,13 +17,16 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Credentials;
 
 /**
  * Reads records from JSON Lines in UTF-8, and checks that each export in them is complete. A record
@@ -38,7 +41,9 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   static final String TRAILER_MARKER = "end";
   static final String COUNT_FIELD = "record_count";
   static final String FORMAT_FIELD = "format_version";
-  static final int FORMAT_VERSION = 2;
+  static final String REVOCATION_FIELD = "revocation";
+  static final String REVOCATION_COUNT_FIELD = "revocation_count";
+  static final int FORMAT_VERSION = 3;
 
   private static final String ETCD_ADVICE =
       "this is etcd's JSON, whose keys and values are base64; convert it with jq -c '(.kvs // [.])[] | {key_base64: .key, value_base64: (.value // \"\")}'";
@@ -47,6 +52,12 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
 
   /** The largest record fits even if every byte is a 6-byte escape. */
   private static final int MAX_LINE_BYTES = 2 * 1024 * 1024;
+
+  /**
+   * The most that nodes store: 250,000 each for a full invite and for the one that it replaces,
+   * with room for outdated ones.
+   */
+  private static final int MAX_REVOCATION_COUNT = 1_000_000;
 
   private final InputStream input;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
@@ -64,6 +75,11 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   private boolean hasFullExport;
   private String prefix = "";
   private final List<ExportSummary> summaries = new ArrayList<>();
+  private final List<String> exportedRevocations = new ArrayList<>();
+  private final List<String> otherRevocations = new ArrayList<>();
+
+  /** The exports of a chain repeat their revocations. */
+  private final Map<String, String> distinctRevocations = new HashMap<>();
 
   /** Reads from {@code input}, which this class never closes. */
   public RecordLineReader(InputStream input) {
@@ -83,6 +99,11 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   /** Returns the exports that have ended so far. One of format version 1 has the timestamp 0. */
   public List<ExportSummary> getSummaries() {
     return summaries;
+  }
+
+  /** Returns the revocations so far that were outside an export. */
+  public List<String> getOtherRevocations() {
+    return otherRevocations;
   }
 
   /** Returns whether no export so far had its whole store. Lines outside an export are no proof. */
@@ -153,12 +174,26 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       checkArgument(
           parser.nextToken() == null,
           "unexpected content after the object; end each record with a line feed");
+      if (fields.revocation != null) {
+        checkArgument(fields.fieldCount == 1, "a revocation cannot have other fields");
+        addRevocation(fields.revocation);
+        return null;
+      }
       if (fields.marker != null && fields.key == null && !fields.hasValue) {
         handleMarker(fields.marker, fields);
         return null;
       }
       return fields.createRecord();
     }
+  }
+
+  private void addRevocation(String revocation) {
+    List<String> revocations = headerLineNumber == 0 ? otherRevocations : exportedRevocations;
+    revocations.add(distinctRevocations.computeIfAbsent(revocation, Function.identity()));
+    checkArgument(
+        Math.max(revocations.size(), distinctRevocations.size()) <= MAX_REVOCATION_COUNT,
+        "more than %s revocations, which is the limit",
+        MAX_REVOCATION_COUNT);
   }
 
   private void handleMarker(String marker, Fields fields) {
@@ -178,10 +213,21 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
         "the export has %s records, but its last line counts %s",
         exportedCount,
         fields.recordCount);
+    checkArgument(
+        fields.revocationCount == exportedRevocations.size(),
+        "the export has %s revocations, but its last line counts %s",
+        exportedRevocations.size(),
+        fields.revocationCount);
     hasFullExport |= prefix.isEmpty() && !isIncrement && fields.missingShards.isEmpty();
     summaries.add(
         new ExportSummary(
-            fields.network, fields.timestamp, prefix, fields.missingShards, exportedCount));
+            fields.network,
+            fields.timestamp,
+            prefix,
+            fields.missingShards,
+            exportedCount,
+            exportedRevocations));
+    exportedRevocations.clear();
     headerLineNumber = 0;
     prefix = "";
   }
@@ -207,7 +253,10 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     private boolean hasValue;
     private @Nullable ByteString value;
     private @Nullable String marker;
+    private @Nullable String revocation;
+    private int fieldCount;
     private long recordCount;
+    private long revocationCount;
     private String prefix = "";
     private String network = "";
     private long timestamp;
@@ -220,6 +269,7 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     }
 
     void readField(String name) throws IOException {
+      fieldCount++;
       try {
         switch (name) {
           case "key" -> setKey(tokens.readString("a string"));
@@ -239,6 +289,10 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
                       ? null
                       : ByteString.copyFromUtf8(tokens.readString("a string or null")));
           case "value_base64" -> setValue(readBase64());
+          case REVOCATION_FIELD -> {
+            revocation = tokens.readString("a base64 string");
+            Credentials.decodeRevocation(revocation);
+          }
           case "header", "kvs", "create_revision", "mod_revision", "lease" ->
               throw new IllegalArgumentException(ETCD_ADVICE);
           case "flags" -> throw new IllegalArgumentException(CONSUL_ADVICE);
@@ -256,6 +310,7 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
       switch (name) {
         case MARKER_FIELD -> marker = tokens.readString("a string");
         case COUNT_FIELD -> recordCount = tokens.readInteger();
+        case REVOCATION_COUNT_FIELD -> revocationCount = tokens.readInteger();
         case "prefix" -> prefix = tokens.readString("a string");
         case "since" -> since = tokens.readInteger();
         case "network" -> network = tokens.readString("a string");

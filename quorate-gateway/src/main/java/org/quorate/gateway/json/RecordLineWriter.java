@@ -12,7 +12,9 @@ import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
 
-/** Writes an export as JSON Lines: a header, a line for each record, and a trailer. */
+/**
+ * Writes an export as JSON Lines: a header, a line for each record and revocation, and a trailer.
+ */
 public final class RecordLineWriter {
   private final Writer output;
 
@@ -49,12 +51,20 @@ public final class RecordLineWriter {
     }
   }
 
-  /** Writes the trailer, which marks the export as finished, and flushes the output. */
+  /**
+   * Writes the revocations and the trailer, which marks the export as finished, and flushes the
+   * output.
+   */
   public void writeTrailer(ExportSummary summary) throws IOException {
+    for (String revocation : summary.revocations()) {
+      writeLine(json -> json.writeStringField(RecordLineReader.REVOCATION_FIELD, revocation));
+    }
     writeLine(
         json -> {
           json.writeStringField(RecordLineReader.MARKER_FIELD, RecordLineReader.TRAILER_MARKER);
           json.writeNumberField(RecordLineReader.COUNT_FIELD, summary.recordCount());
+          json.writeNumberField(
+              RecordLineReader.REVOCATION_COUNT_FIELD, summary.revocations().size());
           json.writeStringField("network", summary.network());
           json.writeNumberField("timestamp", summary.timestamp());
           JsonForms.writeStrings(json, "missing_shards", summary.missingShards());

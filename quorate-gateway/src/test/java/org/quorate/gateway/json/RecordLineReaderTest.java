@@ -54,7 +54,10 @@ class RecordLineReaderTest {
           {"key":"a","value":"é"}                        | invalid UTF-8
           [                                              | expected an object, got an array; convert it
           {"quorate_export":"end","record_count":1}      | first line is missing
-          {"quorate_export":"start","format_version":3,"new":0} | has format version 3; this release reads versions 1 to 2
+          {"quorate_export":"start","format_version":4,"new":0} | has format version 4; this release reads versions 1 to 3
+          {"revocation":"????"}                          | field "revocation": the revocation is malformed
+          {"revocation":""}                              | lacks its subject or its signature
+          {"revocation":"ChAAAAAAAAAAAAAAAAAAAAAAIgEB","key":"a"} | a revocation cannot have other fields
           {"key":"YQ==","create_revision":2,"value":"MQ=="} | whose keys and values are base64
           {"header":{},"kvs":[]}                         | whose keys and values are base64
           {"key":"a","flags":0,"value":"MQ=="}           | whose values are base64
@@ -83,7 +86,8 @@ class RecordLineReaderTest {
     RecordLineWriter writer = new RecordLineWriter(text, ExportOptions.DEFAULT);
     writer.writeRecord(HashedKeys.hashKey("a"), new VersionedValue(3, null));
     writer.writeRecord("b", new VersionedValue(4, new byte[] {-1}));
-    writer.writeTrailer(new ExportSummary("network", 1, "", List.of(), 2));
+    writer.writeTrailer(
+        new ExportSummary("network", 1, "", List.of(), 2, List.of("ChAAAAAAAAAAAAAAAAAAAAAAIgEB")));
     byte[] export = text.toString().strip().getBytes(UTF_8);
 
     assertThat(readRecords(export)).hasSize(2);
@@ -94,6 +98,10 @@ class RecordLineReaderTest {
     assertThatThrownBy(
             () -> readRecords(text.toString().replaceFirst(".*\"b\".*", "").getBytes(UTF_8)))
         .hasMessageContaining("has 1 records, but its last line counts 2");
+    assertThatThrownBy(
+            () ->
+                readRecords(text.toString().replaceFirst(".*\"revocation\".*", "").getBytes(UTF_8)))
+        .hasMessageContaining("has 0 revocations, but its last line counts 1");
   }
 
   private static List<Map.Entry<String, VersionedValue>> readRecords(byte[] input) {

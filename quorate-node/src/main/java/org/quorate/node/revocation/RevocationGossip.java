@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.CoalescedTask;
@@ -38,8 +39,7 @@ public final class RevocationGossip {
 
   private static final int RANDOM_FANOUT = 4;
 
-  /** One datagram. */
-  private static final int NOTICE_SIZE = 10;
+  private static final int NOTICE_SIZE = Credentials.MAX_NOTICE_REVOCATION_COUNT;
 
   /** Peers pull whatever exceeds this. */
   private static final int MAX_UNFORWARDED_COUNT = 4 * NOTICE_SIZE;

@@ -31,8 +31,7 @@ public final class RevocationTable {
   /** The most subjects that one full invite can revoke. */
   static final int MAX_SUBJECT_COUNT = 250_000;
 
-  /** The first byte of a subject's hash selects its bucket. */
-  static final int BUCKET_COUNT = 256;
+  static final int BUCKET_COUNT = Credentials.REVOCATION_BUCKET_COUNT;
 
   private static final byte KEY_PREFIX = 'v';
   private static final int FILTER_INDEX_MASK = (1 << 21) - 1;
@@ -49,12 +48,18 @@ public final class RevocationTable {
 
   private final Map<String, List<Revocation>> cache = new BoundedMap<>(MAX_CACHED_SUBJECT_COUNT);
   private int minSecretNumber;
+  private long latestCutoffMillis;
 
   /** Loads the revocations in {@code storage}. New ones must satisfy {@code isAuthentic}. */
   public RevocationTable(Storage storage, Predicate<Revocation> isAuthentic) {
     this.storage = storage;
     this.isAuthentic = isAuthentic;
     scanRevocations(createBucketKey(0), createBucketKey(BUCKET_COUNT), this::indexRevocation);
+  }
+
+  /** Returns the latest cutoff of any revocation, or 0 if there is none. */
+  public long getLatestCutoffMillis() {
+    return latestCutoffMillis;
   }
 
   /** Returns the number of the oldest secret whose replacement is not finished. */
@@ -156,6 +161,7 @@ public final class RevocationTable {
   private void indexRevocation(Revocation revocation) {
     toggleDigest(revocation);
     secretNumbers.add(revocation.getSecretNumber());
+    latestCutoffMillis = Math.max(latestCutoffMillis, revocation.getCutoffMillis());
     filter.set(computeFilterIndex(revocation.getSubjectHash()));
     if (endsEarlierSecrets(revocation)) {
       minSecretNumber = Math.max(minSecretNumber, revocation.getSecretNumber());

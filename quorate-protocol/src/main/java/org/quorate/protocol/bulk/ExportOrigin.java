@@ -1,5 +1,7 @@
 package org.quorate.protocol.bulk;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
@@ -19,11 +21,15 @@ import org.quorate.protocol.wire.QuorumOrigin;
  * @param network the ID and generation of the network
  * @param restoreIds name the latest adoption or revival of each shard. The halves of a split
  *     inherit theirs, and every adoption or revival makes a new one
- * @param pinOrigins the configurations that the records came from. Earlier releases listed none
+ * @param pinOrigins the configurations that the records came from
  */
 public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
   private static final String SEPARATOR = "+";
   private static final String PIN_ORIGIN_PREFIX = "@";
+
+  /** Releases before 0.3.0 omit it. They could adopt a backup without a trace in the generation. */
+  private static final String FORMAT_MARKER = "v3";
+
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 
   /** Returns the {@link #network} of the exports that the holder of {@code invite} makes. */
@@ -39,13 +45,16 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   /**
    * Parses the result of {@link #encode}.
    *
-   * @throws IllegalArgumentException if a pin origin in {@code text} is malformed
+   * @throws IllegalArgumentException if {@code text} is malformed, or from an earlier release
    */
   public static ExportOrigin parse(String text) {
     List<String> parts = Splitter.on(SEPARATOR).splitToList(text);
+    checkArgument(
+        parts.indexOf(FORMAT_MARKER) == 1,
+        "the earlier export is of a release before 0.3.0, which may have restored the network since; make a full export");
     ImmutableSortedSet.Builder<String> restoreIds = ImmutableSortedSet.naturalOrder();
     ImmutableSet.Builder<QuorumOrigin> pinOrigins = ImmutableSet.builder();
-    for (String part : Iterables.skip(parts, 1)) {
+    for (String part : Iterables.skip(parts, 2)) {
       if (part.startsWith(PIN_ORIGIN_PREFIX)) {
         pinOrigins.add(parsePinOrigin(part.substring(PIN_ORIGIN_PREFIX.length())));
       } else {
@@ -59,6 +68,7 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   public String encode() {
     List<String> parts = new ArrayList<>();
     parts.add(network);
+    parts.add(FORMAT_MARKER);
     parts.addAll(restoreIds);
     pinOrigins.forEach(
         origin -> parts.add(PIN_ORIGIN_PREFIX + ENCODING.encode(origin.toByteArray())));

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.client.revival.RevivalPlan;
-import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -150,19 +149,6 @@ class ExportChainScenarioTest extends Scenario {
     assertThat(exportChanges()).isNull();
 
     restartThroughHandoff(cluster.getOwners(KEY).get(0));
-
-    assertThat(exportChanges()).isNull();
-  }
-
-  @Test
-  void exportsChangesSinceExportOfEarlierRelease() {
-    startCluster(3);
-    assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
-    ExportSummary summary = requireNonNull(latestSummary);
-    String network = ExportOrigin.parse(summary.network()).network();
-    latestSummary = new ExportSummary(network, summary.timestamp(), "", List.of(), 1);
-    cluster.getNodes().forEach(SimulatedNode::restart);
-    runSeconds(30);
 
     assertThat(exportChanges()).isNull();
   }

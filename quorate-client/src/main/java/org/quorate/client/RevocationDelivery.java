@@ -1,0 +1,127 @@
+package org.quorate.client;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.quorate.protocol.Credentials;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Revocation;
+import org.quorate.protocol.wire.RevocationNotice;
+import org.quorate.protocol.wire.RevocationReply;
+
+/**
+ * Sends signed revocations, and waits until as many nodes have stored them as a shard's quorum has.
+ * They go to the owners of one shard and to the nodes of the invite, so no single outage blocks
+ * them.
+ */
+final class RevocationDelivery {
+  private final ClientConnection connection;
+  private final long timeoutMillis;
+  private final Set<ByteString> storingKeys = ConcurrentHashMap.newKeySet();
+  private volatile String problem = "";
+  private final AtomicInteger newestSecretNumber = new AtomicInteger();
+  private int pendingCount;
+
+  RevocationDelivery(ClientConnection connection, long timeoutMillis) {
+    this.connection = connection;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /**
+   * Blocks until the revocations are durable.
+   *
+   * @param position selects the shard
+   * @param source returns the revocations, given the network time
+   * @throws UnavailableException if too few nodes have confirmed them
+   */
+  void storeRevocations(long position, LongFunction<List<Revocation>> source) {
+    ClientConnection.Operation<Boolean> operation =
+        (session, callback) -> {
+          long deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
+          session.refreshRoute(
+              position,
+              timeoutMillis / 2,
+              route ->
+                  sendRevocations(
+                      session,
+                      source.apply(session.getContext().clock().getMillis()),
+                      route == null ? ImmutableList.of() : route.owners(),
+                      deadlineMillis - connection.getScheduler().getMonotonicMillis(),
+                      callback));
+        };
+    if (!ClientConnection.waitForResult(
+        connection.startOperation(false, timeoutMillis, operation))) {
+      throw new UnavailableException(
+          connection.explainProblem(
+              "only "
+                  + storingKeys.size()
+                  + " nodes have stored the revocation, so repeat it"
+                  + (problem.isEmpty()
+                      ? "; the others did not answer within " + timeoutMillis + " ms"
+                      : "; a node refused it: " + problem)));
+    }
+  }
+
+  /** Returns the highest secret number that an answering node has reported. */
+  int getNewestSecretNumber() {
+    return newestSecretNumber.get();
+  }
+
+  private void sendRevocations(
+      ClientSession session,
+      List<Revocation> revocations,
+      List<Peer> owners,
+      long remainingMillis,
+      Consumer<Boolean> callback) {
+    List<List<Revocation>> batches =
+        Lists.partition(revocations, Credentials.MAX_NOTICE_REVOCATION_COUNT);
+    int requiredCount = (owners.isEmpty() ? Shards.OWNER_COUNT : owners.size()) / 2 + 1;
+    Map<InetSocketAddress, Peer> targets = new LinkedHashMap<>();
+    Iterables.concat(connection.getBootstrapPeers(), owners)
+        .forEach(peer -> targets.put(peer.address(), peer));
+    pendingCount = targets.size() * batches.size();
+    for (Peer target : targets.values()) {
+      AtomicInteger unstoredBatchCount = new AtomicInteger(batches.size());
+      for (List<Revocation> batch : batches) {
+        session
+            .getRequester()
+            .call(
+                target,
+                Message.newBuilder()
+                    .setRevocationNotice(RevocationNotice.newBuilder().addAllRevocations(batch)),
+                remainingMillis,
+                reply -> {
+                  if (reply != null && reply.hasRevocationReply()) {
+                    recordReply(reply.getRevocationReply(), unstoredBatchCount);
+                  }
+                  boolean isDurable = storingKeys.size() >= requiredCount;
+                  if (--pendingCount == 0 || isDurable) {
+                    callback.accept(isDurable);
+                  }
+                });
+      }
+    }
+  }
+
+  private void recordReply(RevocationReply reply, AtomicInteger unstoredBatchCount) {
+    newestSecretNumber.accumulateAndGet(reply.getNewestSecretNumber(), Math::max);
+    if (!reply.getProblem().isEmpty()) {
+      problem = reply.getProblem();
+    } else if (unstoredBatchCount.decrementAndGet() == 0) {
+      storingKeys.add(reply.getNodeKey());
+    }
+  }
+}
