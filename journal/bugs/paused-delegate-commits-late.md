@@ -15,5 +15,14 @@ a delegate again. Network time was not used, because a member's wrong network ti
 **Cost.** One integer in each ticket and request. A request above 11 KiB may upload slowly, so it can start until
 the end of the call's timeout, even if its member was killed earlier.
 
-**Test.** `DelegationProgressScenarioTest.requestDelayedByFortySecondsDoesNotCommit` and
+**A suspend.** It stops the monotonic clock. In the simulator a delegate that slept for 120 s then committed in two ways, so also after
+its member's revocation. A pause alone committed in none of four phases.
+
+- A request that arrived after the delegate had learned the time again was within its start deadline. A suspend now invalidates the tickets.
+- A running delegation computed the expiry of its next attempt from the remaining timeout. That expiry is now fixed at the start.
+
+The second case passed at first, because the simulator fired timers during a sleep. Its timers now run on the monotonic clock, as real ones do.
+No real machine was suspended.
+
+**Tests.** `stoppedDelegateDoesNotCommitTwoMinutesLater`, `DelegationProgressScenarioTest.requestDelayedByFortySecondsDoesNotCommit` and
 `slowFunctionWithWrongClockNeedsOneDelegation`.

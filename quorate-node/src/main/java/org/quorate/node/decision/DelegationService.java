@@ -47,6 +47,7 @@ public final class DelegationService {
   /** Ends a vanished member's delegation within the 15 s after which its ID is aborted. */
   private static final long MAX_TIMEOUT_MILLIS = 12_000;
 
+  private static final long MAX_SUSPEND_MILLIS = 1_000;
   private static final int MAX_RESULT_COUNT = 4_096;
   private static final int MAX_RUNNING_BYTES = HeapLimits.scaleBytes(24 << 20);
   private static final int MAX_MEMBER_BYTES = 2 << 20;
@@ -70,6 +71,9 @@ public final class DelegationService {
   private long minTicket;
   private long maxTicket;
 
+  /** The wall clock minus the monotonic clock, at the latest request. */
+  private long wallOffsetMillis;
+
   /** Creates a service with no delegation. */
   public DelegationService(OwnerContext context, IdScope idScope) {
     this.context = context;
@@ -88,6 +92,7 @@ public final class DelegationService {
       maxTicket = context.peer().environment().createId() >>> 2 | 1;
       minTicket = maxTicket;
     }
+    invalidateTicketsAfterSuspend();
     if (request.getDelegationId() == 0) {
       sendTicket(sender, message);
       return;
@@ -118,6 +123,17 @@ public final class DelegationService {
                         ? DelegationReply.State.RUNNING
                         : DelegationReply.State.UNKNOWN)
                 .build());
+  }
+
+  /** A suspend stops the monotonic clock, and with it the start deadlines of earlier tickets. */
+  private void invalidateTicketsAfterSuspend() {
+    long offsetMillis =
+        context.peer().environment().scheduler().getWallClockMillis()
+            - context.peer().getMonotonicMillis();
+    if (offsetMillis - wallOffsetMillis > MAX_SUSPEND_MILLIS) {
+      minTicket = ++maxTicket;
+    }
+    wallOffsetMillis = offsetMillis;
   }
 
   /** A request may wait in the socket of a paused node until long after its call has ended. */

@@ -73,6 +73,9 @@ final class TransactionCall implements Attempt.Listener {
   private final Consumer<TransactionResult> callback;
   private final long deadlineMillis;
 
+  /** In network time. A suspend stops {@link #deadlineMillis}, but must not extend a delegation. */
+  private final long maxExpiryMillis;
+
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
 
@@ -126,6 +129,10 @@ final class TransactionCall implements Attempt.Listener {
     this.body = body;
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+    this.maxExpiryMillis =
+        body.getMemberReceipt().isEmpty()
+            ? Long.MAX_VALUE
+            : context.clock().getMillis() + timeoutMillis;
     this.context = context.withEpochObserver(new EpochSpanObserver(body)::observeEpoch);
     this.principal = context.environment().network().getLocalPrincipal();
     this.delegation = new Delegation(context, id, body);
@@ -567,7 +574,9 @@ final class TransactionCall implements Attempt.Listener {
         new AttemptPlan(
             ByteString.copyFrom(id.toByteArray()),
             priority,
-            context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis(),
+            Math.min(
+                maxExpiryMillis,
+                context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis()),
             recoveryDelay.getMillis(),
             abandonedAttemptNonce,
             snapshotTimestamp,

@@ -9,11 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -82,6 +85,46 @@ final class DelegationProgressScenarioTest extends MemberScenario {
     runSeconds(40);
     delayed.release();
     runSeconds(10);
+
+    verifyChanges(Map.of());
+  }
+
+  /** After its stop, the delegate learns the time before any of its lock requests arrives. */
+  @CartesianTest
+  void stoppedDelegateDoesNotCommitTwoMinutesLater(
+      @CartesianTest.Values(booleans = {false, true}) boolean stopsClock,
+      @CartesianTest.Enum(
+              names = {"DELEGATION_REQUEST", "LOCK_REQUEST", "VOTES", "REGISTER_REQUEST"})
+          Message.BodyCase pendingKind) {
+    startLendingCluster(3);
+    SimulatedClient ada = addMember("ada");
+    MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
+    startCommit(ada, createPayment(20, 20).build());
+    SimulatedNode delegate =
+        findNode(awaitMessage(DelegationProgressScenarioTest::hasRequest).recipient());
+    ada.crash();
+    MessageRule dropped = dropMessages(sent -> sent.message().getBodyCase() == pendingKind);
+    if (pendingKind != Message.BodyCase.DELEGATION_REQUEST) {
+      delayed.release();
+      runSeconds(1);
+    }
+    if (stopsClock) {
+      delegate.startSleep();
+    } else {
+      delegate.pause();
+    }
+    dropped.remove();
+    runSeconds(120);
+
+    MessageRule locks = dropMessages(sent -> sent.message().hasLockRequest());
+    delegate.resume();
+    // A route request makes the delegate sample the clocks of its peers.
+    cluster.setBootstrapNodes(List.of(delegate));
+    cluster.addClient().startSnapshot(List.of(BAN));
+    runSeconds(2);
+    locks.remove();
+    delayed.release();
+    runSeconds(30);
 
     verifyChanges(Map.of());
   }

@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.runtime;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -47,7 +48,8 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    ProcessTimer timer = new ProcessTimer(task);
+    ProcessTimer timer =
+        new ProcessTimer(task, LongMath.saturatedAdd(getMonotonicMillis(), delayMillis));
     timer.event = queue.scheduleMillis(delayMillis, timer);
     return timer;
   }
@@ -176,10 +178,12 @@ public final class SimulatedProcess implements Scheduler {
 
   /** A timer that can still be cancelled while a pause defers it. */
   private final class ProcessTimer implements Timer, Runnable {
+    private final long dueMillis;
     private @Nullable Runnable task;
     private Timer event = Timer.NONE;
 
-    ProcessTimer(Runnable task) {
+    ProcessTimer(Runnable task, long dueMillis) {
+      this.dueMillis = dueMillis;
       this.task = task;
     }
 
@@ -195,7 +199,14 @@ public final class SimulatedProcess implements Scheduler {
     }
 
     private void runUnlessCancelled() {
-      if (task != null) {
+      if (task == null) {
+        return;
+      }
+      // A sleep has stopped the monotonic clock, on which timers run.
+      long remainingMillis = dueMillis - getMonotonicMillis();
+      if (remainingMillis > 0) {
+        event = queue.scheduleMillis(remainingMillis, this);
+      } else {
         task.run();
       }
     }
