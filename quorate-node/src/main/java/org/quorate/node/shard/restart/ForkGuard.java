@@ -123,6 +123,8 @@ public final class ForkGuard {
     List<Resumption> resumptions = role.route.wire().getResumptionsList();
     return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.id.getEpoch())
         && ((role.state.getResumed() && !listsResumption(later, role))
+            // Its co-owners may have resumed from older copies, and reused its versions.
+            || lineage.isAdoptedBeforeUpgrade(role.getNamedIncarnation())
             || (!resumptions.isEmpty()
                 && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
         && !hasChosenRoleAfter(role.getShard(), role.id.getEpoch());

@@ -103,10 +103,15 @@ public final class StartLineage {
     return starts.size() >= 2 && starts.get(starts.size() - 2).getMark().getIncarnation() == other;
   }
 
-  /** Returns whether no rollback check has failed since {@code other} started. */
+  /**
+   * Returns whether the roles of {@code other} may resume: no rollback check has failed since, and
+   * no earlier release made their latest adoption.
+   */
   public boolean isTrusted(long other) {
     Lineage.Start start = findStart(other);
-    return start != null && !start.getDistrusted();
+    return start != null
+        && !start.getDistrusted()
+        && (start.getAdopted() || !start.getAdoptedBeforeUpgrade());
   }
 
   /** Returns whether the start of {@code other} was on another volume or machine than this one. */
@@ -119,6 +124,12 @@ public final class StartLineage {
   public boolean isAdopted(long other) {
     Lineage.Start start = findStart(other);
     return start != null && start.getAdopted();
+  }
+
+  /** Returns whether a release before 0.3.0 has adopted the start of {@code other}. */
+  boolean isAdoptedBeforeUpgrade(long other) {
+    Lineage.Start start = findStart(other);
+    return start != null && start.getAdoptedBeforeUpgrade();
   }
 
   /**
