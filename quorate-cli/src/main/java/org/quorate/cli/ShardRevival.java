@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -139,14 +140,23 @@ record ShardRevival(
       QuorateClient client, List<RevivalPlan> approved, List<String> failures) throws IOException {
     // The operator may have taken a long time to answer.
     List<RevivalPlan> currentPlans = collectPlans(client);
-    List<Long> mergedShards = new ArrayList<>();
+    List<RevivalPlan> plans = new ArrayList<>();
     for (RevivalPlan plan : approved) {
-      String failure =
-          currentPlans.stream()
-              .filter(plan::hasSameLoss)
-              .findFirst()
-              .map(current -> describeFailure(client.getOperatorCalls().reviveShard(current)))
-              .orElse("its owners have changed since the plan was printed; run this command again");
+      currentPlans.stream()
+          .filter(plan::hasSameLoss)
+          .findFirst()
+          .ifPresentOrElse(
+              plans::add,
+              () ->
+                  failures.add(
+                      formatName(plan)
+                          + ": its owners have changed since the plan was printed; run this command again"));
+    }
+    errors.println("Merging the copies of %s shards".formatted(plans.size()));
+    Iterator<ReviveReply.Result> results = client.getOperatorCalls().reviveShards(plans).iterator();
+    List<Long> mergedShards = new ArrayList<>();
+    for (RevivalPlan plan : plans) {
+      String failure = describeFailure(results.next());
       if (failure.isEmpty()) {
         mergedShards.add(plan.getShard());
         output.println("merged " + formatName(plan));

@@ -1,10 +1,11 @@
 package org.quorate.client;
 
 import com.google.common.collect.ImmutableList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
-import org.quorate.client.revival.Revival;
+import org.quorate.client.revival.RevivalBatch;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
@@ -70,16 +71,17 @@ public final class OperatorCalls {
   }
 
   /**
-   * Revives a shard whose majority is gone for good, which may lose commits. Blocks for as long as
-   * the survivors answer and the merge continues. The shard stays closed until {@link
-   * #settleShards}.
+   * Revives shards whose majority is gone for good, which may lose commits, and returns the results
+   * in the order of {@code plans}. Blocks for as long as the survivors answer and a merge
+   * continues. The shards stay closed until {@link #settleShards}.
    */
-  public ReviveReply.Result reviveShard(RevivalPlan plan) {
+  public List<ReviveReply.Result> reviveShards(List<RevivalPlan> plans) {
     connection.checkCallable();
     return ClientConnection.waitForResult(
-        connection.<ReviveReply.Result>startOperation(
-            ReviveReply.Result.FAILED,
-            (session, callback) -> Revival.reviveShard(session.getContext(), plan, callback)));
+        connection.<List<ReviveReply.Result>>startOperation(
+            Collections.nCopies(plans.size(), ReviveReply.Result.FAILED),
+            (session, callback) ->
+                RevivalBatch.reviveShards(session.getContext(), plans, callback)));
   }
 
   /** Settles and opens the shards whose revival {@code status} shows as pending. Blocks. */

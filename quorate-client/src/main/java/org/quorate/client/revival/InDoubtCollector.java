@@ -1,9 +1,13 @@
 package org.quorate.client.revival;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +30,9 @@ import org.quorate.protocol.wire.Message;
 
 /** Reads the pages of an {@link InDoubtList} from some nodes. */
 final class InDoubtCollector {
+  /** {@code attemptId} is 0 for the keys of all guarded updates at {@code timestamp}. */
+  private record CommitId(long timestamp, long attemptId) {}
+
   private static final int MAX_COMMIT_COUNT = 200_000;
   private static final int MAX_PARALLEL_NODE_COUNT = 32;
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -36,7 +43,10 @@ final class InDoubtCollector {
   private final Consumer<InDoubtList> callback;
   private final Queue<Peer> waitingNodes = new ArrayDeque<>();
   private final Map<ByteString, InDoubtList.Transaction> lockHoldersById = new LinkedHashMap<>();
-  private final NavigableMap<Long, InDoubtList.Transaction> commitsByTimestamp = new TreeMap<>();
+  private final NavigableMap<CommitId, InDoubtList.Transaction> commitsById =
+      new TreeMap<>(
+          Comparator.comparingLong(CommitId::timestamp)
+              .thenComparing(CommitId::attemptId, Long::compareUnsigned));
   private final Set<String> omissions = new TreeSet<>();
   private int runningCount;
 
@@ -67,13 +77,33 @@ final class InDoubtCollector {
       requestPage(waitingNodes.remove(), firstRequest);
     }
     if (runningCount == 0) {
+      commitsById.keySet().removeIf(id -> id.attemptId() == 0 && assignUpdatedKeys(id));
       callback.accept(
           new InDoubtList(
               mergedTimestamp,
               ImmutableList.copyOf(
-                  Iterables.concat(lockHoldersById.values(), commitsByTimestamp.values())),
+                  Iterables.concat(lockHoldersById.values(), commitsById.values())),
               omissions));
     }
+  }
+
+  /**
+   * Adds the keys of {@code updateId} to the only commit with its timestamp, and returns true.
+   * Otherwise they stay an entry of their own, which gets the IDs of all such commits.
+   */
+  private boolean assignUpdatedKeys(CommitId updateId) {
+    InDoubtList.Transaction updates = requireNonNull(commitsById.get(updateId));
+    Collection<InDoubtList.Transaction> candidates =
+        commitsById
+            .subMap(
+                new CommitId(updateId.timestamp(), 1), new CommitId(updateId.timestamp() + 1, 0))
+            .values();
+    if (candidates.size() == 1) {
+      Iterables.getOnlyElement(candidates).keys().addAll(updates.keys());
+      return true;
+    }
+    candidates.forEach(candidate -> updates.ids().addAll(candidate.ids()));
+    return false;
   }
 
   private void requestPage(Peer node, CommitListRequest request) {
@@ -114,18 +144,31 @@ final class InDoubtCollector {
         entry.getTimestamp() == 0
             ? lockHoldersById.computeIfAbsent(
                 id, unused -> createTransaction(/* isCommitted= */ false))
-            : commitsByTimestamp.computeIfAbsent(
-                entry.getTimestamp(), unused -> createTransaction(/* isCommitted= */ true));
+            : commitsById.computeIfAbsent(
+                new CommitId(entry.getTimestamp(), entry.getAttemptId()),
+                unused -> createTransaction(/* isCommitted= */ true));
     if (!id.isEmpty()) {
       transaction.ids().add(TransactionId.fromByteArray(id.toByteArray()));
     }
     if (!entry.getKey().isEmpty()) {
       transaction.keys().add(entry.getKey());
     }
-    if (commitsByTimestamp.size() > MAX_COMMIT_COUNT) {
-      commitsByTimestamp.pollLastEntry();
-      omissions.add("the commits after the first " + MAX_COMMIT_COUNT);
+    if (commitsById.size() > MAX_COMMIT_COUNT) {
+      removeFarthestCommit();
     }
+  }
+
+  /** The commits that the survivors have missed are most likely next to their latest one. */
+  private void removeFarthestCommit() {
+    CommitId first = commitsById.firstKey();
+    CommitId last = commitsById.lastKey();
+    boolean removesFirst = mergedTimestamp - first.timestamp() > last.timestamp() - mergedTimestamp;
+    commitsById.remove(removesFirst ? first : last);
+    omissions.add(
+        "the "
+            + (removesFirst ? "earliest" : "latest")
+            + " commits, because its limit is "
+            + MAX_COMMIT_COUNT);
   }
 
   private static InDoubtList.Transaction createTransaction(boolean isCommitted) {

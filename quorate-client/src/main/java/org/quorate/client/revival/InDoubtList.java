@@ -16,7 +16,8 @@ import org.quorate.api.TransactionId;
 public record InDoubtList(
     long mergedTimestamp, List<Transaction> transactions, Set<String> omissions) {
   /**
-   * What survives of one transaction, or of several with one commit timestamp.
+   * What survives of one transaction. A record does not name its last guarded update, so if several
+   * transactions share that timestamp, such keys form an entry with all of their IDs.
    *
    * @param keys the keys that still show it; a tombstone has a hashed key
    */

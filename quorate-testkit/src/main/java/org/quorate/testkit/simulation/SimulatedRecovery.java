@@ -1,10 +1,10 @@
 package org.quorate.testkit.simulation;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.client.revival.Revival;
+import org.quorate.client.revival.RevivalBatch;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
@@ -20,9 +20,7 @@ record SimulatedRecovery(
     RevivalSettlement.Options options) {
   /** Revives the shards without a quorum of which a copy is left. */
   void reviveShards(Consumer<RevivalReport> callback) {
-    statusCollector.accept(
-        status ->
-            mergeShards(RevivalPlan.createPlans(status).iterator(), new ArrayList<>(), callback));
+    statusCollector.accept(status -> mergeShards(RevivalPlan.createPlans(status), callback));
   }
 
   void reviveShard(RevivalPlan plan, Consumer<ReviveReply.Result> callback) {
@@ -43,30 +41,32 @@ record SimulatedRecovery(
         status -> RevivalSettlement.settleShards(context, status, options, callback));
   }
 
-  private void mergeShards(
-      Iterator<RevivalPlan> plans, List<String> failures, Consumer<RevivalReport> callback) {
-    if (!plans.hasNext()) {
-      settleShards(
-          report -> {
-            failures.addAll(report.failures());
-            callback.accept(new RevivalReport(report.openedShards(), failures, report.inDoubt()));
-          });
-      return;
+  private void mergeShards(List<RevivalPlan> plans, Consumer<RevivalReport> callback) {
+    List<String> failures = new ArrayList<>();
+    List<RevivalPlan> approved = new ArrayList<>();
+    for (RevivalPlan plan : plans) {
+      if (plan.survivors().isEmpty()) {
+        failures.add("shard " + Shards.formatPrefix(plan.getShard()) + " has no copy");
+      } else {
+        approved.add(plan);
+      }
     }
-    RevivalPlan plan = plans.next();
-    if (plan.survivors().isEmpty()) {
-      failures.add("shard " + Shards.formatPrefix(plan.getShard()) + " has no copy");
-      mergeShards(plans, failures, callback);
-      return;
-    }
-    Revival.reviveShard(
+    RevivalBatch.reviveShards(
         context,
-        plan,
-        result -> {
-          if (result != ReviveReply.Result.DONE) {
-            failures.add("shard " + Shards.formatPrefix(plan.getShard()) + ": " + result);
+        approved,
+        results -> {
+          for (int index = 0; index < results.size(); index++) {
+            if (results.get(index) != ReviveReply.Result.DONE) {
+              String prefix = Shards.formatPrefix(approved.get(index).getShard());
+              failures.add("shard " + prefix + ": " + results.get(index));
+            }
           }
-          mergeShards(plans, failures, callback);
+          settleShards(
+              report -> {
+                failures.addAll(report.failures());
+                callback.accept(
+                    new RevivalReport(report.openedShards(), failures, report.inDoubt()));
+              });
         });
   }
 }

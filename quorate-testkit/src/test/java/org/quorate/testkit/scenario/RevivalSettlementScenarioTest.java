@@ -9,14 +9,19 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,9 +36,12 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -121,6 +129,77 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
   }
 
   @Test
+  void listsCommitsWithOneTimestampSeparately() {
+    startCluster(3);
+    SimulatedClient client = addClient();
+    List<TransactionId> ids = List.of(client.createTransactionId(), client.createTransactionId());
+    List<ByteString> keys = Stream.of("first", "second", "added").map(Keys::encodeKey).toList();
+    Record.Builder record =
+        Record.newBuilder()
+            .setVersion(1)
+            .setValue(ByteString.EMPTY)
+            .setTimestamp(getCreationMillis(ids.get(0)) * 1_000);
+    installRecords(
+        List.of(
+            record.setKey(keys.get(2)).build(),
+            record.setWriter(1).setKey(keys.get(0)).build(),
+            record.setKey(getReceiptKey(ids.get(0))).build(),
+            record.setWriter(2).setKey(keys.get(1)).build(),
+            record.setKey(getReceiptKey(ids.get(1))).build()));
+    nodeB.crash();
+    nodeC.crash();
+    runSeconds(15);
+
+    assertThat(requireNonNull(recoverShards().inDoubt()).transactions())
+        .contains(
+            new InDoubtList.Transaction(true, Set.of(ids.get(0)), Set.of(keys.get(0))),
+            new InDoubtList.Transaction(true, Set.of(ids.get(1)), Set.of(keys.get(1))),
+            new InDoubtList.Transaction(true, Set.copyOf(ids), Set.of(keys.get(2))));
+  }
+
+  @Test
+  void fullListKeepsCommitsNearestToLoss() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    Record latest = getStoredRecord(nodeA, KEY);
+    nodeB.crash();
+    nodeC.crash();
+    installRecords(
+        IntStream.rangeClosed(1, 200_000)
+            .mapToObj(
+                index ->
+                    latest.toBuilder()
+                        .setKey(Keys.encodeKey("item/" + index))
+                        .setTimestamp(latest.getTimestamp() - index)
+                        .build())
+            .toList());
+    runSeconds(15);
+
+    InDoubtList inDoubt = requireNonNull(recoverShards().inDoubt());
+
+    assertThat(inDoubt.omissions()).hasSize(1);
+    assertThat(Iterables.getLast(inDoubt.transactions()).keys()).containsOnly(Keys.encodeKey(KEY));
+  }
+
+  @Test
+  void mergesOtherShardsWhileOneWaits() {
+    startCluster(24);
+    List<Long> shards = Lists.transform(cluster.getShardMap().listRoutes(), Route::getShard);
+    moveNetwork();
+    Predicate<Envelope> concernsFirstShard =
+        matchMessage(
+            message ->
+                message.getReviveRequest().getConfiguration().getRoute().getShard()
+                    == Collections.min(shards, Comparator.comparingLong(Shards::getStart)));
+    MessageRule requests = holdMessages(concernsFirstShard);
+    PendingResult<RevivalReport> revival = cluster.addClient().startRecovery();
+
+    waitUntil(() -> cluster.sumCounters().getOrDefault("shards_revived", 0L) == shards.size() - 1);
+    requests.release();
+
+    assertThat(revival.awaitResult().openedShards()).hasSameElementsAs(shards);
+  }
+
+  @Test
   void opensBesideShardWithoutQuorumOnlyOnRequestAndKeepsItsLocks() {
     startShardedCluster(createSettings());
     MessageRule outcomes = dropMessages(Messages.OUTCOME.and(matchRecipients(keyOwners)));
@@ -175,10 +254,7 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
       cluster.runFor(Duration.ofMillis(intervalMillis));
     }
     assertThat(cluster.countLocks()).isPositive();
-    cluster.getClients().forEach(SimulatedClient::crash);
-    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
-    cluster.getNodes().forEach(SimulatedNode::start);
-    runSeconds(30);
+    moveNetwork();
 
     recoverShards();
 
@@ -210,6 +286,13 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
         client,
         createRemoteId(client),
         TransactionRequest.newBuilder().put(key, "7").put(otherKey, "13").build());
+  }
+
+  private void moveNetwork() {
+    cluster.getClients().forEach(SimulatedClient::crash);
+    cluster.getNodes().forEach(node -> node.restoreFiles(node.captureDisk()));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(30);
   }
 
   private void loseKeyMajority() {

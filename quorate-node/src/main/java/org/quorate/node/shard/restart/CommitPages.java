@@ -70,7 +70,8 @@ final class CommitPages {
       addEntry(
           lock.getTransactionId(),
           Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
-          0);
+          lock.getCommitTimestamp(),
+          lock.getAttemptId());
     }
   }
 
@@ -86,18 +87,23 @@ final class CommitPages {
       return;
     }
     if (!isReceipt) {
-      addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp());
+      addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp(), record.getWriter());
     } else if (!NodeStore.parseValue(Receipt.parser(), record.getValue()).getAborted()) {
-      addEntry(Keys.getTransactionId(record.getKey()), ByteString.EMPTY, record.getTimestamp());
+      addEntry(
+          Keys.getTransactionId(record.getKey()),
+          ByteString.EMPTY,
+          record.getTimestamp(),
+          record.getWriter());
     }
   }
 
-  private void addEntry(ByteString transactionId, ByteString key, long timestamp) {
+  private void addEntry(ByteString transactionId, ByteString key, long timestamp, long attemptId) {
     CommitListReply.Entry entry =
         CommitListReply.Entry.newBuilder()
             .setTransactionId(transactionId)
             .setKey(key)
             .setTimestamp(timestamp)
+            .setAttemptId(attemptId)
             .build();
     reply.addEntries(entry);
     byteCount += entry.getSerializedSize();

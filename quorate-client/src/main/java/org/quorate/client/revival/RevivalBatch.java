@@ -1,0 +1,53 @@
+package org.quorate.client.revival;
+
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.ReviveReply.Result;
+
+/** Runs the {@link Revival}s of several shards at once, because each mostly awaits timeouts. */
+public final class RevivalBatch {
+  /** Below the number of merges that one node tracks, because one node may own every shard. */
+  private static final int MAX_PARALLEL_COUNT = 64;
+
+  private final PeerContext context;
+  private final List<RevivalPlan> plans;
+  private final Consumer<List<Result>> callback;
+  private final List<Result> results;
+  private int startedCount;
+  private int finishedCount;
+
+  private RevivalBatch(
+      PeerContext context, List<RevivalPlan> plans, Consumer<List<Result>> callback) {
+    this.context = context;
+    this.plans = plans;
+    this.callback = callback;
+    this.results = new ArrayList<>(Collections.nCopies(plans.size(), Result.PENDING));
+  }
+
+  /** Passes the results of {@code plans}, in their order. */
+  public static void reviveShards(
+      PeerContext context, List<RevivalPlan> plans, Consumer<List<Result>> callback) {
+    new RevivalBatch(context, plans, callback).startRevivals();
+  }
+
+  private void startRevivals() {
+    while (startedCount < Math.min(plans.size(), finishedCount + MAX_PARALLEL_COUNT)) {
+      int index = startedCount++;
+      Revival.reviveShard(
+          context,
+          plans.get(index),
+          result -> {
+            results.set(index, result);
+            finishedCount++;
+            startRevivals();
+          });
+    }
+    if (finishedCount == plans.size()) {
+      callback.accept(ImmutableList.copyOf(results));
+    }
+  }
+}
