@@ -1,6 +1,7 @@
 package org.quorate.testkit.scenario;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Shards;
@@ -50,16 +51,19 @@ final class NodeState {
 
   /** Returns how many locks {@code node} has on {@code key}, in any role and phase. */
   static long countStoredLocks(SimulatedNode node, String key) {
+    return listStoredRows(node, NodeStore.Table.LOCKS, ByteString.copyFromUtf8(key)).size();
+  }
+
+  /** Returns one row for each lock or register that {@code node} has on {@code key}. */
+  static List<Row> listStoredRows(SimulatedNode node, NodeStore.Table table, ByteString key) {
     return node
         .getStorage()
         .getVisibleEntries()
-        .subMap(
-            NodeStore.Table.LOCKS.createKey(0, ByteString.EMPTY),
-            NodeStore.Table.LOCKS.createKey(-1, -1))
+        .subMap(table.createKey(0, ByteString.EMPTY), table.createKey(-1, -1))
         .values()
         .stream()
         .map(value -> NodeStore.parseValue(Row.parser(), value))
-        .filter(row -> row.getRecord().getKey().equals(ByteString.copyFromUtf8(key)))
-        .count();
+        .filter(row -> row.getRecord().getKey().equals(key))
+        .toList();
   }
 }

@@ -1,0 +1,217 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalReport;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testkit.simulation.ClusterSettings;
+import org.quorate.testkit.simulation.PendingResult;
+import org.quorate.testkit.simulation.ShardMap;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.Partition;
+
+/**
+ * Loses a majority under load, and interrupts its revival at random times. The property {@code
+ * quorate.revivalSeedCount} sets the number of runs, and {@code quorate.firstRevivalSeed} the
+ * first.
+ */
+class RandomRevivalTest extends Scenario {
+  private static final int AUDIT_KEY_COUNT = 50;
+
+  /** The writes and receipts that only lost owners had. No revival can keep those. */
+  private final SetMultimap<TransactionId, ByteString> lostKeys = HashMultimap.create();
+
+  private Random random;
+  private LedgerLoad load;
+
+  static LongStream listSeeds() {
+    long first = Long.getLong("quorate.firstRevivalSeed", 1);
+    return LongStream.range(first, first + Long.getLong("quorate.revivalSeedCount", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryWriteThatSurvivesAndReusesNoVersion(long seed) {
+    startCluster(
+        List.of(5, 12, 24).get((int) (seed % 3)),
+        ClusterSettings.createDefault(seed).withoutInvariantChecks());
+    random = cluster.createRandom();
+    List<SimulatedNode> owners = new ArrayList<>(cluster.getOwners(LedgerLoad.SHARED_KEYS.get(0)));
+    Collections.shuffle(owners, random);
+    int lostCount = random.nextInt(owners.size() / 2 + 1, owners.size());
+    List<SimulatedNode> survivors = owners.subList(lostCount, owners.size());
+    cluster.setBootstrapNodes(survivors);
+    List<SimulatedClient> clients = addClients(8);
+    load = new LedgerLoad(cluster, clients);
+    ShardMap shards = cluster.getShardMap();
+
+    load.runTransactions(30, 100);
+    Partition lag = cluster.isolatePeers(survivors);
+    load.runTransactions(random.nextBoolean() ? 0 : random.nextInt(15), 100);
+    List<SimulatedNode> lostOwners = owners.subList(0, lostCount);
+    load.entries.forEach(entry -> recordLostKeys(shards, lostOwners, entry));
+    lostOwners.forEach(SimulatedNode::crash);
+    clients.subList(0, 2).forEach(SimulatedClient::crash);
+    clients.subList(2, 4).forEach(SimulatedClient::pause);
+    lag.heal();
+    load.runTransactions(15, 2_000);
+    interruptRecoveries();
+    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
+    while (!recovery.isDone()) {
+      load.runTransactions(1, 2_000);
+    }
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+    load.runTransactions(random.nextInt(20), 300);
+    clients.subList(2, 4).forEach(SimulatedClient::resume);
+    cluster.addNodes(2);
+    load.runTransactions(40, 1_000);
+    runSeconds(30);
+
+    Map<String, VersionedValue> records = auditKeys();
+    load.entries.forEach(entry -> checkEntry(entry, records));
+    load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
+  }
+
+  private void interruptRecoveries() {
+    for (int count = random.nextInt(3); count > 0; count--) {
+      SimulatedClient operator = cluster.addClient();
+      PendingResult<RevivalReport> recovery = operator.startRecovery();
+      ReviveRequest.Step step =
+          List.of(ReviveRequest.Step.FENCE, ReviveRequest.Step.CONFIRM, ReviveRequest.Step.FINISH)
+              .get(random.nextInt(3));
+      List<Envelope> requests =
+          watchMessages(
+              Messages.matchMessage(
+                  message ->
+                      message.hasReviveRequest() && message.getReviveRequest().getStep() == step));
+      cluster.waitUntil(() -> recovery.isDone() || !requests.isEmpty(), Duration.ofMinutes(5));
+      load.runTransactions(2, 1_500);
+      operator.crash();
+      if (random.nextBoolean() && !requests.isEmpty()) {
+        findNode(requests.get(0).recipient()).restart();
+      }
+      load.runTransactions(15, 4_000);
+    }
+  }
+
+  private void recordLostKeys(
+      ShardMap shards, List<SimulatedNode> lostOwners, LedgerLoad.Entry entry) {
+    List<ByteString> keys = new ArrayList<>(Lists.transform(entry.keys(), Keys::encodeKey));
+    keys.add(getReceiptKey(entry.id()));
+    for (ByteString key : keys) {
+      List<SimulatedNode> holders =
+          shards.findEntry(key).orElseThrow().activeOwners().stream()
+              .filter(owner -> hasWrite(owner, key, entry.token()))
+              .toList();
+      if (!holders.isEmpty() && lostOwners.containsAll(holders)) {
+        lostKeys.put(entry.id(), key);
+      }
+    }
+  }
+
+  private static boolean hasWrite(SimulatedNode node, ByteString key, String token) {
+    Record record = NodeState.getStoredRecord(node, key);
+    if (Keys.isReceiptKey(key)) {
+      return record.getVersion() > 0
+          || NodeState.listStoredRows(node, NodeStore.Table.REGISTERS, key).stream()
+              .map(row -> row.getRegisters(0))
+              .anyMatch(
+                  register ->
+                      Records.isCommit(register.getAccepted())
+                          || Records.isCommit(register.getChosen()));
+    }
+    Predicate<MessageLite> hasToken =
+        message -> message.toByteString().toStringUtf8().contains(token);
+    return hasToken.test(record)
+        || NodeState.listStoredRows(node, NodeStore.Table.LOCKS, key).stream().anyMatch(hasToken);
+  }
+
+  /** Reads every key, and asserts that each accepts a write at that version. */
+  private Map<String, VersionedValue> auditKeys() {
+    waitUntil(() -> cluster.countLocks() == 0);
+    Set<String> keys = new TreeSet<>();
+    load.entries.forEach(entry -> keys.addAll(entry.keys()));
+    SimulatedClient auditor = addClient();
+    Map<String, VersionedValue> records = new HashMap<>();
+    for (List<String> page : Iterables.partition(keys, AUDIT_KEY_COUNT)) {
+      Map<String, VersionedValue> snapshot = new TreeMap<>();
+      load.readSnapshot(auditor, page, snapshot::putAll);
+      waitUntil(() -> !snapshot.isEmpty());
+      TransactionRequest.Builder request = TransactionRequest.newBuilder();
+      snapshot.forEach((key, record) -> request.expect(key, record.getVersion()).delete(key));
+      assertCommitted(startCommit(auditor, request.build()));
+      records.putAll(snapshot);
+    }
+    return records;
+  }
+
+  private void checkEntry(LedgerLoad.Entry entry, Map<String, VersionedValue> records) {
+    Outcome outcome =
+        Iterables.getLast(cluster.getClients()).startResolveOutcome(entry.id()).awaitResult();
+    assertThat(outcome).isIn(Outcome.COMMITTED, Outcome.ABORTED);
+    if (lostKeys.containsEntry(entry.id(), getReceiptKey(entry.id()))) {
+      return;
+    }
+    if (entry.result().isDone()) {
+      assertThat(entry.result().awaitResult())
+          .isNotInstanceOf(
+              outcome == Outcome.COMMITTED
+                  ? TransactionResult.Refused.class
+                  : TransactionResult.Committed.class);
+    }
+    for (String key : entry.keys()) {
+      String text = LedgerLoad.getText(records, key);
+      if (outcome == Outcome.ABORTED) {
+        assertThat(text).as("%s after %s", key, entry).doesNotContain(entry.token());
+      } else if (text.contains(entry.token())
+          || !lostKeys.containsEntry(entry.id(), Keys.encodeKey(key))) {
+        assertThat(text).as("%s after %s", key, entry).containsOnlyOnce(entry.token());
+      }
+    }
+  }
+
+  private static void checkVersions(LedgerLoad.Snapshot first, LedgerLoad.Snapshot second) {
+    first
+        .records()
+        .forEach(
+            (key, record) -> {
+              VersionedValue other = second.records().getOrDefault(key, record);
+              if (other.getVersion() == record.getVersion()) {
+                assertThat(other).as(key).isEqualTo(record);
+              } else if (first.endMicros() < second.startMicros()) {
+                assertThat(other.getVersion()).as(key).isGreaterThan(record.getVersion());
+              }
+            });
+  }
+}
