@@ -33,7 +33,7 @@ probe in about 2% of restarts, by calculation.
 | Option | Why not |
 |---|---|
 | Wait only if an owner is missing | Three restored founders of ten nodes are a minority too |
-| A resumed role only elects a successor, and serves nothing | Adds a handoff to every power cut, and the election needs the merge anyway |
+| A resumed role only elects a successor, and serves nothing | Adds a handoff to every power cut, and the election needs the merge anyway. It was [built later](#a-resumed-role-only-elects-its-successor) |
 | The real chain outranks a fork by a new generation, as a revival does | The fork's higher epochs retire the real roles before that handoff |
 | A random jump of the epoch after a resumption | Breaks the rule that epoch + 2 proves that the successors were active |
 | Every shard probes every departed owner | Traffic to abandoned addresses, for ever, from every node |
@@ -53,6 +53,20 @@ probe in about 2% of restarts, by calculation.
   rows as lost, and the deletion repeats.
 - Three seeds killed a node before a three-node network had three owners, and then waited for
   service. The run's operator now adds the missing node.
+
+## A resumed role only elects its successor
+
+A resumed role served under the name of the configuration that it had resumed, so until its first handoff a fork looked like a true
+predecessor. Each consumer of a quorum needed its own exception: a flag in voters, origins and pins, writes left out of proposals, and
+clock comparisons in `ExportBase` and `ForkGuard`. Testers kept finding consumers that lacked one, and honest owners
+[set their records aside](bugs/resumed-owner-sets-records-aside.md).
+
+The role now has the phase `ROLE_ELECTING`, and all of those exceptions are deleted. Its first successor keeps the owners and names their
+running incarnations, so it needs no lookup and no staging. A full list of resumptions drops its oldest entry, because a shard
+that could not elect would no longer serve.
+
+`ForkGuard.mayHaveDiverged` was expected to go too. It remains for two cases: a role that an earlier release resumed has served, and
+the chosen route may have dropped the entry of a role's branch.
 
 ## Revival and adoption
 

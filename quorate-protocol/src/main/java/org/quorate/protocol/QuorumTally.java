@@ -61,9 +61,6 @@ public final class QuorumTally<T> {
         || hasPositiveReply(epoch, voter.getIndex())) {
       return false;
     }
-    if (voter.getIsResumed()) {
-      origin = createOrigin(voter);
-    }
     T previous = replies.set(voter.getIndex(), reply);
     if (isPositive.test(reply)) {
       positiveCount++;
@@ -77,7 +74,6 @@ public final class QuorumTally<T> {
         .setShard(voter.getShard())
         .setEpoch(voter.getEpoch())
         .setBranch(voter.getBranch())
-        .setIsResumed(voter.getIsResumed())
         .build();
   }
 

@@ -47,7 +47,10 @@ public final class NodeMetricsServer {
         status.getRolesList().stream()
             .map(StatusReply.Role::getPhase)
             .anyMatch(
-                phase -> phase == RolePhase.ROLE_JOINING || phase == RolePhase.ROLE_SUSPENDED);
+                phase ->
+                    phase == RolePhase.ROLE_JOINING
+                        || phase == RolePhase.ROLE_SUSPENDED
+                        || phase == RolePhase.ROLE_ELECTING);
     if (status.getNode().getEligible() && !isJoining) {
       return Optional.empty();
     }

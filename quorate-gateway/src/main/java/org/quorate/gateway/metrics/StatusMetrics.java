@@ -24,6 +24,7 @@ public final class StatusMetrics {
           RolePhase.ROLE_SUSPENDED,
           RolePhase.ROLE_JOINING,
           RolePhase.ROLE_ACTIVE,
+          RolePhase.ROLE_ELECTING,
           RolePhase.ROLE_SEALED,
           RolePhase.ROLE_RETIRED);
 

@@ -92,7 +92,7 @@ public final class RequestGate {
     }
     Role latest = roles.findLatestRole(position);
     // An active role that does not answer may be about to learn of its handoff.
-    if (latest != null && (latest.getPhase() == RolePhase.ROLE_JOINING || latest.isActive())) {
+    if (latest != null && (latest.getPhase() == RolePhase.ROLE_JOINING || latest.mayElect())) {
       deferRequest(sender, message);
     }
     ShardRoute known = context.routes().findRoute(position);

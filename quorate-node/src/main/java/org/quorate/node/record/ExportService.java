@@ -215,14 +215,6 @@ final class ExportService {
     if (role != null) {
       reply.setRestoreMillis(context.roles().getRestoreMillis(role));
     }
-    // A retransmission is answered even after the pin's role has ended.
-    reply.setIsResumed(
-        !Iterables.any(
-            context.roles().getRoles(),
-            pinned ->
-                pinned.getId().getEpoch() == request.getEpoch()
-                    && Shards.containsShard(pinned.getShard(), request.getRange())
-                    && !pinned.getVoter().getIsResumed()));
     context.peer().sendReply(sender, message, Message.newBuilder().setPinReply(reply));
   }
 

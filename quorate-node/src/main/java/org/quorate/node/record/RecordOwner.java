@@ -370,8 +370,7 @@ public final class RecordOwner {
   }
 
   private void handleRoleChange(Role role) {
-    if (context.roles().getForks().isFork(role.state)
-        || (!role.isActive() && role.state.getResumed())) {
+    if (context.roles().getForks().isFork(role.state)) {
       // R7: this node may join the chosen chain, which does not share a fork's decisions.
       context.recentDecisions().clear();
     }

@@ -58,7 +58,7 @@ public final class Role {
     }
 
     public boolean isActivated() {
-      return phase == RolePhase.ROLE_ACTIVE || phase == RolePhase.ROLE_SEALED;
+      return isActivatedPhase(phase);
     }
   }
 
@@ -73,6 +73,9 @@ public final class Role {
   public RoleState state;
 
   public WitnessedMarks witnessed;
+
+  /** R7: true if the configuration names an earlier incarnation, so that the role never serves. */
+  public final boolean isInherited;
 
   /** R7: true if the configuration names this incarnation, or the role was resumed. */
   public boolean isActing;
@@ -125,12 +128,15 @@ public final class Role {
       RoleState state,
       WitnessedMarks witnessed,
       int ownerIndex,
+      long incarnation,
       long nowMillis,
       ForeignIds foreignIds) {
     this.foreignIds = foreignIds;
     this.state = state;
     this.route = ShardRoute.decode(state.getConfiguration().getRoute());
     this.id = Configurations.getRoleId(state.getConfiguration());
+    this.isInherited = state.getConfiguration().getIncarnations(ownerIndex) != incarnation;
+    this.isActing = !isInherited;
     this.isActivated = state.getActivated();
     this.missingOutcomes =
         state.hasDeferredOutcomes() ? Region.decode(state.getDeferredOutcomes()) : null;
@@ -158,6 +164,13 @@ public final class Role {
     this.witnessed = marks.build();
   }
 
+  /** Returns whether an owner in {@code phase} runs with the state of its configuration. */
+  public static boolean isActivatedPhase(RolePhase phase) {
+    return phase == RolePhase.ROLE_ACTIVE
+        || phase == RolePhase.ROLE_ELECTING
+        || phase == RolePhase.ROLE_SEALED;
+  }
+
   public RoleId getId() {
     return id;
   }
@@ -177,7 +190,7 @@ public final class Role {
 
   /** Returns how this node signs its replies in this configuration. */
   public Voter getVoter() {
-    return state.getResumed() ? voter.toBuilder().setIsResumed(true).build() : voter;
+    return voter;
   }
 
   /**
@@ -219,10 +232,31 @@ public final class Role {
     if (!isActivated) {
       return RolePhase.ROLE_JOINING;
     }
-    return state.hasSuccessors() ? RolePhase.ROLE_SEALED : RolePhase.ROLE_ACTIVE;
+    if (state.hasSuccessors()) {
+      return RolePhase.ROLE_SEALED;
+    }
+    return isInherited ? RolePhase.ROLE_ELECTING : RolePhase.ROLE_ACTIVE;
   }
 
-  /** Returns whether this node votes in this configuration. */
+  /** Returns whether this node votes on the successors of this configuration. */
+  public boolean mayElect() {
+    return holdsState() && !state.hasSuccessors();
+  }
+
+  /** Returns whether an owner has resumed, and too few others are active to serve requests (R7). */
+  public boolean awaitsElection() {
+    return (getPhase() == RolePhase.ROLE_ELECTING || countCoOwners(RolePhase.ROLE_ELECTING) > 0)
+        && (isActive() ? 1 : 0) + countCoOwners(RolePhase.ROLE_ACTIVE) < getQuorumSize();
+  }
+
+  private int countCoOwners(RolePhase phase) {
+    return Iterables.size(
+        Iterables.filter(
+            views,
+            view -> view.phase == phase && !view.isFailed() && !view.health.isDiskFailing()));
+  }
+
+  /** Returns whether this node serves requests in this configuration. */
   public boolean isActive() {
     return getPhase() == RolePhase.ROLE_ACTIVE;
   }

@@ -8,7 +8,6 @@ import org.quorate.node.shard.handoff.SplitRule;
 import org.quorate.node.shard.restart.RoleResumer;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RoleId;
@@ -56,15 +55,6 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + " the shard has no quorum, run it again.");
       }
       addClosureWarning(role, status);
-      if (role.isActive() && role.state.getResumed() && Branches.isListFull(role.route.wire())) {
-        status.addWarnings(
-            "The route of "
-                + role
-                + " lists "
-                + Branches.MAX_RESUMPTION_COUNT
-                + " restarts of a majority, so its owners cannot change. Stop every node and run"
-                + " \"quorate recover --data-directory DIR --generation N\" on each, with one new random N.");
-      }
       if (role.state.getLostRegionsCount() > 0) {
         status.addWarnings(
             "Damage to the store has removed rows of "

@@ -215,6 +215,7 @@ public final class RoleTable {
                 .build(),
             WitnessedMarks.getDefaultInstance(),
             Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self),
+            lineage.getIncarnation(),
             context.getMonotonicMillis(),
             foreignIds);
       }
@@ -229,14 +230,9 @@ public final class RoleTable {
 
   /**
    * Returns the network time of the latest adoption or revival of the shard of {@code role}, or 0.
-   * Only its successors list the adoption of {@code role} itself.
    */
   public long getRestoreMillis(Role role) {
-    if (!lineage.isAdopted(role.getNamedIncarnation())) {
-      return Branches.getRestoreMillis(role.route.wire());
-    }
-    long startMillis = role.state.getResumedStartMillis();
-    return startMillis == 0 ? context.clock().getMillis() : startMillis;
+    return Branches.getRestoreMillis(role.route.wire());
   }
 
   /** Returns the epoch of the best known route of {@code position}, or 0. */
@@ -451,8 +447,15 @@ public final class RoleTable {
         store.getMessage(
             createKey(NodeStore.Table.WITNESSES, Configurations.getRoleId(configuration)),
             WitnessedMarks.parser());
-    Role role = new Role(state, witnessed, index, context.getMonotonicMillis(), foreignIds);
-    role.isActing = configuration.getIncarnations(index) == lineage.getIncarnation();
+    Role role =
+        new Role(
+            state,
+            witnessed,
+            index,
+            lineage.getIncarnation(),
+            context.getMonotonicMillis(),
+            foreignIds);
+
     roles =
         ImmutableList.sortedCopyOf(
             Comparator.comparingLong((Role other) -> -other.id.getEpoch()),

@@ -187,12 +187,12 @@ public final class ShardManager {
   }
 
   private void handleRoleChange(Role role) {
-    ActiveRole previous = role.isActive() ? null : activeRoles.remove(role.id);
+    ActiveRole previous = role.mayElect() ? null : activeRoles.remove(role.id);
     if (previous != null) {
       previous.driver().close();
       previous.reconciler().close();
     }
-    if (role.isActive()) {
+    if (role.mayElect()) {
       activeRoles.computeIfAbsent(
           role.id,
           id ->

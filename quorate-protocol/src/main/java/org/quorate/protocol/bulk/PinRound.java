@@ -178,9 +178,6 @@ final class PinRound {
       replyCount++;
       if (reply != null && reply.hasPinReply() && reply.getPinReply().getLatestTimestamp() == 0) {
         pinnedCount++;
-        if (!isDecided && reply.getPinReply().getIsResumed()) {
-          pin.markResumed();
-        }
       } else {
         pin.demoteOwner(owner);
       }

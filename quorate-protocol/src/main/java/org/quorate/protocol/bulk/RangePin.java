@@ -28,14 +28,14 @@ final class RangePin {
   private final List<Peer> owners;
 
   private final Route route;
-  private final QuorumOrigin.Builder origin;
+  private final QuorumOrigin origin;
 
   RangePin(PeerContext context, long range, ShardRoute route, PinRequest template) {
     this.context = context;
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
     this.route = route.wire();
-    this.origin = QuorumOrigins.createOrigin(route.wire()).toBuilder();
+    this.origin = QuorumOrigins.createOrigin(route.wire());
     this.request =
         template.toBuilder()
             .setPinId(context.environment().createId())
@@ -53,21 +53,16 @@ final class RangePin {
   }
 
   QuorumOrigin getOrigin() {
-    return origin.build();
+    return origin;
   }
 
   int getQuorumSize() {
     return quorumSize;
   }
 
-  /** Notes that an owner in the pin's quorum had resumed its role. */
-  void markResumed() {
-    origin.setIsResumed(true);
-  }
-
   /** Returns whether the pin's quorum may be a fork's, by the routes known now (R7). */
   boolean isReplaced() {
-    return context.routes().isReplaced(origin.build());
+    return context.routes().isReplaced(origin);
   }
 
   List<Peer> getOwners() {

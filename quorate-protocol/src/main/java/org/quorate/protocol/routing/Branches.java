@@ -1,7 +1,5 @@
 package org.quorate.protocol.routing;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.ComparisonChain;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Epochs;
@@ -15,14 +13,14 @@ import org.quorate.protocol.wire.Route;
  *
  * <p>Paxos chooses one successor unless an acceptor has lost its votes, and such an acceptor has
  * resumed its role. Two chains can therefore diverge only at a {@link Resumption}, and each route
- * lists those among its predecessors. Any of them may be the point of divergence, so only an
- * adoption shortens the list.
+ * lists those among its predecessors. Any of them may be the point of divergence, so only a full
+ * list drops an entry.
  */
 public final class Branches {
   /** A list of this length takes 25 KB. */
   public static final int MAX_RESUMPTION_COUNT = 2_048;
 
-  /** The length of a shortened list. Earlier releases kept only this many entries. */
+  /** A shorter list has dropped no entry. Earlier releases kept only this many. */
   private static final int MIN_TRUNCATED_COUNT = 16;
 
   private Branches() {}
@@ -36,25 +34,16 @@ public final class Branches {
         .build();
   }
 
-  /** Returns whether the successors of {@code route} can list no resumption but an adoption. */
-  public static boolean isListFull(Route route) {
-    return route.getResumptionsCount() >= MAX_RESUMPTION_COUNT;
-  }
-
   /**
-   * Returns {@code successor} with the {@code resumption} of its predecessor.
-   *
-   * @throws IllegalArgumentException if the list is full, and {@code resumption} is no adoption
+   * Returns {@code successor} with the {@code resumption} of its predecessor. A full list drops its
+   * oldest entry.
    */
   public static Route addResumption(Route successor, Resumption resumption) {
     int count = successor.getResumptionsCount();
     Route.Builder route = successor.toBuilder();
-    if (isListFull(successor)) {
-      checkArgument(resumption.getIsAdoption(), "the route already lists %s resumptions", count);
-      route
-          .clearResumptions()
-          .addAllResumptions(
-              successor.getResumptionsList().subList(count + 1 - MIN_TRUNCATED_COUNT, count));
+    if (count >= MAX_RESUMPTION_COUNT) {
+      // This also moves is_list_complete off the index at which it counts.
+      route.removeResumptions(0);
     }
     return route
         .addResumptions(resumption.toBuilder().setIsListComplete(count + 1 == MIN_TRUNCATED_COUNT))

@@ -10,13 +10,13 @@ import org.quorate.protocol.wire.Route;
  * Decides whether a configuration has the state of an earlier quorum (R7). Handoffs pass that state
  * down one chain. It reaches neither the chosen chain from a fork, nor a revived shard.
  *
- * <p>A fork has the name of a true predecessor until its first handoff, and each of its quorums has
- * a resumed owner. Such a quorum therefore counts only in its own epoch.
+ * <p>A fork has the name of a true predecessor only until its first handoff, and serves no request
+ * before that.
  */
 public final class QuorumOrigins {
   private QuorumOrigins() {}
 
-  /** Returns the origin of a quorum of {@code route} in which no owner has resumed its role. */
+  /** Returns the origin of a quorum of {@code route}. */
   public static QuorumOrigin createOrigin(Route route) {
     return QuorumOrigin.newBuilder()
         .setShard(route.getShard())
@@ -38,8 +38,7 @@ public final class QuorumOrigins {
         RoleId.newBuilder().setEpoch(origin.getEpoch()).setBranch(origin.getBranch()).build();
     return !Shards.containsShard(origin.getShard(), route.getShard())
         || Epochs.getGeneration(route.getEpoch()) != Epochs.getGeneration(origin.getEpoch())
-        || !Branches.mayDescendFrom(route, id)
-        || (origin.getIsResumed() && route.getEpoch() != origin.getEpoch());
+        || !Branches.mayDescendFrom(route, id);
   }
 
   /** Like {@link #lacksState}, but false if {@code cached} may precede {@code origin}. */

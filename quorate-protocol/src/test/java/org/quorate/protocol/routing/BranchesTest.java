@@ -1,7 +1,6 @@
 package org.quorate.protocol.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -68,26 +67,18 @@ class BranchesTest {
   }
 
   @Test
-  void fullListTakesNoResumptionWithoutAdoption() {
-    Route full = resumeRepeatedly(createRoute(1, 3), Branches.MAX_RESUMPTION_COUNT);
-
-    assertThatIllegalArgumentException().isThrownBy(() -> resumeRepeatedly(full, 1));
-  }
-
-  @Test
-  void chainIsNoForkOfItselfAfterAdoptionHasShortenedList() {
+  void chainIsNoForkOfItselfAfterFullListHasDroppedEntries() {
     List<Route> chain = new ArrayList<>(List.of(createRoute(1, 3)));
     for (int count : new int[] {1, 20, Branches.MAX_RESUMPTION_COUNT - 22, 1}) {
       chain.add(resumeRepeatedly(Iterables.getLast(chain), count));
     }
     Route full = Iterables.getLast(chain);
-    Route adopted =
-        Branches.addResumption(
-            full.toBuilder().setEpoch(full.getEpoch() + 1).build(),
-            Resumption.newBuilder().setEpoch(full.getEpoch()).setIsAdoption(true).build());
-    chain.addAll(List.of(adopted, resumeRepeatedly(adopted, 20)));
+    Route next = resumeRepeatedly(full, 1);
+    chain.addAll(List.of(next, resumeRepeatedly(next, 40)));
 
-    assertThat(adopted.getResumptionsCount()).isEqualTo(16);
+    assertThat(next.getResumptionsList())
+        .hasSize(Branches.MAX_RESUMPTION_COUNT)
+        .startsWith(full.getResumptions(1));
     for (Route first : chain) {
       assertThat(chain).noneMatch(second -> Branches.isFork(first, second));
     }

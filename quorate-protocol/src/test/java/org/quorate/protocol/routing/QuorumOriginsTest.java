@@ -26,14 +26,6 @@ class QuorumOriginsTest {
   }
 
   @Test
-  void quorumWithResumedOwnerCountsOnlyInItsEpoch() {
-    QuorumOrigin resumed = ORIGIN.toBuilder().setIsResumed(true).build();
-
-    assertThat(QuorumOrigins.lacksState(createRoute(Shards.ROOT, 3), resumed)).isFalse();
-    assertThat(QuorumOrigins.lacksState(createRoute(Shards.ROOT, 4), resumed)).isTrue();
-  }
-
-  @Test
   void revivedShardLacksStateOfEarlierGeneration() {
     Route revived = Branches.addRevival(createRoute(Shards.ROOT, Epochs.computeRevivalEpoch(3)), 1);
 

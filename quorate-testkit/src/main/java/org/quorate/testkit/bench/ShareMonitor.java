@@ -26,7 +26,11 @@ final class ShareMonitor {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShareMonitor.class);
   private static final Set<RolePhase> OWNER_PHASES =
-      EnumSet.of(RolePhase.ROLE_ACTIVE, RolePhase.ROLE_SEALED, RolePhase.ROLE_SUSPENDED);
+      EnumSet.of(
+          RolePhase.ROLE_ACTIVE,
+          RolePhase.ROLE_ELECTING,
+          RolePhase.ROLE_SEALED,
+          RolePhase.ROLE_SUSPENDED);
 
   /** The timeout of a booking: older ones all have a result. */
   private static final long RESULT_SECONDS = Workload.TIMEOUT_MILLIS / 1_000;

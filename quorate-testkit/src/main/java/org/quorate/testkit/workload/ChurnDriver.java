@@ -205,6 +205,7 @@ public final class ChurnDriver {
       boolean needed =
           active
               || role.getPhase() == RolePhase.ROLE_JOINING
+              || role.getPhase() == RolePhase.ROLE_ELECTING
               || role.getPhase() == RolePhase.ROLE_SEALED;
 
       int requiredCount =

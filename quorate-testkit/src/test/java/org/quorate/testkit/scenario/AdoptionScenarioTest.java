@@ -132,7 +132,6 @@ class AdoptionScenarioTest extends Scenario {
         .toList()
         .forEach(nodeC::loseStoredKey);
     removeNetworkFaults();
-    dropMessages(Messages.ELECTION);
     startNodes(List.of(nodeC));
     writeRecords(Map.of(KEY, NEW_VALUE));
 

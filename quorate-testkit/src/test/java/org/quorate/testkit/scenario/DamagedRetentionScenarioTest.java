@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -60,6 +61,7 @@ class DamagedRetentionScenarioTest extends ShardedScenario {
         matchMessage(message -> message.getSettlementReply().getShard() == shard)
             .and(envelope -> containsHost(restarting, envelope.sender())));
     dropMessages(outcomes.and(matchRecipients(stopping).negate()));
+    long epoch = getConfiguration(copyFromUtf8(otherKey)).getRoute().getEpoch();
     restarting.forEach(SimulatedNode::crash);
     copies.remove();
     first.loseStoredKey(RecordCodec.createStorageKey(copyFromUtf8(otherKey)));
@@ -67,7 +69,7 @@ class DamagedRetentionScenarioTest extends ShardedScenario {
     MessageRule laterMerges =
         holdMessages(DELTA_REPLY.and(matchRecipients(restarting.subList(1, 4))));
     restarting.forEach(SimulatedNode::start);
-    waitUntil(() -> cluster.getOwners(otherKey).contains(first));
+    waitUntil(() -> NodeState.getPhase(first, shard, epoch) == RolePhase.ROLE_ELECTING);
     laterMerges.release();
     dropMessages(copy.and(envelope -> containsHost(stopping, envelope.sender())));
     laterOutcomes.remove();

@@ -20,21 +20,19 @@ import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
-import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The changes since an export are refused if the network may have lost commits of that export. */
 class ExportChainScenarioTest extends Scenario {
   private @Nullable ExportSummary latestSummary;
 
   @ParameterizedTest
-  @CsvSource({"false, PT0S", "true, PT0S", "false, -PT10M", "true, -PT10M"})
-  void refusesChangesAcrossRestore(boolean blocksHandoff, Duration clockOffset) {
+  @CsvSource({"PT0S", "-PT10M"})
+  void refusesChangesAcrossRestore(Duration clockOffset) {
     startCluster(3, createSettings().withoutInvariantChecks());
     Map<SimulatedNode, DiskImage> images =
         Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
     writeRecords(Map.of(KEY, "9"));
     assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
-    dropMessages(envelope -> blocksHandoff && envelope.message().hasSuccessorRequest());
     restoreCluster(images, clockOffset);
 
     verifyNewChain();
@@ -105,17 +103,13 @@ class ExportChainScenarioTest extends Scenario {
   }
 
   @Test
-  void exportsChangesSinceExportOfResumedOwners() {
+  void exportsChangesSinceExportBetweenTwoRestarts() {
     startCluster(3);
-    MessageRule elections = dropMessages(Messages.ELECTION);
-    long epoch = getRoute().getEpoch();
     cluster.getNodes().forEach(SimulatedNode::restart);
-    runSeconds(20);
     assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
     assertThat(exportChanges()).isNull();
 
-    elections.remove();
-    waitUntil(() -> getRoute().getEpoch() > epoch);
+    cluster.getNodes().forEach(SimulatedNode::restart);
 
     assertThat(exportChanges()).isNull();
   }
@@ -129,10 +123,8 @@ class ExportChainScenarioTest extends Scenario {
     runSeconds(30);
     Map<SimulatedNode, DiskImage> chosenImages =
         Maps.toMap(cluster.getNodes(), SimulatedNode::captureDisk);
-    MessageRule elections = dropMessages(Messages.ELECTION);
     rollBackCluster(images);
     assertThat(exportRecords(ExportOptions.DEFAULT)).isNull();
-    elections.remove();
 
     rollBackCluster(chosenImages);
 

@@ -133,11 +133,12 @@ class ExportOptionsTest {
     cluster.writeRecords(Maps.toMap(KEYS, key -> "0"));
     PendingResult<ExportResult> export = startExport(PARTIAL, 10_000);
     cluster.runFor(Duration.ofSeconds(5));
-    cluster.dropMessages(Messages.ELECTION);
+    MessageRule elections = cluster.dropMessages(Messages.ELECTION);
 
     cluster.getOwners(Iterables.getLast(KEYS)).forEach(SimulatedNode::restart);
 
     assertThat(export.awaitResult().problem()).contains("has restarted or dropped the snapshot");
+    elections.remove();
     assertThat(exportRecords(PARTIAL)).containsOnlyKeys(KEYS);
   }
 

@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
@@ -46,7 +45,6 @@ abstract class ForkScenario extends Scenario {
   }
 
   final void startFork(int handoffCount) {
-    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)).and(envelope -> handoffCount == 0));
     nodeA.start();
     nodeB.start();
     runSeconds(20);

@@ -2,7 +2,6 @@ package org.quorate.testkit.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
@@ -50,7 +49,6 @@ class ForkedFloorScenarioTest extends Scenario {
     Predicate<Envelope> fromFork = matchSenders(nodeA, nodeB, nodeC);
     Predicate<Envelope> toFork = matchRecipients(forkOwners);
     dropMessages(FROM_NODE.and(TO_NODE).and(sent -> fromFork.test(sent) != toFork.test(sent)));
-    dropMessages(ELECTION.and(fromFork));
     images.forEach(SimulatedNode::rollBackDisk);
     forkOwners.forEach(SimulatedNode::start);
     runSeconds(20);
@@ -62,7 +60,7 @@ class ForkedFloorScenarioTest extends Scenario {
         holdMessages(LOCK_REQUEST.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
     Call callA = startCommit(clientA, idA, createAppend("a", KEY, otherKey));
     awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-    List<Envelope> forkReplies = watchMessages(matchMessage(Message::hasPinReply).and(fromFork));
+    List<Envelope> forkRequests = watchMessages(matchMessage(Message::hasPinRequest).and(toFork));
 
     Call callB = startCommit(clientB, idB, createAppend("b", KEY));
     assertCommitted(callB);
@@ -70,7 +68,7 @@ class ForkedFloorScenarioTest extends Scenario {
     otherLocks.release();
     assertCommitted(callA);
 
-    assertThat(forkReplies).isNotEmpty();
+    assertThat(forkRequests).isNotEmpty();
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))
         .isEqualTo(Map.of(KEY, "10ba", otherKey, "10ca"));
   }

@@ -3,12 +3,10 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ANNOUNCEMENT;
 import static org.quorate.testkit.scenario.Messages.CHANGE;
-import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.OUTCOME;
 import static org.quorate.testkit.scenario.Messages.PREPARE;
-import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REPLY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
@@ -43,7 +41,6 @@ import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
-import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -56,7 +53,7 @@ import org.quorate.testkit.simulation.network.MessageRule;
  */
 class ForkedLockScenarioTest extends ForkScenario {
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 12})
+  @ValueSource(ints = {1, 12})
   void votesOfForkYieldNoCommittedResultOnChosenChain(int forkHandoffCount) {
     startForkAtVersionFour(7, forkHandoffCount);
 
@@ -68,7 +65,7 @@ class ForkedLockScenarioTest extends ForkScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 0", "7, 1", "7, 12", "20, 0", "20, 1"})
+  @CsvSource({"7, 1", "7, 12", "20, 1"})
   void readLocksOfForkOverwriteNoRecordOfChosenChain(int nodeCount, int forkHandoffCount) {
     startForkAtVersionFour(nodeCount, forkHandoffCount);
 
@@ -82,7 +79,7 @@ class ForkedLockScenarioTest extends ForkScenario {
 
   /** With 20 nodes the chosen chain has split, so the two keys have different owners there. */
   @ParameterizedTest
-  @CsvSource({"7, 0", "7, 1", "20, 0", "20, 1"})
+  @CsvSource({"7, 1", "20, 1"})
   void functionThatHasReadForkRunsAgainOnChosenChain(int nodeCount, int forkHandoffCount) {
     startForkAtVersionFour(nodeCount, forkHandoffCount);
     List<VersionedValue> recordsSeenWithOtherKey = new ArrayList<>();
@@ -120,10 +117,8 @@ class ForkedLockScenarioTest extends ForkScenario {
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 1})
   void singleGrantOfForkChangesNoRecordOfChosenQuorum(int forkEpochOffset) {
-    startForkAtVersionFour(7, /* forkHandoffCount= */ forkEpochOffset < 0 ? 0 : 1);
-    if (forkEpochOffset >= 0) {
-      raiseForkEpoch(forkEpochOffset);
-    }
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
+    raiseForkEpoch(forkEpochOffset);
     dropMessages(VOTES.and(matchSenders(nodeB)));
     List<Envelope> requests = watchMessages(LOCK_REQUEST.and(matchSenders(forkClient)));
     Call call = startCommit(forkClient, createBlindPut("bob"));
@@ -166,10 +161,9 @@ class ForkedLockScenarioTest extends ForkScenario {
   }
 
   /** The requests of the fork's commit reach A again, once it has joined the chosen chain. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void formerOwnerOfForkForgetsItsDecisions(int forkHandoffCount) {
-    startForkAtVersionFour(7, forkHandoffCount);
+  @Test
+  void formerOwnerOfForkForgetsItsDecisions() {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     List<Envelope> requests =
         watchMessages(
             CHANGE.or(REGISTER_REQUEST).and(matchSenders(forkClient)).and(matchRecipients(nodeA)));
@@ -191,10 +185,9 @@ class ForkedLockScenarioTest extends ForkScenario {
   }
 
   /** The fork answers the read, and the chosen chain its validation. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void snapshotOfForkIsNotValidatedByChosenChain(int forkHandoffCount) {
-    startForkAtVersionFour(7, forkHandoffCount);
+  @Test
+  void snapshotOfForkIsNotValidatedByChosenChain() {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     MessageRule validations =
         dropMessages(
             matchMessage(message -> message.getReadRequest().getLatestTimestampsOnly())
@@ -210,7 +203,7 @@ class ForkedLockScenarioTest extends ForkScenario {
   /** Both chains get the attempt's first requests, and only the chosen one its proposal. */
   @Test
   void abandonOfForkEndsNoAttemptOnChosenChain() {
-    startForkAtVersionFour(7, /* forkHandoffCount= */ 0);
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     Predicate<Envelope> fromFork = matchSenders(nodeA, nodeB);
     dropMessages(fromFork.and(VOTES.or(REGISTER_REPLY)).and(matchRecipients(forkClient)));
     Predicate<Envelope> toNetwork = matchRecipients(nodeC, forkClient);
@@ -298,30 +291,19 @@ class ForkedLockScenarioTest extends ForkScenario {
    * future timestamp, or of a fork, whose commit precedes the adoption.
    */
   @ParameterizedTest
-  @CsvSource({
-    "false, 0, 300000, 2, bob",
-    "true, 0, 300000, 2, bob",
-    "false, 1, 0, 1, 10",
-    "true, 1, 0, 1, 10"
-  })
+  @CsvSource({"0, 300000, 2, bob", "1, 0, 1, 10"})
   void adoptedShardTakesWriteOfOriginalNetworkAndNotOfFork(
-      boolean hasHandoff,
-      int branchOffset,
-      long timestampOffsetMillis,
-      long expectedVersion,
-      String expectedValue) {
+      int branchOffset, long timestampOffsetMillis, long expectedVersion, String expectedValue) {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
     TransactionId id = client.createTransactionId();
     long epoch = getRoute().getEpoch();
     QuorumOrigin origin = createOrigin(branchOffset).toBuilder().setEpoch(epoch + 1).build();
-    dropMessages(ELECTION.and(envelope -> !hasHandoff));
     cluster.getNodes().forEach(SimulatedNode::crash);
     runSeconds(5);
     cluster.getNodes().forEach(SimulatedNode::adoptStore);
     cluster.getNodes().forEach(SimulatedNode::start);
     runSeconds(30);
-    assertThat(getRoute().getEpoch() > epoch).isEqualTo(hasHandoff);
 
     acceptCommit(client, id, getCreationMillis(id) + timestampOffsetMillis, origin);
 
@@ -361,27 +343,6 @@ class ForkedLockScenarioTest extends ForkScenario {
 
     assertChosenRecord(FLOOR + 2, "ada");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
-  }
-
-  /** The locks of resumed owners end with their epoch, and the call takes new ones. */
-  @Test
-  void callWithLocksOfResumedOwnersCommitsAfterTheirHandoff() {
-    startCluster(3);
-    long epoch = getRoute().getEpoch();
-    SimulatedClient client = addClient();
-    MessageRule elections = dropMessages(ELECTION);
-    cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
-    MessageRule secondRound = dropMessages(CHANGE.or(REGISTER_REQUEST).or(RECOVERY));
-    Call call = startCommit(client, createBlindPut("bob"));
-    awaitMatches(secondRound, 1);
-    elections.remove();
-    waitUntil(() -> getRoute().getEpoch() > epoch);
-
-    secondRound.remove();
-
-    assertCommitted(call);
-    verifyRecord(2, "bob");
   }
 
   /** Causes handoffs until the fork's epoch is {@code offset} above that of the chosen chain. */

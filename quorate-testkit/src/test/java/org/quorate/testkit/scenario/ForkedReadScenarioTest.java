@@ -37,23 +37,22 @@ class ForkedReadScenarioTest extends ForkScenario {
 
   /** Both chains have version 2. With the right to write it, the delegate read-locks the key. */
   @ParameterizedTest
-  @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
-  void delegatedFunctionCommitsNoValueFromFork(boolean appendsToKey, int forkHandoffCount) {
+  @ValueSource(booleans = {false, true})
+  void delegatedFunctionCommitsNoValueFromFork(boolean appendsToKey) {
     informedClient = commitAndRollBackTwoOwners();
     forkClient = addMember(appendsToKey ? "read,write:" : "read:");
-    startForkAtVersionTwo(forkHandoffCount);
+    startForkAtVersionTwo();
 
     assertCommitted(startCopy(forkClient, appendsToKey, this::leaveFork));
 
     assertCopyOfChosenValue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void optimisticFunctionCommitsNoValueFromFork(int forkHandoffCount) {
+  @Test
+  void optimisticFunctionCommitsNoValueFromFork() {
     informedClient = commitAndRollBackTwoOwners();
     forkClient = cluster.addClient();
-    startForkAtVersionTwo(forkHandoffCount);
+    startForkAtVersionTwo();
     forkClient.readSnapshot(List.of(KEY));
     raiseRoundTripEstimate(forkClient);
     // A lock of the receipt on the fork would show the attempt's origin.
@@ -85,10 +84,10 @@ class ForkedReadScenarioTest extends ForkScenario {
     assertThat(readValues).containsExactly(createValue(1, "10"));
   }
 
-  /** The client has the chosen route of the first shard, and the fork's route of the root shard. */
+  /** The client learns the chosen route of the first shard while it pins the fork's root shard. */
   @Test
   void exportHasNoPageOfForkBesidePagesOfChosenChain() {
-    startForkAtVersionFour(20, /* forkHandoffCount= */ 0);
+    startForkAtVersionFour(20, /* forkHandoffCount= */ 1);
     Route firstRoute = informedClient.getSession().getRouteCache().findRoute(0).wire();
     List<String> keys = List.of(findKey(firstRoute, true), findKey(firstRoute, false));
     assertCommitted(startCommit(informedClient, createPuts(keys, "chosen")));
@@ -101,10 +100,13 @@ class ForkedReadScenarioTest extends ForkScenario {
         matchSenders(forkClient)
             .and(matchRecipients(nodeA, nodeB).negate())
             .and(matchMessage(message -> !message.hasPinRequest() && !message.hasScanRequest())));
-    forkClient.getSession().getRouteCache().addRoute(firstRoute);
+    MessageRule pins =
+        holdMessages(matchMessage(Message::hasPinReply).and(matchSenders(nodeA, nodeB)));
 
     var pendingExport = forkClient.startExport(List.of(), () -> 0);
-    awaitMessage(matchMessage(Message::hasPinReply).and(matchSenders(nodeA, nodeB)));
+    awaitMatches(pins, 2);
+    forkClient.getSession().getRouteCache().addRoute(firstRoute);
+    pins.release();
     runSeconds(2);
     removeNetworkFaults();
 
@@ -117,10 +119,9 @@ class ForkedReadScenarioTest extends ForkScenario {
   }
 
   /** The chosen chain would decide the locks in the fork's remaining pages. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void exportOfForkFailsOnceChosenRouteIsKnown(int forkHandoffCount) {
-    startForkAtVersionFour(7, forkHandoffCount);
+  @Test
+  void exportOfForkFailsOnceChosenRouteIsKnown() {
+    startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     MessageRule pages = holdMessages(matchMessage(Message::hasScanReply));
     var export = forkClient.startExport(List.of(), () -> 0);
     awaitMatches(pages, 1);
@@ -138,7 +139,7 @@ class ForkedReadScenarioTest extends ForkScenario {
   void versionFromForkIsNoExpectedVersionInNetwork() {
     informedClient = commitAndRollBackTwoOwners();
     forkClient = cluster.addClient();
-    startForkAtVersionTwo(/* forkHandoffCount= */ 1);
+    startForkAtVersionTwo();
     long version = forkClient.readSnapshot(List.of(KEY)).get(KEY).getVersion();
 
     TransactionResult result =
@@ -150,7 +151,7 @@ class ForkedReadScenarioTest extends ForkScenario {
 
   /** The chosen chain's commit is older than the fork's export. */
   @ParameterizedTest
-  @CsvSource({"7, 0", "7, 1", "7, 12", "20, 1"})
+  @CsvSource({"7, 1", "7, 12", "20, 1"})
   void incrementalExportDoesNotContinueExportOfFork(int nodeCount, int forkHandoffCount) {
     startForkAtVersionFour(nodeCount, forkHandoffCount);
     List<ExportSummary> summaries = new ArrayList<>();
@@ -165,7 +166,7 @@ class ForkedReadScenarioTest extends ForkScenario {
 
   /** The chosen chain's record is older than the fork's, so no owner reports a commit. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 12})
+  @ValueSource(ints = {1, 12})
   void watchReplacesSnapshotOfFork(int forkHandoffCount) {
     startForkAtVersionFour(7, forkHandoffCount);
     forkClient.startWatch(List.of(KEY), records -> readValues.add(records.get(KEY)));
@@ -202,10 +203,10 @@ class ForkedReadScenarioTest extends ForkScenario {
         MemberScenario.createMember("bob", keyRights + KEY, "write:" + OTHER_KEY));
   }
 
-  private void startForkAtVersionTwo(int forkHandoffCount) {
+  private void startForkAtVersionTwo() {
     SimulatedClient writer = cluster.addClient();
     partition = cluster.isolatePeers(List.of(nodeA, nodeB, writer, forkClient));
-    startFork(forkHandoffCount);
+    startFork(/* handoffCount= */ 1);
     assertCommitted(startCommit(writer, createBlindPut("fork")));
   }
 

@@ -6,7 +6,6 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -36,9 +35,6 @@ class InterruptedHandoffScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "interrupted-handoff-resumes-twice",
-      withExceptions = AssertionError.class)
   void resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks() {
     Duration delay = Duration.ofMillis(300);
     startCluster(3, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
@@ -50,7 +46,6 @@ class InterruptedHandoffScenarioTest extends Scenario {
 
   /** The successor names C at an address that the wait for the predecessor has not asked. */
   @Test
-  @ExpectedToFail(value = "moved-lost-owner-doubles-wait", withExceptions = AssertionError.class)
   void resumesWithinBoundIfAcceptedSuccessorHasMovedLostOwner() {
     startClusterWithSlowLinks();
     MessageRule accepts = dropAccepts();
@@ -97,7 +92,7 @@ class InterruptedHandoffScenarioTest extends Scenario {
 
     assertThat(List.of(nodeA, nodeB))
         .allMatch(node -> NodeState.getPhase(node, successorEpoch) == RolePhase.ROLE_SUSPENDED);
-    awaitPhase(successorEpoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(successorEpoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
     verifyRecord(1, "10");
   }
 

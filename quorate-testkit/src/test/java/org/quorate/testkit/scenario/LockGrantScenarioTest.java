@@ -2,7 +2,6 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.CONFIRMATION;
-import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
 import static org.quorate.testkit.scenario.Messages.REGISTER_REQUEST;
@@ -191,13 +190,12 @@ class LockGrantScenarioTest extends Scenario {
     verifyRecord(1, "10");
   }
 
-  /** Restarts two owners, which resume their epoch after a merge from {@link #nodeC}. */
+  /** Restarts two owners, which elect a successor after a merge from {@link #nodeC}. */
   private void resumeMajority() {
     long epoch = getRoute().getEpoch();
-    dropMessages(ELECTION);
     nodeA.restart();
     nodeB.restart();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
   }
 
   /** Queues a debit behind a pending one, and runs until it sends {@code voteRequests}. */

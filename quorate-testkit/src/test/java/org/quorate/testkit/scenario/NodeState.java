@@ -1,5 +1,7 @@
 package org.quorate.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.node.state.NodeStore;
@@ -7,6 +9,7 @@ import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Row;
 import org.quorate.protocol.wire.StatusReply;
@@ -47,6 +50,22 @@ final class NodeState {
     return value == null
         ? Record.getDefaultInstance()
         : RecordCodec.decodeRecord(storageKey, value);
+  }
+
+  /**
+   * Stops {@code node} as a release before 0.3.0 would, after it has committed {@code record} in
+   * its resumed role of {@code epoch}.
+   */
+  static void stopAfterServing(SimulatedNode node, long epoch, Record record) {
+    NodeStore store = new NodeStore(node.getStorage(), () -> 0);
+    ByteString key = NodeStore.Table.ROLES.createKey(Shards.ROOT, epoch);
+    RoleState state = store.getMessage(key, RoleState.parser());
+    assertThat(state.getActivated() && !state.getRetired()).isTrue();
+    store.putMessage(key, state.toBuilder().setServedAfterResumption(true).build());
+    node.getStorage()
+        .put(RecordCodec.createStorageKey(record.getKey()), RecordCodec.encodeValue(record));
+    store.sync(() -> {});
+    node.rollBackDisk(node.getStorage().captureSyncedImage());
   }
 
   /** Returns how many locks {@code node} has on {@code key}, in any role and phase. */

@@ -280,7 +280,7 @@ class RepairScenarioTest extends Scenario {
     waitUntil(
         () ->
             getCount(nodeB, "roles_resumed") > 0
-                && getPhase(nodeB, epoch) == RolePhase.ROLE_ACTIVE);
+                && getPhase(nodeB, epoch) == RolePhase.ROLE_ELECTING);
     assertThat(resolveOutcome(oldId)).isEqualTo(Outcome.COMMITTED);
   }
 
@@ -292,7 +292,7 @@ class RepairScenarioTest extends Scenario {
 
     cluster.getRunningNodes().forEach(SimulatedNode::restart);
 
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, newOwner);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, newOwner);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ELECTION;
-import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -31,7 +30,7 @@ class RepeatedRestartScenarioTest extends Scenario {
     long epoch = getRoute().getEpoch();
     MessageRule elections = dropMessages(ELECTION);
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB, nodeC);
     runSeconds(1);
 
     nodeC.crash();
@@ -64,7 +63,6 @@ class RepeatedRestartScenarioTest extends Scenario {
     nodeB.rollBackDisk(imageB);
     SimulatedClient forkClient = cluster.addClient();
     cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
-    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)));
     nodeA.start();
     nodeB.start();
     runSeconds(20);
@@ -129,7 +127,7 @@ class RepeatedRestartScenarioTest extends Scenario {
   }
 
   @Test
-  void shardWithFullResumptionListServesAndChangesOwnersAfterAdoption() {
+  void shardWithFullResumptionListServesAndChangesOwners() {
     cluster =
         SimulatedCluster.startNodes(
             1,
@@ -149,12 +147,9 @@ class RepeatedRestartScenarioTest extends Scenario {
 
     writeRecords(Map.of(KEY, "10"));
     assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
-    assertThat(getRoute()).isEqualTo(fullRoute);
-    assertThat(nodeA.getStatus().getWarningsList())
-        .anyMatch(text -> text.contains("its owners cannot change"));
-    cluster.getNodes().forEach(SimulatedNode::adoptStore);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.waitUntilSettled();
+    assertThat(getRoute().getResumptionsList())
+        .hasSize(Branches.MAX_RESUMPTION_COUNT)
+        .startsWith(fullRoute.getResumptions(1));
     assertThat(cluster.getOwners(KEY)).hasSize(3);
     verifyRecord(1, "10");
   }

@@ -39,9 +39,32 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Restored nodes hold a configuration that the network has replaced (R3 and R7). */
 class ReplacedConfigurationScenarioTest extends ForkScenario {
-  /** With no handoff the fork stays in the restored epoch; with 12 it passes the network's. */
+  @Test
+  void forkWithoutElectionServesNothingAndSetsNothingAside() {
+    commitAndRollBackTwoOwners();
+    SimulatedClient client = cluster.addClient();
+    cluster.isolatePeers(List.of(nodeA, nodeB, client));
+    dropMessages(ELECTION.and(matchSenders(nodeA, nodeB)));
+    nodeA.start();
+    nodeB.start();
+    runSeconds(20);
+    assertThat(List.of(nodeA, nodeB))
+        .allMatch(node -> node.getStatus().getRoles(0).getPhase() == RolePhase.ROLE_ELECTING);
+
+    assertUnreadable(client);
+    assertRefused(startCommit(client, createCheckedPut("bob")), RefusalReason.UNAVAILABLE);
+
+    List.of(nodeA, nodeB).forEach(SimulatedNode::restart);
+    removeNetworkFaults();
+    runSeconds(60);
+    cluster.waitUntilSettled();
+    assertThat(List.of(nodeA, nodeB)).allMatch(node -> node.getArchivedRecords().isEmpty());
+    verifyRecord(2, "ada");
+  }
+
+  /** With one handoff the fork's epoch is below the network's, and with 12 it is above. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 12})
+  @ValueSource(ints = {1, 12})
   void clientWithLaterRouteGetsNoAnswerFromFork(int forkHandoffCount) {
     SimulatedClient client = commitAndRollBackTwoOwners();
     cluster.isolatePeers(List.of(nodeA, nodeB, client));
@@ -62,7 +85,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 12})
+  @ValueSource(ints = {1, 12})
   void clientThatReachesBothChainsWaitsForChosenOne(int forkHandoffCount) {
     SimulatedClient client = commitAndRollBackTwoOwners();
     List<SimulatedNode> fork = List.of(nodeA, nodeB);
@@ -80,9 +103,8 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
   }
 
   /** The client knows one shard, which holds neither end of the fork's shard nor the key. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void clientWithRouteInsideShardOfForkGetsNoAnswer(int forkHandoffCount) {
+  @Test
+  void clientWithRouteInsideShardOfForkGetsNoAnswer() {
     SimulatedClient informedClient = commitAndRollBackTwoOwners(30);
     long keyPosition = Keys.computePosition(ByteString.copyFromUtf8(KEY));
     ShardRoute interior =
@@ -93,7 +115,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
                     .noneMatch(position -> Shards.containsPosition(route.getShard(), position)));
     SimulatedClient client = cluster.addClient();
     cluster.isolatePeers(List.of(nodeA, nodeB, client));
-    startFork(forkHandoffCount);
+    startFork(/* handoffCount= */ 1);
 
     client.getSession().getRouteCache().addRoute(interior.wire());
 
@@ -106,7 +128,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     SimulatedClient informedClient = commitAndRollBackTwoOwners();
     SimulatedClient client = cluster.addClient();
     cluster.isolatePeers(List.of(nodeA, nodeB, client));
-    startFork(/* handoffCount= */ 0);
+    startFork(/* handoffCount= */ 1);
     client.readSnapshot(List.of(KEY));
     MessageRule delay = holdMessages(READ_REPLY.and(matchRecipients(client)));
     var snapshot = client.startSnapshot(List.of(KEY));
@@ -190,7 +212,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     assertSuspendedForSeconds(imageEpoch, 1);
     runSeconds(5);
 
-    assertThat(getPhase(nodeA, imageEpoch)).isNotEqualTo(RolePhase.ROLE_ACTIVE);
+    assertThat(getPhase(nodeA, imageEpoch)).isNotEqualTo(RolePhase.ROLE_ELECTING);
   }
 
   @Test
@@ -224,7 +246,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     acceptor.restart();
     runSeconds(8);
     proposer.crash();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, acceptor, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, acceptor, nodeC);
     List<Envelope> replies = watchMessages(READ_REPLY);
 
     assertUnreadable(client);
@@ -256,7 +278,7 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 12})
+  @ValueSource(ints = {1, 12})
   void forkSetsItsCommitsAside(int forkHandoffCount) {
     commitAndRollBackTwoOwners();
     SimulatedClient forkClient = cluster.addClient();

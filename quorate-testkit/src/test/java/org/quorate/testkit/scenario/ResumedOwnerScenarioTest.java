@@ -5,16 +5,14 @@ import static org.quorate.testkit.scenario.Messages.ELECTION;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+import static org.quorate.testkit.scenario.NodeState.stopAfterServing;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
-import org.quorate.protocol.wire.RoleState;
-import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -34,7 +32,7 @@ class ResumedOwnerScenarioTest extends Scenario {
     dropMessages(ELECTION);
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
     runSeconds(5);
-    stopWithoutResumedStart(nodeC, epoch);
+    stopAfterServing(nodeC, epoch, getStoredRecord(nodeC, KEY));
     nodeA.crash();
     nodeB.crash();
     removeNetworkFaults();
@@ -55,7 +53,7 @@ class ResumedOwnerScenarioTest extends Scenario {
     long epoch = getRoute().getEpoch();
     MessageRule elections = dropMessages(ELECTION);
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB, nodeC);
     runSeconds(2);
     DiskImage imageA = nodeA.captureDisk();
     DiskImage imageB = nodeB.captureDisk();
@@ -63,17 +61,20 @@ class ResumedOwnerScenarioTest extends Scenario {
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
     nodeA.rollBackDisk(imageA);
     nodeB.rollBackDisk(imageB);
-    SimulatedClient forkClient = cluster.addClient();
-    cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
+
+    cluster.isolatePeers(List.of(nodeA, nodeB));
     dropMessages(ELECTION);
     runSeconds(2);
     nodeA.start();
     nodeB.start();
     runSeconds(20);
-    assertCommitted(startCommit(forkClient, createCheckedPut("bob")));
-    runSeconds(2);
-    stopWithoutResumedStart(nodeA, epoch);
-    stopWithoutResumedStart(nodeB, epoch);
+    Record forked =
+        getStoredRecord(nodeA, KEY).toBuilder()
+            .setVersion(2)
+            .setValue(ByteString.copyFromUtf8("bob"))
+            .build();
+    stopAfterServing(nodeA, epoch, forked);
+    stopAfterServing(nodeB, epoch, forked);
     removeNetworkFaults();
 
     nodeA.start();
@@ -87,7 +88,6 @@ class ResumedOwnerScenarioTest extends Scenario {
 
   /** The successor was proposed before the restart, so it lists no resumption. */
   @Test
-  @ExpectedToFail(value = "resumed-owner-sets-records-aside", withExceptions = AssertionError.class)
   void ownerThatResumesWithAcceptedSuccessorSetsNothingAside() {
     startCluster(3);
     long epoch = getRoute().getEpoch();
@@ -98,7 +98,7 @@ class ResumedOwnerScenarioTest extends Scenario {
     nodeB.restart();
     awaitMatches(accepts, 2);
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB, nodeC);
     runSeconds(1);
 
     nodeC.crash();
@@ -110,17 +110,5 @@ class ResumedOwnerScenarioTest extends Scenario {
 
     verifyRecord(1, "10");
     assertThat(nodeC.getArchivedRecords()).isEmpty();
-  }
-
-  /** Stops {@code node}, with its resumed role of {@code epoch} as an earlier release stored it. */
-  private static void stopWithoutResumedStart(SimulatedNode node, long epoch) {
-    NodeStore store = new NodeStore(node.getStorage(), () -> 0);
-    ByteString key = NodeStore.Table.ROLES.createKey(Shards.ROOT, epoch);
-    RoleState state = store.getMessage(key, RoleState.parser());
-    assertThat(state.getResumed()).isTrue();
-    assertThat(state.getRetired()).isFalse();
-    store.putMessage(key, state.toBuilder().clearResumedStartMillis().build());
-    store.sync(() -> {});
-    node.rollBackDisk(node.getStorage().captureSyncedImage());
   }
 }

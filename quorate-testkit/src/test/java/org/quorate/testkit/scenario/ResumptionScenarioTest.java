@@ -24,6 +24,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
 
 /** What a restarted owner needs in order to resume its role (R7). */
 class ResumptionScenarioTest extends Scenario {
@@ -49,7 +50,7 @@ class ResumptionScenarioTest extends Scenario {
     long epoch = getRoute().getEpoch();
     dropMessages(ELECTION);
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA);
     runSeconds(5);
     nodeC.restart();
     runSeconds(1);
@@ -61,7 +62,7 @@ class ResumptionScenarioTest extends Scenario {
 
     nodeC.start();
 
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeC);
     assertThat(getCount(nodeA, "rollbacks_witnessed")).isZero();
     verifyRecord(1, "10");
   }
@@ -82,7 +83,7 @@ class ResumptionScenarioTest extends Scenario {
     List<Envelope> pages = watchMessages(RANGE_REPLY.and(matchSenders(nodeC)));
 
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
 
     assertThat(pages)
         .isNotEmpty()
@@ -108,7 +109,7 @@ class ResumptionScenarioTest extends Scenario {
     cluster.getNodes().forEach(SimulatedNode::restart);
     waitUntil(() -> NodeState.getStoredRecord(nodeC, "photo").getVersion() == 1);
     delay.release();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
 
     assertThat(deltas)
         .isNotEmpty()
@@ -147,7 +148,7 @@ class ResumptionScenarioTest extends Scenario {
     long epoch = getRoute().getEpoch();
     SimulatedClient client = addClient();
     SimulatedClient rivalClient = addClient();
-    dropMessages(ELECTION);
+    MessageRule elections = dropMessages(ELECTION);
     runSeconds(30);
     DiskImage image = nodeA.captureDisk();
     MessageRule delay = dropMessages(matchSenders(client).and(matchRecipients(nodeB, nodeC)));
@@ -168,10 +169,15 @@ class ResumptionScenarioTest extends Scenario {
     marks.remove();
     nodeA.start();
     nodeC.restart();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeC);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeC);
+    Partition partition = cluster.isolatePeers(List.of(nodeB, client));
+    elections.remove();
     assertCommitted(startCommit(rivalClient, createCheckedPut("bob")));
 
     delay.remove();
+    awaitMessage(Messages.VOTES.and(matchSenders(nodeB)).and(matchRecipients(client)));
+    cluster.runFor(Duration.ofMillis(100));
+    partition.heal();
 
     assertThat(call.awaitResult()).isNotInstanceOf(TransactionResult.Committed.class);
     verifyRecord(2, "bob");

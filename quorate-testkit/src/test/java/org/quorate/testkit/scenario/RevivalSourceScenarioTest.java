@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -59,7 +61,7 @@ class RevivalSourceScenarioTest extends Scenario {
   enum ForkState {
     /** They have chosen a successor, which lists their resumption. */
     HANDED_OFF,
-    /** They still have the resumed role, because no survivor was its co-owner. */
+    /** An earlier release has served in their resumed role, of which no survivor is an owner. */
     RESUMED,
     /** They have retired that role, and cannot archive its rows. */
     RETIRED
@@ -72,6 +74,7 @@ class RevivalSourceScenarioTest extends Scenario {
     cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
     DiskImage imageA = nodeA.captureDisk();
     DiskImage imageB = nodeB.captureDisk();
+    long imageEpoch = getRoute().getEpoch();
     List<SimulatedNode> addedNodes = cluster.addNodes(2);
     cluster.waitUntilSettled();
     assertCommitted(startCommit(createCheckedPut("ada")));
@@ -85,8 +88,21 @@ class RevivalSourceScenarioTest extends Scenario {
     nodeA.start();
     nodeB.start();
     runSeconds(30);
-    for (int commitCount = 0; commitCount < 3; commitCount++) {
-      assertCommitted(startCommit(forkClient, createBlindPut("fork")));
+    if (state == ForkState.HANDED_OFF) {
+      for (int commitCount = 0; commitCount < 3; commitCount++) {
+        assertCommitted(startCommit(forkClient, createBlindPut("fork")));
+      }
+    } else {
+      Record forked =
+          NodeState.getStoredRecord(nodeA, KEY).toBuilder()
+              .setVersion(4)
+              .setValue(ByteString.copyFromUtf8("fork"))
+              .build();
+      for (SimulatedNode node : List.of(nodeA, nodeB)) {
+        NodeState.stopAfterServing(node, imageEpoch, forked);
+        node.start();
+      }
+      awaitPhase(imageEpoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
     }
     runSeconds(2);
     List.of(nodeA, nodeB).forEach(node -> node.setArchiveFailing(true));

@@ -26,7 +26,6 @@ import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
-import org.quorate.testkit.simulation.network.Partition;
 
 /** All owners restart, and A and B have to merge from C, whose link may be slow (R7). */
 class SlowOwnerResumptionScenarioTest extends Scenario {
@@ -60,7 +59,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     List<Envelope> pages = watchMessages(DELTA_REPLY.and(matchSenders(nodeC)));
 
     cluster.getNodes().forEach(SimulatedNode::start);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
 
     assertThat(pages)
         .allMatch(page -> page.message().getSerializedSize() < LARGE_VALUE.length())
@@ -88,26 +87,22 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     awaitLocks(KEY, 1, nodeA, nodeB, nodeC);
   }
 
-  /** C misses a write after its staging, so only the final merge can give it the record. */
+  /** C misses a write after its comparison, so only the final merge can give it the record. */
   @Test
   void handoffAfterResumptionDownloadsNewerRecord() {
     startCluster(3);
     long epoch = getRoute().getEpoch();
     SimulatedClient client = addClient();
-    cluster.getNodes().forEach(SimulatedNode::crash);
-    dropMessages(
-        DELTA_REPLY
-            .and(matchRecipients(nodeC))
-            .and(matchMessage(message -> message.getDeltaReply().hasRoleState())));
-    MessageRule election = holdMessages(ELECTION);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    awaitMatches(election, 1);
-    Partition partition = cluster.isolatePeers(List.of(nodeC));
+    dropMessages(Messages.COMMIT_PROTOCOL.and(matchRecipients(nodeC)));
+    MessageRule merges = holdMessages(Messages.FINAL_MERGE.and(matchSenders(nodeC)));
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitMatches(merges, 1);
+    // Without heartbeats, A and B keep their sealed roles.
+    dropMessages(Messages.HEARTBEAT);
     assertCommitted(startCommit(client, createCheckedPut(LARGE_VALUE)));
     awaitLocks(KEY, 0, nodeA, nodeB);
-    partition.heal();
 
-    election.release();
+    merges.release();
     awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeC);
 
     assertThat(NodeState.getStoredRecord(nodeC, KEY).getValue().toStringUtf8())
@@ -126,7 +121,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     call.client().crash();
 
     cluster.getNodes().forEach(SimulatedNode::restart);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
 
     for (SimulatedNode node : List.of(nodeA, nodeB)) {
       assertThat(node.getStorage().getVisibleEntries().values())
@@ -151,7 +146,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     dropMessages(ELECTION);
 
     cluster.getNodes().forEach(SimulatedNode::start);
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA, nodeB);
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA, nodeB);
     nodeC.crash();
     removeNetworkFaults();
 
@@ -190,7 +185,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
 
     assertThat(List.of(nodeA, nodeB))
         .extracting(node -> getPhase(node, epoch))
-        .containsOnly(RolePhase.ROLE_ACTIVE);
+        .containsOnly(RolePhase.ROLE_ELECTING);
   }
 
   private static List<Record> createRecords(int recordCount, long version) {

@@ -31,7 +31,8 @@ class UnannouncedSuccessorScenarioTest extends Scenario {
     elections.remove();
     cluster.waitUntil(
         () -> getPhase(nodeA, epoch) == RolePhase.ROLE_SEALED, SETTLE_BOUND.multipliedBy(4));
-    dropMessages(matchSenders(nodeA).and(TO_NODE));
+    // The read must not end before A has redirected the client.
+    dropMessages(matchSenders(nodeA).and(TO_NODE).or(Messages.READ_REPLY));
     client.startSnapshot(List.of(KEY));
     waitUntil(() -> client.getSession().getRouteCache().getMaxDepth() > 0);
     nodeA.crash();

@@ -16,12 +16,15 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Proposal;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Row;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A resumption can copy an accept that its source has not synced, and then loses. */
 class UnsyncedAcceptScenarioTest extends Scenario {
@@ -32,7 +35,8 @@ class UnsyncedAcceptScenarioTest extends Scenario {
   @Test
   void emptyPromisesAroundResumptionsDoNotProveAbandon() {
     startCluster(3);
-    dropMessages(ELECTION.or(RECOVERY));
+    dropMessages(RECOVERY);
+    MessageRule elections = dropMessages(ELECTION);
     long epoch = getRoute().getEpoch();
     client = addClient();
     id = client.createTransactionId();
@@ -52,17 +56,22 @@ class UnsyncedAcceptScenarioTest extends Scenario {
                     .setProposal(Proposal.newBuilder().setDecision(Records.createCommit(1))));
     client.execute(() -> client.getSession().getContext().send(nodeB.getHost().getPeer(), accept));
     runSeconds(1);
+    List<Envelope> pages = watchMessages(Messages.DELTA_REPLY.and(matchRecipients(nodeA)));
     nodeC.crash();
     nodeA.restart();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeA);
-    assertThat(requestPromise(nodeA).getRegister().hasAccepted()).isTrue();
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeA);
+    assertThat(pages)
+        .flatMap(page -> page.message().getDeltaReply().getRowsList())
+        .flatMap(Row::getRegistersList)
+        .anyMatch(Register::hasAccepted);
 
     nodeB.crash();
     nodeB.setDiskFull(false);
     cluster.isolatePeers(List.of(nodeA));
     nodeB.start();
     nodeC.start();
-    awaitPhase(epoch, RolePhase.ROLE_ACTIVE, nodeB, nodeC);
+    elections.remove();
+    awaitPhase(epoch + 1, RolePhase.ROLE_ACTIVE, nodeB, nodeC);
     proof.addRegisterReply(requestEmptyPromise(nodeB));
 
     assertThat(proof.findDecision()).isNull();

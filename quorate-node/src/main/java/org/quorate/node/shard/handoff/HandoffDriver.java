@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.shard.Configurations;
@@ -21,8 +22,9 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Successors;
 
 /**
- * Starts the handoffs of one active role: plan, confirm by lookup, stage, elect. The first live
- * owner acts at once and the others after a delay by rank, so that any one of them suffices.
+ * Starts the handoffs of one active or electing role: plan, confirm by lookup, stage, elect. The
+ * first live owner acts at once and the others after a delay by rank, so that any one of them
+ * suffices.
  */
 public final class HandoffDriver implements StagingRound.Listener {
   private static final long RANK_DELAY_MILLIS = 6_000;
@@ -127,6 +129,10 @@ public final class HandoffDriver implements StagingRound.Listener {
   public void handleTick(boolean mayRepair, boolean mayMove) {
     long nowMillis = context.getMonotonicMillis();
     isAtTarget &= planner.hasFinalOwners();
+    if (role.awaitsElection()) {
+      renameOwnersIfDue();
+      return;
+    }
     cancelNeedlessRepair();
     hedgeSlowRepair();
     if (isRunning || nowMillis < nextPlanMillis) {
@@ -164,11 +170,7 @@ public final class HandoffDriver implements StagingRound.Listener {
             : nowMillis - neededSinceMillis >= computeDelayMillis(draft, rank)
                 && (draft.isRepair() ? mayRepair : mayMove)
                 && planner.isFeasible(draft);
-    if (isDue
-        && !isRefreshing
-        && role.countWholeOwners() >= role.getQuorumSize()
-        && FailureDetector.countSpareOwners(role) >= 0
-        && !context.availability().isDiskFailing()) {
+    if (isDue && !isRefreshing && canElect()) {
       isRunning = true;
       nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
       reportFailedOwners();
@@ -184,6 +186,28 @@ public final class HandoffDriver implements StagingRound.Listener {
               draft == null ? ImmutableList.of() : draft.newOwners(),
               this::handleLookup);
     }
+  }
+
+  /** The shard serves nothing before its next epoch, so every other change waits for that (R7). */
+  private void renameOwnersIfDue() {
+    if (!rounds.isEmpty()) {
+      retryLater();
+    }
+    long nowMillis = context.getMonotonicMillis();
+    neededSinceMillis = Math.min(neededSinceMillis, nowMillis);
+    if (!isRunning
+        && nowMillis >= nextPlanMillis
+        && nowMillis - neededSinceMillis >= computeRank() * RANK_DELAY_MILLIS
+        && canElect()) {
+      isRunning = true;
+      startElection(planner::createRenamingPlan);
+    }
+  }
+
+  private boolean canElect() {
+    return role.countWholeOwners() >= role.getQuorumSize()
+        && FailureDetector.countSpareOwners(role) >= 0
+        && !context.availability().isDiskFailing();
   }
 
   /** Keeps an owner that returns during its substitute's copy; once, in case it is flapping. */
@@ -323,9 +347,13 @@ public final class HandoffDriver implements StagingRound.Listener {
   @Override
   public void handleStaged(StagingRound round) {
     stopStaging();
+    startElection(round::getPlan);
+  }
+
+  private void startElection(Supplier<HandoffPlanner.Plan> plan) {
     SuccessorElection election =
         new SuccessorElection(
-            context, role, elapsed -> createProposal(round.getPlan(), elapsed), this::retryLater);
+            context, role, elapsed -> createProposal(plan.get(), elapsed), this::retryLater);
     stopElection = election::close;
     election.start();
   }

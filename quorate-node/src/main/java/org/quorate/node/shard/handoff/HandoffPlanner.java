@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
@@ -159,6 +160,20 @@ public final class HandoffPlanner {
     return isForced || isHandoffRequested() || !isSame || isRenamed
         ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
         : null;
+  }
+
+  /**
+   * Returns a plan with the same owners, which names the running incarnation of each one that has
+   * the role. It needs no lookup and no staging, because their disks are the staged copies.
+   */
+  Plan createRenamingPlan() {
+    return buildPlan(
+        describeOwners(
+            index ->
+                index != role.getOwnerIndex()
+                    && role.views.get(index).phase == RolePhase.ROLE_ABSENT),
+        /* isRepair= */ true,
+        role.getShard());
   }
 
   /**
@@ -332,15 +347,21 @@ public final class HandoffPlanner {
     return outsiders;
   }
 
+  /**
+   * An owner that failed to copy keeps its name, because a plan needs each new incarnation's copy.
+   */
   private List<Candidate> describeOwners() {
+    return describeOwners(this::hasFailedToRejoin);
+  }
+
+  private List<Candidate> describeOwners(IntPredicate lacksCopy) {
     List<Candidate> owners = new ArrayList<>();
     for (int index = 0; index < role.views.size(); index++) {
       Role.OwnerView view = role.views.get(index);
       Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
       Health health = classifyOwner(index);
       // A silent owner keeps its name: the last process heard may have been a copy of it.
-      // So does one that failed to copy, because a new incarnation's copy is required for the plan.
-      boolean keepsName = health == Health.FAILED || view.isFailed() || hasFailedToRejoin(index);
+      boolean keepsName = health == Health.FAILED || view.isFailed() || lacksCopy.test(index);
       owners.add(
           new Candidate(
               keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),

@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.SuccessorReply;
 import org.quorate.protocol.wire.SuccessorRequest;
 
-/** The Paxos acceptor for the successors of this node's active roles. */
+/** The Paxos acceptor for the successors of this node's active and electing roles. */
 public final class SuccessorAcceptor {
   private final ShardContext context;
   private final RetentionClock retention;
@@ -38,7 +38,7 @@ public final class SuccessorAcceptor {
       context.peer().sendReply(sender, message, Message.newBuilder().setSuccessorReply(reply));
       return;
     }
-    if (role == null || !role.isActive()) {
+    if (role == null || !role.mayElect()) {
       Handoff handoff = context.roles().findSealingHandoff(request.getRole());
       if (handoff != null) {
         context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
@@ -65,7 +65,7 @@ public final class SuccessorAcceptor {
             .setOwnerIndex(role.getOwnerIndex())
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
-            .setIsResumed(role.state.getResumed())
+            .setIsResumed(role.isInherited)
             .setIsAdopted(context.lineage().isAdopted(role.getNamedIncarnation()))
             .setTerm(role.getVoter().getTerm())
             .setPromisedBallot(role.state.getPromisedBallot())

@@ -16,7 +16,6 @@ import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.retention.ClockHistory;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
@@ -137,11 +136,6 @@ final class SuccessorElection {
                         || Iterables.any(grants, SuccessorReply::getIsAdopted))
                 .build()
             : null;
-    if (resumption != null
-        && !resumption.getIsAdoption()
-        && Branches.isListFull(role.route.wire())) {
-      return null;
-    }
     Successors planned =
         proposal.apply(
             ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));

@@ -297,7 +297,7 @@ public final class HeartbeatService {
     view.isSurplus = entry.getSurplus();
     view.lacksOutcomes = entry.getLacksOutcomes();
     FailureDetector.recordOpinion(role, view, entry);
-    if (isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
+    if (Role.isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
       roles.recordWitnessedMark(role, index, heartbeat.getMark());
     }
     if (heartbeat.getIsReply()) {
@@ -336,7 +336,9 @@ public final class HeartbeatService {
         BitSet active = activeSuccessorOwners.computeIfAbsent(entry.getRole(), id -> new BitSet());
         if (entry.getPhase() == RolePhase.ROLE_RETIRED) {
           active.set(0, owners.size());
-        } else if (index >= 0 && isActivatedPhase(entry.getPhase()) && !entry.getLacksOutcomes()) {
+        } else if (index >= 0
+            && Role.isActivatedPhase(entry.getPhase())
+            && !entry.getLacksOutcomes()) {
           active.set(index);
         } else if (entry.getPhase() == RolePhase.ROLE_ABSENT && heartbeat.getIsReply()) {
           context
@@ -411,9 +413,5 @@ public final class HeartbeatService {
         Configurations.decodeOwners(successor).forEach(context::lookUpAddress);
       }
     }
-  }
-
-  private static boolean isActivatedPhase(RolePhase phase) {
-    return phase == RolePhase.ROLE_ACTIVE || phase == RolePhase.ROLE_SEALED;
   }
 }

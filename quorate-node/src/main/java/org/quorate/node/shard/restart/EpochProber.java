@@ -74,7 +74,7 @@ public final class EpochProber {
     probedInterval = interval;
     for (Role role : roles.getRoles()) {
       ShardRoute replacing = roles.getForks().findReplacingRoute(role);
-      if (replacing != null && (!role.isActing || role.state.getResumed())) {
+      if (replacing != null && (!role.isActing || role.isInherited)) {
         sendProbes(role, replacing.owners());
       } else if (role.getConfiguration().getFormerOwnersCount() > 0 && isProber(role, interval)) {
         // This includes current owners, because idle heartbeats are too rare for their wait.

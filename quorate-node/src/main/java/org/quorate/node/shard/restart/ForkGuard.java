@@ -36,6 +36,7 @@ public final class ForkGuard {
 
   private final PeerContext context;
   private final NodeStore store;
+
   private final StartLineage lineage;
   private final RoleTable roles;
   private final Set<Long> discardedShards;
@@ -43,6 +44,7 @@ public final class ForkGuard {
   public ForkGuard(PeerContext context, NodeStore store, StartLineage lineage, RoleTable roles) {
     this.context = context;
     this.store = store;
+
     this.lineage = lineage;
     this.roles = roles;
     discardedShards =
@@ -116,13 +118,14 @@ public final class ForkGuard {
 
   /**
    * Returns whether the rows of {@code role} may have commits that the chain of {@code later} never
-   * made. A resumed role rules that out only if that chain lists its resumption, or a successor has
-   * named this node.
+   * made, although the routes show no fork: an earlier release has served in the resumed role, or
+   * {@code later} has dropped the entry of its branch. A successor that names this node rules that
+   * out.
    */
   public boolean mayHaveDiverged(Role role, Route later) {
     List<Resumption> resumptions = role.route.wire().getResumptionsList();
     return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.id.getEpoch())
-        && ((role.state.getResumed() && !listsResumption(later, role))
+        && ((role.state.getServedAfterResumption() && !isPreviousStartNamed(role))
             // Its co-owners may have resumed from older copies, and reused its versions.
             || lineage.isAdoptedBeforeUpgrade(role.getNamedIncarnation())
             || (!resumptions.isEmpty()
@@ -177,32 +180,11 @@ public final class ForkGuard {
     }
   }
 
-  /**
-   * Returns whether {@code later} lists a resumption of the epoch of {@code role} from after the
-   * start that resumed it here. An earlier one shows that this store was rolled back.
-   */
-  private boolean listsResumption(Route later, Role role) {
-    long startMillis = role.state.getResumedStartMillis();
-    return Iterables.any(
-        later.getResumptionsList(),
-        resumption ->
-            resumption.getEpoch() == role.id.getEpoch()
-                && (startMillis == 0
-                    ? followsPreviousStart(resumption, role)
-                    : resumption.getClockMillis() > startMillis));
-  }
-
-  /**
-   * Returns whether the successor of {@code role} that was proposed with {@code resumption} names
-   * the previous start. Earlier releases stored no start time, and no later start has resumed such
-   * a role.
-   */
-  private boolean followsPreviousStart(Resumption resumption, Role role) {
+  /** An older start proves nothing, because a later one may have served in a fork. */
+  private boolean isPreviousStartNamed(Role role) {
     return Iterables.any(
         role.state.getSuccessors().getConfigurationsList(),
-        successor ->
-            successor.getRoute().getResumptionsList().contains(resumption)
-                && Iterables.any(successor.getIncarnationsList(), lineage::isPreviousStart));
+        successor -> Iterables.any(successor.getIncarnationsList(), lineage::isPreviousStart));
   }
 
   private boolean hasChosenRoleAfter(long shard, long epoch) {

@@ -157,7 +157,7 @@ public final class RevivalService {
       return Result.SUPERSEDED;
     }
     for (Role role : roles.findOverlappingRoles(route.getShard())) {
-      if (role.isActive() && role.countActivatedOwners() >= role.getQuorumSize()) {
+      if (role.mayElect() && role.countActivatedOwners() >= role.getQuorumSize()) {
         return Result.HAS_QUORUM;
       }
       for (Fence fence : role.state.getFencesList()) {

@@ -21,7 +21,10 @@ import org.quorate.protocol.wire.WriteMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when a restarted node resumes a role instead of rejoining through a handoff (R7). */
+/**
+ * Decides when a restarted node resumes a role instead of rejoining through a handoff (R7). A
+ * resumed role serves no request. It elects its successors, and is a source of their copies.
+ */
 public final class RoleResumer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleResumer.class);
 
@@ -67,7 +70,7 @@ public final class RoleResumer {
   public void handleWitness(Role role, WriteMark witnessed) {
     long named = role.getNamedIncarnation();
     StartLineage lineage = context.lineage();
-    if (named == lineage.getIncarnation()
+    if (!role.isInherited
         || !lineage.isTrusted(named)
         || !lineage.isContradicted(named, witnessed)) {
       return;
@@ -77,7 +80,7 @@ public final class RoleResumer {
     lineage.distrustEarlierStarts();
     context.store().sync(() -> {});
     for (Role other : context.roles().getRoles()) {
-      if (other.isActing && other.getNamedIncarnation() != lineage.getIncarnation()) {
+      if (other.isActing && other.isInherited) {
         context.roles().setActing(other, false);
       }
     }
@@ -163,7 +166,7 @@ public final class RoleResumer {
   private void suspendIfReplaced(Role role) {
     if (role.isActing
         && (context.roles().getForks().isFork(role.state)
-            || (role.state.getResumed() && (isOutlived(role) || lacksChosenSuccessor(role))))) {
+            || (role.isInherited && (isOutlived(role) || lacksChosenSuccessor(role))))) {
       context.peer().countEvent("forks_stopped");
       LOGGER.warn("Stopping {}, because the network has replaced it", role);
       context.roles().setActing(role, false);
@@ -215,14 +218,6 @@ public final class RoleResumer {
     role.startTerm(context.peer().clock().getMillis());
     context.readMarks().restoreMarks();
     context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
-    if (!role.state.hasSuccessors()) {
-      long loadedMillis =
-          context.peer().clock().getMillis() - (context.getMonotonicMillis() - role.createdMillis);
-      context
-          .roles()
-          .updateState(
-              role, role.state.toBuilder().setResumed(true).setResumedStartMillis(loadedMillis));
-    }
     context.roles().setActing(role, true);
   }
 

@@ -1,12 +1,13 @@
 package org.quorate.protocol.transaction.commit;
 
-import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -35,7 +36,7 @@ final class FloorRound {
   private final List<Timer> calls = new ArrayList<>();
 
   /** The configuration of each range's replies. */
-  private final Map<Long, QuorumOrigin.Builder> originsByRange = new LinkedHashMap<>();
+  private final Map<Long, QuorumOrigin> originsByRange = new LinkedHashMap<>();
 
   private int replyCount;
 
@@ -92,8 +93,7 @@ final class FloorRound {
             .setEpoch(route.getEpoch())
             .setTimestamp(timestamp)
             .build();
-    QuorumOrigin.Builder origin = QuorumOrigins.createOrigin(route.wire()).toBuilder();
-    originsByRange.put(range, origin);
+    originsByRange.put(range, QuorumOrigins.createOrigin(route.wire()));
     for (Peer owner : route.owners()) {
       calls.add(
           context
@@ -102,42 +102,39 @@ final class FloorRound {
                   owner,
                   Message.newBuilder().setPinRequest(request).addRouteBranches(route.getBranch()),
                   TIMEOUT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
-                  reply -> handleReply(request, origin, reply)));
+                  reply -> handleReply(request, reply)));
     }
   }
 
-  private void handleReply(
-      PinRequest request, QuorumOrigin.Builder origin, @Nullable Message reply) {
+  private void handleReply(PinRequest request, @Nullable Message reply) {
     if (reply != null && reply.hasPinReply()) {
-      if (reply.getPinReply().getIsResumed()) {
-        origin.setIsResumed(true);
-      }
       if (++replyCount == calls.size()) {
         finishRound();
       }
       return;
     }
     cancel();
-    if (reply == null) {
-      // The silent owner may have been replaced.
-      context
-          .resolver()
-          .resolveRoute(Shards.getStart(request.getRange()), request.getEpoch(), () -> {});
-    } else {
-      reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
+    if (reply == null
+        || !Iterables.any(reply.getRouteUpdate().getRoutesList(), context.routes()::addRoute)) {
+      // The owner may have been replaced, or have named the route of a fork.
+      lookUpRanges(origin -> origin.equals(originsByRange.get(request.getRange())));
     }
     callback.accept(false);
   }
 
   /** Fails if a cached route contradicts the origin of some range, and looks up that range. */
   private void finishRound() {
-    Map<Long, QuorumOrigin.Builder> replaced =
-        ImmutableMap.copyOf(
-            Maps.filterValues(
-                originsByRange, origin -> context.routes().isReplaced(origin.build())));
-    replaced.forEach(
-        (range, origin) ->
-            context.resolver().resolveRoute(Shards.getStart(range), origin.getEpoch(), () -> {}));
-    callback.accept(replaced.isEmpty());
+    boolean isReplaced = Iterables.any(originsByRange.values(), context.routes()::isReplaced);
+    lookUpRanges(context.routes()::isReplaced);
+    callback.accept(!isReplaced);
+  }
+
+  private void lookUpRanges(Predicate<QuorumOrigin> isStale) {
+    Maps.filterValues(originsByRange, isStale::test)
+        .forEach(
+            (range, origin) ->
+                context
+                    .resolver()
+                    .resolveRoute(Shards.getStart(range), origin.getEpoch(), () -> {}));
   }
 }

@@ -111,15 +111,12 @@ final class WritePhase {
 
   /**
    * Returns whether {@code outcome} is a COMMIT that the chosen chain may apply only in part (R7):
-   * an owner has refused a write, or a cached route contradicts one of {@code origins}. That shows
-   * nothing for a quorum with a resumed owner, which any handoff replaces.
+   * an owner has refused a write, or a cached route contradicts one of {@code origins}.
    */
   boolean isPartialCommit(AttemptOutcome outcome, Set<QuorumOrigin> origins) {
     return Records.isCommit(outcome.getDecision())
         && !writeSet.getChanges().isEmpty()
-        && (outcome.getHasRefusedWrite()
-            || Iterables.any(
-                origins, origin -> !origin.getIsResumed() && context.routes().isReplaced(origin)));
+        && (outcome.getHasRefusedWrite() || Iterables.any(origins, context.routes()::isReplaced));
   }
 
   /** Returns what the owners of {@code key} need in order to apply {@code decision}. */

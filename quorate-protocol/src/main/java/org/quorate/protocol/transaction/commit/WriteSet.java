@@ -141,10 +141,7 @@ public final class WriteSet {
     return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp));
   }
 
-  /**
-   * Returns the changes that the proposal carries, which any owner can apply to any version. The
-   * next epoch would refuse one whose lock is from a resumed owner, so recovery must not need it.
-   */
+  /** Returns the changes that the proposal carries, which any owner can apply to any version. */
   private static Map<ByteString, Change> selectCarriedChanges(
       Map<ByteString, Change> changes,
       Map<ByteString, ValueReference> references,
@@ -156,8 +153,7 @@ public final class WriteSet {
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
       if (Records.isSelfContained(change)
           && !references.containsKey(key)
-          && !locked.getValue().exceedsDiskLimit()
-          && !locked.getValue().origin().getIsResumed()) {
+          && !locked.getValue().exceedsDiskLimit()) {
         carried.put(key, change);
         byteCount += key.size() + change.getSerializedSize();
       }
