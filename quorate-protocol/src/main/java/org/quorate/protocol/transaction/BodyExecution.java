@@ -1,0 +1,242 @@
+package org.quorate.protocol.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.commit.Attempt;
+import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.ReadPlan;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Record;
+
+/** One run of a call's body. All of its reads belong to one snapshot. */
+final class BodyExecution implements TransactionContext {
+  private final TransactionCall call;
+  private final PeerContext context;
+  private final CallAttempts attempts;
+  private final Delegation delegation;
+  private final Principal principal;
+  private final Map<ByteString, Record> readRecords = new LinkedHashMap<>();
+  private final Set<ByteString> declaredKeys = new LinkedHashSet<>();
+  private Runnable onDiscarded = () -> {};
+
+  /** Null until the body has submitted its request. */
+  private @Nullable RequestCommit commit;
+
+  BodyExecution(
+      TransactionCall call, PeerContext context, CallAttempts attempts, Delegation delegation) {
+    this.call = call;
+    this.context = context;
+    this.attempts = attempts;
+    this.delegation = delegation;
+    this.principal = context.environment().network().getLocalPrincipal();
+  }
+
+  // The body's requests.
+
+  @Override
+  public void declareWrites(List<String> keys) {
+    declaredKeys.addAll(Coordinator.encodeKeys(keys));
+  }
+
+  @Override
+  public void read(
+      List<String> keys, Consumer<Map<String, VersionedValue>> onRecords, Runnable onDiscarded) {
+    if (!acceptsRequests()) {
+      onDiscarded.run();
+      return;
+    }
+    Set<ByteString> allKeys = addReadKeys(Coordinator.encodeKeys(keys));
+    if (allKeys.size() == readRecords.size()) {
+      onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
+      return;
+    }
+    this.onDiscarded = onDiscarded;
+    if (refuseIfForbidden(MemberRights.findUnreadableKey(principal, keys))) {
+      return;
+    }
+    if (MemberRights.hasPartialRights(principal)) {
+      delegation.selectDelegate();
+    }
+    if (!Iterables.all(
+        Sets.union(allKeys, declaredKeys), key -> MemberRights.canLock(principal, key))) {
+      attempts.stopLocking();
+      attempts.getRenewal().resumeTimer();
+    }
+    Consumer<Map<ByteString, Record>> deliverRecords =
+        records -> {
+          call.endStep(CallState.EXECUTING);
+          delegation.startFunctionTimer(readRecords.isEmpty());
+          this.onDiscarded = () -> {};
+          allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
+          onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
+        };
+    call.runAdmittedStep(CallState.READING, allKeys, () -> readKeys(allKeys, deliverRecords));
+  }
+
+  @Override
+  public void commit(TransactionRequest request) {
+    if (!acceptsRequests()) {
+      return;
+    }
+    commit = new RequestCommit(call, context, attempts, this, request);
+    delegation.stopFunctionTimer();
+    declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
+    attempts.setReadMode(
+        attempts.getReadMode().isOptimistic() ? ReadMode.OPTIMISTIC_COMMIT : ReadMode.LOCKING);
+    if (!refuseIfForbidden(MemberRights.findViolation(principal, request))) {
+      commit.start();
+    }
+  }
+
+  @Override
+  public void cancel() {
+    if (acceptsRequests()) {
+      attempts.releaseAttempt(/* isDeclined= */ call.getState() == CallState.EXECUTING);
+      call.refuseCall(RefusalReason.ABORTED, "the application cancelled the transaction");
+    }
+  }
+
+  private boolean acceptsRequests() {
+    return call.isCurrentExecution(this) && commit == null;
+  }
+
+  private boolean refuseIfForbidden(@Nullable FailedCondition violation) {
+    if (violation != null) {
+      call.refuseCall(violation);
+    }
+    return violation != null;
+  }
+
+  // Reads, for the body and for its commit.
+
+  private void readKeys(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
+    if (attempts.getReadMode().readsSnapshots()) {
+      if (attempts.getReadMode().isOptimistic()) {
+        attempts.lockReceipt();
+      }
+      readSnapshot(keys, next);
+    } else if (!readRecords.isEmpty() && attempts.holdsRecords(keys, keys)) {
+      next.accept(requireNonNull(attempts.getOpenAttempt()).getRecords());
+    } else {
+      lockRecords(keys, keys, next);
+    }
+  }
+
+  /** Reads under locks, and continues unless an earlier read is stale. */
+  void lockRecords(
+      Set<ByteString> keys, Set<ByteString> valueKeys, Consumer<Map<ByteString, Record>> next) {
+    attempts.acquireAttempt(
+        Sets.union(keys, declaredKeys),
+        key -> findQueueEntry(key, keys),
+        attempt ->
+            attempt.readRecords(
+                new ReadPlan(
+                    // A rerun under the locks of an earlier execution checks that they still hold.
+                    readRecords.isEmpty()
+                        ? Sets.union(keys, ImmutableSet.of(attempt.getReceiptKey()))
+                        : keys,
+                    valueKeys,
+                    declaredKeys,
+                    attempts.getKnownRecords(),
+                    /* isForFunction= */ commit == null),
+                records -> validateReads(records, valueKeys, next)));
+  }
+
+  /** Reads without locks, and continues unless an earlier read is stale. */
+  void readSnapshot(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
+    OrderedRead read =
+        new OrderedRead(
+            context,
+            keys,
+            delegation.getBarrier(),
+            records -> {
+              if (records == null) {
+                call.refuseCall(
+                    RefusalReason.UNAVAILABLE, "a quorum of owners did not answer a read in time");
+                return;
+              }
+              attempts.setSnapshotTimestamp(Records.findNewestTimestamp(records.values()) + 1);
+              validateReads(records, keys, next);
+            });
+    call.setOperation(read::cancel);
+    read.start(attempts.getAdmission());
+  }
+
+  private void validateReads(
+      Map<ByteString, Record> records,
+      Set<ByteString> valueKeys,
+      Consumer<Map<ByteString, Record>> next) {
+    attempts.getAdmission().exemptCall();
+    attempts.getKnownRecords().putAll(Maps.filterKeys(records, valueKeys::contains));
+    if (records.entrySet().containsAll(readRecords.entrySet())) {
+      next.accept(records);
+      return;
+    }
+    context.countEvent("executions_revalidated_stale");
+    Attempt attempt = attempts.getOpenAttempt();
+    if (attempt != null && attempt.hasQueuedChange()) {
+      attempts.releaseAttempt(/* isDeclined= */ false);
+    }
+    call.executeBody();
+  }
+
+  /** Returns the lock that this execution needs on {@code key}, or null if it may need none. */
+  LockRequest.@Nullable Entry findQueueEntry(ByteString key, Set<ByteString> keysToRead) {
+    if (keysToRead.contains(key) || Keys.isReceiptKey(key)) {
+      return LockRequest.Entry.newBuilder().setKey(key).build();
+    }
+    return commit == null ? null : commit.findVotedEntry(key);
+  }
+
+  /** Returns the keys that the body has read, followed by {@code keys}. */
+  Set<ByteString> addReadKeys(Collection<ByteString> keys) {
+    return ImmutableSet.<ByteString>builder().addAll(readRecords.keySet()).addAll(keys).build();
+  }
+
+  Map<ByteString, Record> getReadRecords() {
+    return readRecords;
+  }
+
+  Set<ByteString> getDeclaredKeys() {
+    return declaredKeys;
+  }
+
+  // The call's events.
+
+  /** Checks the reads and the request on a snapshot with {@code key}, before any new lock. */
+  void retryAfterSnapshot(ByteString key) {
+    if (commit == null) {
+      attempts.setReadMode(ReadMode.SNAPSHOT);
+      call.retryStep();
+    } else {
+      commit.checkSnapshot(ImmutableSet.of(key), call::retryStep);
+    }
+  }
+
+  /** Tells a read in progress that it gets no records. */
+  void discardRead() {
+    onDiscarded.run();
+  }
+}

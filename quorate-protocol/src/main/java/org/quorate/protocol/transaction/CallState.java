@@ -1,0 +1,38 @@
+package org.quorate.protocol.transaction;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The states of a {@link TransactionCall}. */
+enum CallState {
+  NEW,
+  /** The body runs. An attempt that fails meanwhile is replaced at the body's next request. */
+  EXECUTING,
+  /** The body waits for records, from read locks or from a snapshot. */
+  READING,
+  /** Large values go to their owners, ahead of the lock requests that refer to them. */
+  UPLOADING,
+  /** A node commits the request, because this member may not. */
+  DELEGATING,
+  /** The request is checked, locked and proposed. */
+  COMMITTING,
+  /** A conflict delays the retry of a step, or the rerun of the body. */
+  BACKING_OFF,
+  /** R9: the call is refused, and commits an aborted receipt before it reports that. */
+  ABORTING,
+  FINISHED;
+
+  /** Returns the states that may follow this one. A state follows itself in a retry. */
+  Set<CallState> getSuccessors() {
+    return switch (this) {
+      case NEW -> EnumSet.of(EXECUTING, FINISHED);
+      case EXECUTING -> EnumSet.of(READING, DELEGATING, COMMITTING, ABORTING, FINISHED);
+      case READING, BACKING_OFF -> EnumSet.complementOf(EnumSet.of(NEW, UPLOADING));
+      case UPLOADING -> EnumSet.of(EXECUTING, COMMITTING, ABORTING, FINISHED);
+      case DELEGATING -> EnumSet.of(DELEGATING, BACKING_OFF, ABORTING, FINISHED);
+      case COMMITTING -> EnumSet.complementOf(EnumSet.of(NEW, READING));
+      case ABORTING -> EnumSet.of(ABORTING, FINISHED);
+      case FINISHED -> EnumSet.noneOf(CallState.class);
+    };
+  }
+}

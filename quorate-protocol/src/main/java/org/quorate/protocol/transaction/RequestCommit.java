@@ -1,0 +1,214 @@
+package org.quorate.protocol.transaction;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.transaction.commit.Attempt;
+import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.transaction.commit.WriteSet;
+import org.quorate.protocol.transaction.value.ValueUpload;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.ValueReference;
+
+/**
+ * The commit of the request of one {@link BodyExecution}, in the order of its steps: delegate it if
+ * necessary, lock what it reads, check it, upload its large values, and pass its changes to an
+ * attempt.
+ */
+final class RequestCommit {
+  private final TransactionCall call;
+  private final PeerContext context;
+  private final CallAttempts attempts;
+  private final BodyExecution execution;
+  private final TransactionRequest request;
+  private final TransactionBody body;
+  private final Map<ByteString, Record> readRecords;
+
+  // The latest upload, which a retry with the same values reuses if no attempt has used it.
+  private Map<ByteString, ByteString> uploadedValues = ImmutableMap.of();
+  private Map<ByteString, ValueReference> references = ImmutableMap.of();
+
+  RequestCommit(
+      TransactionCall call,
+      PeerContext context,
+      CallAttempts attempts,
+      BodyExecution execution,
+      TransactionRequest request) {
+    this.call = call;
+    this.context = context;
+    this.attempts = attempts;
+    this.execution = execution;
+    this.request = request;
+    this.body = call.getBody();
+    this.readRecords = execution.getReadRecords();
+  }
+
+  void start() {
+    if (!delegateIfRestricted(readRecords)) {
+      Set<String> keys =
+          Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
+      call.runAdmittedStep(
+          CallState.COMMITTING,
+          execution.addReadKeys(Collections2.transform(keys, Keys::encodeKey)),
+          this::lockRequest);
+    }
+  }
+
+  /** Passes the request to a node, and returns true, unless this client may coordinate it. */
+  private boolean delegateIfRestricted(Map<ByteString, Record> records) {
+    Principal principal = context.environment().network().getLocalPrincipal();
+    if (MemberRights.canCoordinate(principal, request, records.values())) {
+      return false;
+    }
+    if (!refuseIfCheckFails(readRecords)) {
+      attempts.stopLocking();
+      call.delegateRequest(request, readRecords);
+    }
+    return true;
+  }
+
+  /** Makes the attempt hold the read locks that the request needs, and no others. */
+  private void lockRequest() {
+    Set<ByteString> keys = execution.addReadKeys(RequestPlanner.findKeysToRead(request));
+    Set<ByteString> valueKeys =
+        execution.addReadKeys(RequestPlanner.findKeysToUpdateLocally(request));
+    Attempt attempt = attempts.getOpenAttempt();
+    boolean isOptimistic = attempts.getReadMode().isOptimistic();
+    if (isOptimistic && readRecords.keySet().containsAll(keys)) {
+      prepareChanges(readRecords);
+    } else if (isOptimistic || (attempt != null && !canReuseLocks(attempt, keys))) {
+      attempts.setReadMode(ReadMode.LOCKING);
+      attempts.releaseAttempt(/* isDeclined= */ false);
+      lockRequest();
+    } else if (attempts.holdsRecords(keys, valueKeys)) {
+      prepareChanges(attempt == null ? ImmutableMap.of() : attempt.getRecords());
+    } else {
+      execution.lockRecords(keys, valueKeys, this::prepareChanges);
+    }
+  }
+
+  /**
+   * Returns whether the request has a use for each read lock of {@code attempt}. An earlier
+   * execution may have locked a large record for a put, without the value that an update needs.
+   */
+  private boolean canReuseLocks(Attempt attempt, Set<ByteString> keys) {
+    Set<ByteString> updatedKeys =
+        Sets.intersection(RequestPlanner.findGuardedKeys(request), attempt.getRecords().keySet());
+    return Sets.union(keys, execution.getDeclaredKeys()).containsAll(attempt.getReadKeys())
+        && attempts.holdsRecords(updatedKeys, updatedKeys);
+  }
+
+  private void prepareChanges(Map<ByteString, Record> records) {
+    if (refuseIfCheckFails(records) || delegateIfRestricted(records)) {
+      return;
+    }
+    Map<ByteString, Change> changes =
+        RequestPlanner.createChanges(request, readRecords.keySet(), records);
+    changes.putAll(body.getMemberReceipt());
+    Map<ByteString, ByteString> values = ValueUpload.selectValues(changes);
+    if (values.isEmpty() || values.equals(uploadedValues)) {
+      commitChanges(changes, Maps.filterKeys(references, values::containsKey));
+    } else {
+      uploadValues(values);
+    }
+  }
+
+  private void uploadValues(Map<ByteString, ByteString> values) {
+    attempts.getAdmission().exemptCall();
+    ValueUpload upload =
+        new ValueUpload(
+            context,
+            values,
+            uploaded -> {
+              if (uploaded == null) {
+                call.refuseCall(
+                    RefusalReason.UNAVAILABLE, "a quorum of owners did not take a value in time");
+                return;
+              }
+              uploadedValues = values;
+              references = uploaded;
+              call.runAdmittedStep(CallState.COMMITTING, values.keySet(), this::lockRequest);
+            });
+    // Under read locks, round 2 overlaps with the forwarding between the owners.
+    Attempt holder = attempts.getOpenAttempt();
+    upload.setEarlyCallbackCondition(
+        () -> holder != null && attempts.getOpenAttempt() == holder && context.isWideArea());
+    call.startUpload(upload);
+  }
+
+  private void commitChanges(
+      Map<ByteString, Change> changes, Map<ByteString, ValueReference> valueReferences) {
+    uploadedValues = ImmutableMap.of();
+    Receipt.Builder receipt =
+        Receipt.newBuilder()
+            .setRequestFingerprint(
+                RequestFingerprint.markFixedRequest(
+                    RequestFingerprint.computeFingerprint(request), body));
+    Map<ByteString, Long> hashes =
+        readRecords.isEmpty() ? body.getValueHashes() : Records.hashValues(readRecords);
+    attempts.acquireAttempt(
+        changes.keySet(),
+        key -> execution.findQueueEntry(key, ImmutableSet.of()),
+        attempt -> attempt.commit(receipt, changes, valueReferences, hashes));
+  }
+
+  /** Returns the lock request for the change of {@code key}, or null unless it is a voted key. */
+  LockRequest.@Nullable Entry findVotedEntry(ByteString key) {
+    Change change = RequestPlanner.findVotedChange(request, key);
+    return change == null ? null : WriteSet.createQueueEntry(key, change, references.get(key));
+  }
+
+  /**
+   * Runs {@code next} if the reads and the request hold on a snapshot that includes {@code keys}.
+   */
+  void checkSnapshot(Set<ByteString> keys, Runnable next) {
+    execution.readSnapshot(
+        execution.addReadKeys(keys),
+        records -> {
+          if (!refuseIfCheckFails(records)) {
+            next.run();
+          }
+        });
+  }
+
+  /**
+   * Returns whether {@code records} fail a check. A guard is final, so it is reported only from
+   * records that also have every expected version; otherwise a snapshot of those decides.
+   */
+  private boolean refuseIfCheckFails(Map<ByteString, Record> records) {
+    FailedCondition mismatch =
+        RequestPlanner.findVersionMismatch(request, body.getValueHashes(), records);
+    FailedCondition failed =
+        mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
+    if (failed == null) {
+      return false;
+    }
+    Set<ByteString> keys = new LinkedHashSet<>(records.keySet());
+    keys.addAll(Collections2.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
+    boolean isFinal = mismatch != null || keys.size() == records.size();
+    attempts.releaseAttempt(/* isDeclined= */ true);
+    if (isFinal) {
+      call.refuseCall(failed);
+    } else {
+      call.runStep(CallState.COMMITTING, () -> checkSnapshot(keys, this::start));
+    }
+    return true;
+  }
+}
