@@ -103,8 +103,9 @@ final class BodyExecution implements TransactionContext {
     commit = new RequestCommit(call, context, attempts, this, request);
     delegation.stopFunctionTimer();
     declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
-    attempts.setReadMode(
-        attempts.getReadMode().isOptimistic() ? ReadMode.OPTIMISTIC_COMMIT : ReadMode.LOCKING);
+    if (attempts.getReadMode() == ReadMode.SNAPSHOT) {
+      attempts.setReadMode(ReadMode.LOCKING);
+    }
     if (!refuseIfForbidden(MemberRights.findViolation(principal, request))) {
       commit.start();
     }
@@ -132,8 +133,8 @@ final class BodyExecution implements TransactionContext {
   // Reads, for the body and for its commit.
 
   private void readKeys(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
-    if (attempts.getReadMode().readsSnapshots()) {
-      if (attempts.getReadMode().isOptimistic()) {
+    if (attempts.getReadMode() != ReadMode.LOCKING) {
+      if (attempts.getReadMode() == ReadMode.OPTIMISTIC) {
         attempts.lockReceipt();
       }
       readSnapshot(keys, next);

@@ -90,7 +90,7 @@ final class RequestCommit {
     Set<ByteString> valueKeys =
         execution.addReadKeys(RequestPlanner.findKeysToUpdateLocally(request));
     Attempt attempt = attempts.getOpenAttempt();
-    boolean isOptimistic = attempts.getReadMode().isOptimistic();
+    boolean isOptimistic = attempts.getReadMode() == ReadMode.OPTIMISTIC;
     if (isOptimistic && readRecords.keySet().containsAll(keys)) {
       prepareChanges(readRecords);
     } else if (isOptimistic || (attempt != null && !canReuseLocks(attempt, keys))) {

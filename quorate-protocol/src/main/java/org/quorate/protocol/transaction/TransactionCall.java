@@ -54,7 +54,10 @@ final class TransactionCall implements Attempt.Listener {
   /** Null in NEW, ABORTING and FINISHED. */
   private @Nullable BodyExecution execution;
 
-  /** What a failed attempt repeats. Null in NEW, EXECUTING, UPLOADING and FINISHED. */
+  /**
+   * What a failed attempt repeats. Null in NEW, EXECUTING, UPLOADING and FINISHED, and before a
+   * rerun.
+   */
   private @Nullable Step pendingStep;
 
   /** The result, refused or expired, that an aborted receipt makes final. Null before ABORTING. */
@@ -161,6 +164,10 @@ final class TransactionCall implements Attempt.Listener {
 
   /** Runs {@code action} in the state {@code next}, now and after each failed attempt. */
   void runStep(CallState next, Runnable action) {
+    // The owners may still be forwarding an upload's values to each other.
+    if (state != CallState.UPLOADING) {
+      stopOperation();
+    }
     setState(next);
     pendingStep = new Step(next, action);
     action.run();
@@ -172,9 +179,16 @@ final class TransactionCall implements Attempt.Listener {
     pendingStep = null;
   }
 
-  /** Registers the snapshot, upload or backoff that a retry or the end of the execution stops. */
+  /** Replaces the snapshot, upload, backoff or wait for admission in progress. */
   void setOperation(Timer next) {
+    stopOperation();
     operation = next;
+  }
+
+  private void stopOperation() {
+    attempts.getAdmission().cancelStep();
+    operation.cancel();
+    operation = Timer.NONE;
   }
 
   void startUpload(ValueUpload upload) {
@@ -199,8 +213,7 @@ final class TransactionCall implements Attempt.Listener {
 
   private void discardExecution() {
     delegation.close();
-    attempts.getAdmission().cancelStep();
-    operation.cancel();
+    stopOperation();
     pendingStep = null;
     BodyExecution discarded = execution;
     execution = null;
@@ -225,7 +238,7 @@ final class TransactionCall implements Attempt.Listener {
       conflictCount++;
       attempts.getRenewal().restartInterval();
       long delayMillis = delegation.requestBarrier(readKeys, deadlineMillis);
-      setState(CallState.BACKING_OFF);
+      endStep(CallState.BACKING_OFF);
       setOperation(context.schedule(delayMillis, this::executeBody));
     } else if (result instanceof TransactionResult.Committed) {
       finishCall(result);
@@ -277,7 +290,7 @@ final class TransactionCall implements Attempt.Listener {
     }
     attempts.getRenewal().restartInterval();
     // Only locks guarantee progress against rivals.
-    if (failure.kind() != Kind.IDLE && attempts.getReadMode().isOptimistic()) {
+    if (failure.kind() != Kind.IDLE && attempts.getReadMode() == ReadMode.OPTIMISTIC) {
       attempts.setReadMode(ReadMode.LOCKING);
     }
     switch (failure.kind()) {
@@ -309,7 +322,6 @@ final class TransactionCall implements Attempt.Listener {
     if (state != CallState.ABORTING) {
       setState(CallState.BACKING_OFF);
     }
-    operation.cancel();
     long maxMillis =
         context.getSlowRoundTripMillis() * Math.min(conflictCount++, MAX_BACKOFF_FACTOR) / 2;
     setOperation(context.schedule(context.drawDelayMillis(maxMillis), this::retryStep));
@@ -317,7 +329,6 @@ final class TransactionCall implements Attempt.Listener {
 
   void retryStep() {
     if (pendingStep != null) {
-      operation.cancel();
       runStep(pendingStep.state(), pendingStep.action());
     }
   }

@@ -142,6 +142,29 @@ class TransactionCallTest {
     assertThat(script.callbacks).containsExactly("execute", "Refused(UNAVAILABLE)");
   }
 
+  @Test
+  void optimisticRerunMayOmitDeclaredWrite() {
+    ScriptedCall script = new ScriptedCall(Principal.ADMINISTRATOR);
+    ScriptedOwners owners = script.owners;
+    for (int index = 0; index < 20; index++) {
+      owners.getContext().requester().getRoundTrip().addSample(1_000);
+    }
+    List.of(Event.START, Event.READ, Event.GRANTED).forEach(event -> applyEvent(script, event));
+    // The broken guard needs a snapshot of the expected version, which finds the read stale.
+    script
+        .getExecution()
+        .commit(TransactionRequest.newBuilder().add(KEY, -1, 0, 10).expect("other", 1).build());
+    owners.sendRecords(Record.newBuilder().setVersion(1).setTimestamp(1).build());
+    owners.sendRecords(Record.newBuilder().setVersion(1).setTimestamp(1).build());
+
+    script.getExecution().declareWrites(List.of("unwritten"));
+    List.of(Event.READ, Event.GRANTED, Event.COMMIT, Event.GRANTED)
+        .forEach(event -> applyEvent(script, event));
+
+    assertThat(script.callbacks)
+        .containsExactly("execute", "onRecords", "execute", "onRecords", "Committed");
+  }
+
   private static ScriptedCall createCall(CallState state) {
     ScriptedCall script =
         new ScriptedCall(
