@@ -89,9 +89,9 @@ final class OpenAttempt {
   /** The time from this attempt's start to the coordinator's latest progress. */
   private long activeMillis;
 
-  // The highest recovery ballots whose prepare and accept requests have restarted the timer.
-  private long observedPrepareBallot;
-  private long observedAcceptBallot;
+  // The highest ballots whose prepare and accept requests have restarted the timer.
+  private long observedPrepareBallot = -1;
+  private long observedAcceptBallot = -1;
 
   private Timer timer = Timer.NONE;
   private Timer recovery = Timer.NONE;
@@ -158,24 +158,24 @@ final class OpenAttempt {
     if (owesAnnouncement) {
       addKnownOwners(request.getProposal());
     }
+    boolean hadAccepted = hasAccepted;
     if (request.getProposal().getConditionsCount() > 0 && !hasAccepted) {
       conditionalRequest = message;
       acceptIfConditionsMet();
     } else {
       answerRegisterRequest(sender, message);
     }
-    if (Ballots.isRecovery(request.getBallot())
-        ? observeRecoveryStep(request)
-        : mayPostponeRecovery()) {
+    if ((observeStep(request) || hasAccepted != hadAccepted)
+        && (Ballots.isRecovery(request.getBallot()) || mayPostponeRecovery())) {
       restartTimer();
     }
   }
 
   /**
-   * Returns whether {@code request} advances a recovery. A retransmission does not: its sender may
+   * Returns whether {@code request} advances the attempt. A retransmission does not: its sender may
    * receive nothing, and must not postpone the next owner.
    */
-  private boolean observeRecoveryStep(RegisterRequest request) {
+  private boolean observeStep(RegisterRequest request) {
     long ballot = request.getBallot();
     if (ballot < observedPrepareBallot
         || ballot == (request.hasProposal() ? observedAcceptBallot : observedPrepareBallot)) {

@@ -21,10 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -86,6 +88,49 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
         FROM_NODE.and(
             matchRecipients(cluster.getNodes().subList(firstNodeIndex, firstNodeIndex + 3))));
     runSeconds(SETTLE_BOUND.toSeconds() - 13);
+
+    assertAllAborted();
+  }
+
+  /** The owner retransmits its proposal more often than the recovery delay of its co-owners. */
+  @Test
+  void recoversAbortWhoseOwnerReceivesNothingAfterItsProposal() {
+    startOrphans();
+    runSeconds(10);
+    dropMessages(Messages.ELECTION);
+    SimulatedNode proposer =
+        findNode(
+            awaitMessage(
+                    Messages.BALLOT_ZERO.and(UnpromptedAbortScenarioTest::isCountedOnlyBySender))
+                .sender());
+    dropMessages(matchRecipients(proposer).and(matchSenders(proposer).negate()));
+    runSeconds(12);
+
+    // A read would count the accepts itself.
+    assertThat(orphans)
+        .allSatisfy(
+            orphan ->
+                assertThat(cluster.getNodes())
+                    .anyMatch(
+                        node ->
+                            NodeState.getStoredRecord(node, getReceiptKey(orphan.id())).getVersion()
+                                > 0));
+  }
+
+  /** The 30 s start at the end of the partition, because no quorum could know the ID before. */
+  @Test
+  void settlesIdOfClientThatWasCutOffWithMinority() {
+    startCluster(7);
+    observer = addClient();
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(List.of(client, nodeA, nodeB));
+    orphans.add(startCommit(client, createCheckedPut("9")));
+    awaitLocks(KEY, 1, nodeA, nodeB);
+    client.crash();
+    runSeconds(24);
+
+    removeNetworkFaults();
+    runSeconds(15);
 
     assertAllAborted();
   }
@@ -202,6 +247,12 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     }
     awaitMessage(matchVote(Vote.Kind.GRANTED));
     client.crash();
+  }
+
+  private static boolean isCountedOnlyBySender(Envelope request) {
+    Proposal proposal = request.message().getRegisterRequest().getProposal();
+    return proposal.getBackupsCount() == 0
+        && proposal.getLearner().equals(request.sender().getPeer().encode());
   }
 
   private static long countAttempts(List<Envelope> lockRequests) {
