@@ -424,6 +424,32 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         && !Iterables.any(target.getOwners(), rejections::isRejectedBy);
   }
 
+  /** Starts the lookups that a call omits if it ends before its routes are in doubt. */
+  protected final void lookUpUnansweredRoutes() {
+    for (Target<T> target : targets.values()) {
+      if (target.route != null
+          && !target.tally.hasQuorum(reply -> true)
+          && !context.requester().hasRecentOverload()) {
+        lookUpRoute(target, target.route);
+      }
+    }
+  }
+
+  private void lookUpRoute(Target<T> target, @Nullable ShardRoute route) {
+    context
+        .resolver()
+        .resolveRoute(
+            target.position,
+            route == null ? 0 : route.getEpoch(),
+            () -> {
+              target.checkedRoute = route;
+              sendRerouted();
+            });
+    if (route != null) {
+      context.requester().getShardLatencies().removeShard(route.getShard());
+    }
+  }
+
   private void sendToOwners(boolean onlyRerouted) {
     sendToOwners(targets.values(), onlyRerouted);
   }
@@ -436,19 +462,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       }
       ShardRoute route = context.routes().findRoute(target.position);
       if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
-        long knownEpoch = route == null ? 0 : route.getEpoch();
-        context
-            .resolver()
-            .resolveRoute(
-                target.position,
-                knownEpoch,
-                () -> {
-                  target.checkedRoute = route;
-                  sendRerouted();
-                });
-        if (route != null) {
-          context.requester().getShardLatencies().removeShard(route.getShard());
-        }
+        lookUpRoute(target, route);
       }
       if (route == null || (onlyRerouted && route == target.route)) {
         continue;

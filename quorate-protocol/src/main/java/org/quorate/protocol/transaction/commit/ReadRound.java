@@ -161,6 +161,8 @@ final class ReadRound extends LockRound {
     }
     boolean awaitsValue = target.getTally().hasQuorum(getGrants(target.getKey())::isEffective);
     if (awaitsValue || attempt.holdsOtherRecord(target.getKey())) {
+      // The next attempt waits for this key alone, so it would replace only one stale route.
+      lookUpUnansweredRoutes();
       attempt.abandon(
           new AttemptFailure(awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
     }

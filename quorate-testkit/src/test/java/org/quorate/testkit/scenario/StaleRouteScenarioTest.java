@@ -1,0 +1,33 @@
+package org.quorate.testkit.scenario;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionRequest;
+import org.quorate.testkit.simulation.SimulatedClient;
+
+/** No owner in the cached routes of a client answers it, so none sends it a newer route. */
+class StaleRouteScenarioTest extends Scenario {
+  private static final int KEY_COUNT = 256;
+
+  @Test
+  void looksUpAllRoutesOfAttemptThatTimesOut() {
+    startCluster(3, createSettings().withGenesis(genesis -> genesis.setSplitBytes(4_096)));
+    List<String> keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> "item/" + index).toList();
+    for (List<String> batch : Lists.partition(keys, 32)) {
+      cluster.writeRecords(Maps.toMap(batch, key -> "x".repeat(1_000)));
+    }
+    cluster.waitUntil(() -> cluster.getShardMap().getEntries().size() >= 10, Duration.ofMinutes(2));
+    cluster.waitUntilSettled();
+    SimulatedClient client = addClient();
+    replaceAllNodes();
+    client.refreshAddresses();
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    keys.subList(0, 32).forEach(key -> request.put(key, "y"));
+
+    assertCommitted(startCommit(client, request.build()));
+  }
+}
