@@ -36,7 +36,6 @@ A seed reproduces only at its commit. None of these has a test.
 |---|---|---|---|
 | c8224072 | About 15,000 | | 272117 and 273306 (`not_resumed`) |
 | 08135469 | 25,000 | 293466, 296030, 296948, 310553, 311801 | 299783 and 302739 (`unavailable`); 306017 and 307859 (`not_committed`) |
-| 5c9cbfaa | About 9,400 | 322077, 322612 | 322954 (`not_resumed`); 323595 (`not_committed`) |
 
 At 08135469 those IDs had no outcome 30 to 33 s after their shards regained a quorum. Four of the five seeds fail at dee6b202 too.
 273306 fits [one-lost-owner-stops-recreated-containers](bugs/one-lost-owner-stops-recreated-containers.md).

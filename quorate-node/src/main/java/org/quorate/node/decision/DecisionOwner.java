@@ -101,7 +101,7 @@ public final class DecisionOwner {
   /** Stores a register, from which a restart or a handoff restores the timer (promise 4). */
   private void openDelegatedId(ByteString transactionId, BiConsumer<Role, ByteString> startTimer) {
     ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
-    Role role = context.roles().findLatestRole(context.rows().getPosition(receiptKey));
+    Role role = context.roles().findWritableRole(context.rows().getPosition(receiptKey));
     if (role == null
         || role.isBelowLockWatermark(transactionId)
         || context.store().isBacklogged()) {

@@ -252,7 +252,7 @@ public final class RecordOwner {
     entries.forEach(
         (key, entry) -> {
           queues.removeWaiter(key, attemptId);
-          if (context.roles().findLatestRole(context.rows().getPosition(key)) != null
+          if (context.roles().findWritableRole(context.rows().getPosition(key)) != null
               && !hasFence(key)) {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }

@@ -109,7 +109,7 @@ final class RecordRepairer {
    */
   void mergeOwnedRecord(Record record) {
     ByteString key = record.getKey();
-    Role role = context.roles().findLatestRole(context.rows().getPosition(key));
+    Role role = context.roles().findWritableRole(context.rows().getPosition(key));
     if (role != null
         && role.state.getFencesCount() == 0
         && (Keys.isReceiptKey(key)

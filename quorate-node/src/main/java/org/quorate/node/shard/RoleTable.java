@@ -184,6 +184,17 @@ public final class RoleTable {
     return Iterables.find(roles, role -> Shards.containsPosition(role.getShard(), position), null);
   }
 
+  /**
+   * Like {@link #findLatestRole}, but returns null while the rows of a fork are being deleted. A
+   * new row would keep the shard from becoming empty, and so from being copied.
+   */
+  public @Nullable Role findWritableRole(long position) {
+    Role role = findLatestRole(position);
+    return role == null || (!role.state.getActivated() && forks.isDiscarded(role.getShard()))
+        ? null
+        : role;
+  }
+
   /** Returns the role {@code id} unless it is absent or retired. */
   public @Nullable Role findRole(RoleId id) {
     for (Role role : roles) {
