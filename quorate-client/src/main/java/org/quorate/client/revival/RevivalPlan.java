@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -209,7 +210,24 @@ public record RevivalPlan(
         .setTakesLostWrites(true)
         .setHighestKnownFloor(highestFloor)
         .setMergedTimestamp(mergedTimestamp)
+        .setUnknownFloorCount(countUnknownFloors(holders, shard))
         .build();
+  }
+
+  private static int countUnknownFloors(List<NodeStatus> holders, long shard) {
+    int count = 0;
+    for (NodeStatus holder : holders) {
+      for (StatusReply.Role role : findRoles(holder, shard)) {
+        count = Math.max(count, role.getConfiguration().getPendingRevival().getUnknownFloorCount());
+        for (Fence fence : role.getFencesList()) {
+          ByteString ownerKey = Peer.decode(fence.getRoute().getOwners(0)).publicKey();
+          boolean isOwnerLost =
+              holders.stream().noneMatch(other -> other.peer().publicKey().equals(ownerKey));
+          count = Math.max(count, fence.getUnknownFloorCount() + (isOwnerLost ? 1 : 0));
+        }
+      }
+    }
+    return count;
   }
 
   private static long countOrphanedShards(NodeStatus node, long shard) {

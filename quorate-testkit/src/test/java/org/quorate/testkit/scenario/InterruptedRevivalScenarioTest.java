@@ -93,7 +93,7 @@ class InterruptedRevivalScenarioTest extends Scenario {
     owner.crash();
 
     repeatRecovery();
-    verifyRecord(FLOOR + 1, "10");
+    verifyRecord(2 * FLOOR + 1, "10");
   }
 
   /** Gives {@code keys} version 3, loses 3 of 5 owners, and returns the operator. */

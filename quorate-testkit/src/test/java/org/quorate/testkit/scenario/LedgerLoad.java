@@ -33,14 +33,17 @@ final class LedgerLoad {
   final List<Snapshot> snapshots = new ArrayList<>();
 
   private final SimulatedCluster cluster;
-  private final List<SimulatedClient> clients;
   private final Random random;
+  private List<SimulatedClient> clients = List.of();
   private int tokenCount;
 
-  LedgerLoad(SimulatedCluster cluster, List<SimulatedClient> clients) {
+  LedgerLoad(SimulatedCluster cluster) {
     this.cluster = cluster;
-    this.clients = clients;
     this.random = cluster.createRandom();
+  }
+
+  void setClients(List<SimulatedClient> clients) {
+    this.clients = clients;
   }
 
   /** Starts {@code count} transactions, each within {@code maxIntervalMillis} of the last. */

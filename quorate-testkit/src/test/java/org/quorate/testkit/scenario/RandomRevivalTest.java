@@ -63,17 +63,30 @@ class RandomRevivalTest extends Scenario {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryWriteThatSurvivesAndReusesNoVersion(long seed) {
+    ClusterSettings settings = ClusterSettings.createDefault(seed).withoutInvariantChecks();
     startCluster(
         List.of(5, 12, 24).get((int) (seed % 3)),
-        ClusterSettings.createDefault(seed).withoutInvariantChecks());
+        seed % 4 == 0 ? settings.withLinks(settings.links().withLoss(0.01)) : settings);
     random = cluster.createRandom();
+    load = new LedgerLoad(cluster);
+
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      loseAndReviveMajority();
+    }
+
+    Map<String, VersionedValue> records = auditKeys();
+    load.entries.forEach(entry -> checkEntry(entry, records));
+    load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
+  }
+
+  private void loseAndReviveMajority() {
     List<SimulatedNode> owners = new ArrayList<>(cluster.getOwners(LedgerLoad.SHARED_KEYS.get(0)));
     Collections.shuffle(owners, random);
     int lostCount = random.nextInt(owners.size() / 2 + 1, owners.size());
     List<SimulatedNode> survivors = owners.subList(lostCount, owners.size());
     cluster.setBootstrapNodes(survivors);
     List<SimulatedClient> clients = addClients(8);
-    load = new LedgerLoad(cluster, clients);
+    load.setClients(clients);
     ShardMap shards = cluster.getShardMap();
 
     load.runTransactions(30, 100);
@@ -94,13 +107,14 @@ class RandomRevivalTest extends Scenario {
     assertThat(recovery.awaitResult().failures()).isEmpty();
     load.runTransactions(random.nextInt(20), 300);
     clients.subList(2, 4).forEach(SimulatedClient::resume);
-    cluster.addNodes(2);
+    if (random.nextBoolean()) {
+      lostOwners.forEach(SimulatedNode::start);
+    } else {
+      cluster.addNodes(lostCount);
+    }
     load.runTransactions(40, 1_000);
     runSeconds(30);
-
-    Map<String, VersionedValue> records = auditKeys();
-    load.entries.forEach(entry -> checkEntry(entry, records));
-    load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
+    cluster.waitUntilSettled();
   }
 
   private void interruptRecoveries() {

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
 import org.quorate.protocol.wire.Record;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -67,6 +68,39 @@ class RevivedWriteScenarioTest extends ShardedScenario {
   @Test
   void lateWriteReplacesNoCommitThatAllOwnersHave() {
     assertLateWriteReplacesNoCommit(/* laggingOwnerCount= */ 0);
+  }
+
+  /** The survivors' record is from another branch than the lock, with a later timestamp. */
+  @Test
+  void snapshotIgnoresLockThatItsOwnerWillDrop() {
+    startShardedCluster(createSettings().withoutInvariantChecks());
+    MessageRule outcomes =
+        dropMessages(
+            Messages.OUTCOME.and(
+                matchRecipients(
+                    cluster.getNodes().stream()
+                        .filter(node -> !decisionOwners.contains(node))
+                        .toList())));
+    SimulatedClient client = addClient();
+    assertCommitted(startCommit(client, createRemoteId(client), createBlindPut("earlier")));
+    Record record = NodeState.getStoredRecord(nodeA, KEY);
+    installRecords(
+        List.of(
+            record.toBuilder()
+                .setTimestamp(1_000 * (getCreationMillis(client.createTransactionId()) + 5_000))
+                .build()));
+    keyOwners.subList(0, 4).forEach(SimulatedNode::crash);
+    keyOwners.subList(4, 7).forEach(SimulatedNode::restart);
+    runSeconds(15);
+    recoverShards();
+
+    Map<String, VersionedValue> snapshot = addClient().readSnapshot(List.of(KEY));
+    outcomes.remove();
+    runSeconds(60);
+
+    assertThat(snapshot)
+        .isEqualTo(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
   }
 
   private void assertLateWriteReplacesNoCommit(int laggingOwnerCount) {

@@ -15,12 +15,14 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalReport;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -222,6 +224,29 @@ class VersionFloorScenarioTest extends MemberScenario {
                 .getVotes(0)
                 .getRefusesWrite())
         .isTrue();
+  }
+
+  @Test
+  void secondRevivalPassesFloorThatNoSurvivorKnows() {
+    startCluster(5, createSettings().withoutInvariantChecks());
+    cluster.getOwners(KEY).subList(2, 5).forEach(SimulatedNode::crash);
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB));
+    runSeconds(15);
+    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
+    SimulatedNode owner =
+        findNode(awaitMessage(matchMessage(Message::hasReceiptLockReply)).sender());
+    cluster.isolatePeers(List.of(owner.equals(nodeA) ? nodeB : nodeA));
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+    assertCommitted(startCommit(createRevivedPut("lost")));
+    owner.crash();
+    cluster.getClients().forEach(SimulatedClient::crash);
+    removeNetworkFaults();
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(2 * FLOOR + 1, "10"));
   }
 
   /** Commits version 2 of {@link #KEY} and version 1 of {@link #LOST_KEY} on B and C alone. */

@@ -84,9 +84,8 @@ public final class RevivalCompletion {
   }
 
   private void chooseFloor(Role role) {
-    LongAccumulator highestVersion =
-        new LongAccumulator(
-            Math::max, role.getConfiguration().getPendingRevival().getHighestKnownFloor());
+    PendingRevival pending = role.getConfiguration().getPendingRevival();
+    LongAccumulator highestVersion = new LongAccumulator(Math::max, pending.getHighestKnownFloor());
     new RecordScan(
             context,
             role.getShard(),
@@ -95,7 +94,10 @@ public final class RevivalCompletion {
                 highestVersion.accumulate(record.getVersion());
               }
             },
-            () -> role.nextVersionFloor = VersionFloors.computeFloorAbove(highestVersion.get()))
+            () ->
+                role.nextVersionFloor =
+                    VersionFloors.computeFloorAbove(highestVersion.get())
+                        + pending.getUnknownFloorCount() * VersionFloors.STEP)
         .start();
   }
 

@@ -80,7 +80,7 @@ public final class RevivalService {
               isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceRoles(request);
           case VERIFY -> pollVerification(request);
           case ACTIVATE -> pollActivation(request);
-          case CONFIRM -> confirmMerge(route);
+          case CONFIRM -> confirmMerge(request.getConfiguration());
           case FINISH -> completion.pollCompletion(route);
           case OPEN -> requestOpening(request.getConfiguration());
           case MARK_IMPORT -> requestImportMark(route, request.getExportMillis());
@@ -182,7 +182,13 @@ public final class RevivalService {
           Math.max(
               request.getLostRoute().getEpoch(),
               roles.getKnownEpoch(Shards.getStart(route.getShard())));
-      Fence fence = Fence.newBuilder().setRoute(route).setLostEpoch(lostEpoch).build();
+      Fence fence =
+          Fence.newBuilder()
+              .setRoute(route)
+              .setLostEpoch(lostEpoch)
+              .setUnknownFloorCount(
+                  request.getConfiguration().getPendingRevival().getUnknownFloorCount())
+              .build();
       for (Role role : roles.findOverlappingRoles(route.getShard())) {
         roles.getFences().fenceRole(role, fence);
       }
@@ -208,12 +214,17 @@ public final class RevivalService {
     return Result.DONE;
   }
 
-  private Result confirmMerge(Route route) {
+  private Result confirmMerge(Configuration configuration) {
+    Route route = configuration.getRoute();
+    Fence fence =
+        Fence.newBuilder()
+            .setRoute(route)
+            .setMerged(true)
+            .setUnknownFloorCount(configuration.getPendingRevival().getUnknownFloorCount())
+            .build();
     for (Role role : roles.findOverlappingRoles(route.getShard())) {
       if (RevivalFences.hasValidFence(role, route)) {
-        roles
-            .getFences()
-            .fenceRole(role, Fence.newBuilder().setRoute(route).setMerged(true).build());
+        roles.getFences().fenceRole(role, fence);
       }
     }
     context.peer().routes().addRoute(route);
@@ -318,7 +329,7 @@ public final class RevivalService {
           context.peer().countEvent("shards_revived");
           LOGGER.warn("Revived shard \"{}\"", Shards.formatPrefix(route.getShard()));
           mergeResults.put(route, Result.DONE);
-          confirmMerge(route);
+          confirmMerge(configuration);
           ReviveRequest.Builder confirmation =
               ReviveRequest.newBuilder()
                   .setStep(ReviveRequest.Step.CONFIRM)
