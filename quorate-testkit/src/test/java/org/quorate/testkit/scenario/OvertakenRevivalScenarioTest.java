@@ -33,6 +33,7 @@ class OvertakenRevivalScenarioTest extends Scenario {
   private SimulatedNode newOwner;
   private SimulatedNode source;
   private SimulatedClient client;
+  private SimulatedClient operator;
   private Partition partition;
   private PendingResult<Result> revival;
 
@@ -56,6 +57,9 @@ class OvertakenRevivalScenarioTest extends Scenario {
   @ValueSource(booleans = {false, true})
   void refusesActivationIfSourceHasCopiedFromLostChain(boolean dropsElection) {
     MessageRule verification = startRevival(Step.VERIFY);
+    // Staging the source may take longer than the timeout of the held request.
+    newOwner.startSleep();
+    operator.startSleep();
     MessageRule staging = dropMessages(STAGE_REQUEST);
     MessageRule elections = dropMessages(ELECTION);
     long epoch = getRoute().getEpoch();
@@ -68,6 +72,8 @@ class OvertakenRevivalScenarioTest extends Scenario {
     }
     lostOwners.forEach(SimulatedNode::crash);
 
+    newOwner.resume();
+    operator.resume();
     verification.release();
 
     // A source that has rejoined does not suspect the crashed owners yet.
@@ -178,7 +184,7 @@ class OvertakenRevivalScenarioTest extends Scenario {
     partition = cluster.isolatePeers(lostOwners);
     cluster.setBootstrapNodes(List.of(nodeA, nodeB));
     runSeconds(15);
-    SimulatedClient operator = cluster.addClient();
+    operator = cluster.addClient();
     RevivalPlan plan =
         Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus()));
     boolean isNodeAOwner =
