@@ -1,12 +1,7 @@
 # Unconfirmed leads
 
 Independent, model-run tests of the fixes, and the work on them, left these leads. None has been reproduced. They come from
-reading the code unless a run is named. Suspected losses and wrong answers come first.
-
-## Data and answers
-
-- A second revival, an adoption or a fast clock of the operator may raise a shard's restore time, so that it takes a later write of the lost chain.
-- `SnapshotRead` applies the lock of a write from before a revival without comparing it with the record's timestamp.
+reading the code unless a run is named.
 
 ## Progress
 

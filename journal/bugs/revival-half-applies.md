@@ -19,8 +19,8 @@ then. Only a lease from outside the shard could stop them, and that would make a
 Neither case can be refused, because a majority of the current owners is missing in both, and the survivors cannot tell whether
 it holds a commit. The shard therefore waits until an operator, who has been shown both risks, orders the revival.
 
-**What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The plan
-lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
+**What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The shard
+[takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
 writes of both cases can be read and imported.
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and

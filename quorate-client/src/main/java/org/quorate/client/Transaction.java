@@ -30,7 +30,7 @@ public interface Transaction {
     return getAll(Arrays.asList(keys));
   }
 
-  /** Reads {@code key}. A record that never existed has version 0 and no value. */
+  /** Reads {@code key}. A record that never existed has no value. */
   default VersionedValue get(String key) {
     return Objects.requireNonNull(getAll(key).get(key));
   }

@@ -17,7 +17,10 @@ public final class VersionedValue {
     this.value = value == null ? null : value.clone();
   }
 
-  /** Returns the version: 0 if the record never existed, and higher after every commit. */
+  /**
+   * Returns the version: 0 if the record never existed, and higher after every commit and every
+   * revival of its shard.
+   */
   public long getVersion() {
     return version;
   }
