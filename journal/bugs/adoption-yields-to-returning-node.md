@@ -1,6 +1,6 @@
 # adoption-yields-to-returning-node
 
-Found by an independent, model-run test of the operator's tools. **Fixed if the returning node is an owner in the backup, and otherwise open.**
+Found by an independent, model-run test of the operator's tools.
 
 **Symptom.** Two of three owners were restored from a backup, adopted, and acknowledged commits. The third returned
 with a later epoch. The shard stopped, and a revival moved every commit since the adoption to `set-aside/`.
@@ -10,10 +10,14 @@ with a later epoch. The shard stopped, and a revival moved every commit since th
 **Fix.** An adopted role [waits for every owner](returning-owner-overwrites-commits-after-adoption.md), so it commits nothing while the
 third is missing. The advised revival outranks the third's epoch. On real nodes the commits after it stayed, in one run.
 
-**What is left.** Every owner in the backup is restored and adopted, and nodes that took the shard over after the backup return in
-the same generation of the invite. No adopted store names them, so nothing waits for them. The adopted chain is then a fork, and its records
-are set aside. A new `--generation` that those nodes never get keeps them out.
+**Second fix.** Nodes that took the shard over after the backup are in no adopted store, so nothing waited for them. With `--keep-generation` they
+could return, and the adopted chain was then the fork. Now every adoption makes a new generation, which they cannot reach. A network that keeps its invites is
+revived instead, and a revival outranks every epoch of the lost chain. `--generation N` refuses the store's own generation, because that was the same option under another name.
+Route requests no longer name an adoption, since no client from before it reaches the nodes.
+
+**Cost.** A revival fails every earlier expected version, and an adoption expires UUIDs from a library.
 
 **Not chosen.** An adoption could outrank the chain that it left. A mistaken `--keep-generation` on old copies would then replace a healthy network.
 
-**Tests.** `AdoptionScenarioTest.ownerOfLaterEpochReplacesNoCommit`. `ownersFromAfterBackupReplaceNoCommit` is expected to fail.
+**Tests.** `AdoptionScenarioTest.ownerOfLaterEpochReplacesNoCommit` and `ownersFromAfterBackupReplaceNoCommit`; `AdoptionTest.refusesGenerationThatStoreHasHad`;
+`RecoveryCommandsTest.movedNetworkKeepsItsInviteThroughRevival`.

@@ -9,10 +9,9 @@ owners no longer heard each other. The command's output then advised a revival, 
 **Cause.** One command both adopts a copy and accepts the loss of damaged rows, and only the first needs
 a new generation.
 
-**Fix.** The warning names `--keep-generation`. That is also the default for a store that has lost
-records and is no copy, so the command of earlier releases is safe too. The warning about a copied store
-says when to add the option, and the output advises a revival only if `status` reaches every node.
+**Fix.** The warning advises a revival, which keeps the generation. A first fix named `--keep-generation`, which
+[lost commits in another way](adoption-yields-to-returning-node.md).
 
-**Cost.** None.
+**Cost.** The revival raises every version of the shard.
 
-**Test.** `AdoptionTest.acceptingLossOfDamagedRowsKeepsGeneration`.
+**Test.** `AdoptionTest.damagedStoreAdvisesRevival`.

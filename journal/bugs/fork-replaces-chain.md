@@ -11,7 +11,7 @@ an epoch and a size.
 
 **Fix.** Replies [name their branch](old-epoch-quorum.md). A route drops no resumption, and its 16th entry says so. With
 2,048 entries, resumed owners keep serving but choose no successor, and `status` asks for an adoption. That shortens the list,
-which is safe because no fork can reach the new generation. With `--keep-generation`, the operator vouches that there is none.
+which is safe because no fork can reach the new generation.
 
 **Cost.** A route grows by about 12 bytes for each restart of a majority, up to 25 KB. After 2,048 of them a shard replaces
 no owner, deletes no outcome and takes no import until it is adopted. What an earlier release has dropped from a list stays unknown.

@@ -9,7 +9,7 @@ Found by an independent, model-run test of the operator's tools.
 without talking. Two copies that run the same command on the same bytes then agree too.
 
 **Fix.** No generation is derived. A cluster's directory, and a store that is the sole owner of its shards, get a random one.
-Any other store needs `--generation` or `--keep-generation`; the error suggests a random number, and changes nothing.
+Any other store needs `--generation`; the error suggests a random number, and changes nothing.
 
 **Failed attempt.** A repeat with `--bootstrap` derived the generation again. Two copies with no addresses, or with the
 same host names, still shared one, and so did two restorations of one backup.

@@ -47,10 +47,7 @@ final class RecoverCommand implements Callable<Integer> {
           "With --data-directory: a new random number, the same on every machine. One node of several needs it.")
   private @Nullable Long generation;
 
-  @Option(
-      names = "--keep-generation",
-      description =
-          "With --data-directory: keep existing invites valid. Only if no other copy of the store runs.")
+  @Option(names = "--keep-generation", hidden = true)
   private boolean keepsGeneration;
 
   @Mixin private InviteOption inviteOption;
@@ -89,6 +86,9 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkArgument(
+        !keepsGeneration,
+        "--keep-generation was removed, because a returning node could replace the adopted history. To keep the invites, start the nodes without an adoption, and run: quorate recover --invite FILE");
     PrintWriter output = spec.commandLine().getOut();
     if (directory != null) {
       for (String name :
@@ -98,21 +98,17 @@ final class RecoverCommand implements Callable<Integer> {
             "%s is for reviving shards, and cannot be combined with --data-directory",
             name);
       }
-      checkArgument(
-          generation == null || !keepsGeneration,
-          "pass only one of --generation and --keep-generation");
+
       checkArgument(
           generation == null || generation >= 0,
           "--generation must not be negative, got %s",
           generation);
-      new StoreAdoption(bootstrapAddresses, generation, keepsGeneration)
+      new StoreAdoption(bootstrapAddresses, generation)
           .adoptStores(directory, confirmation, output);
       return ExitCodes.SUCCESS;
     }
     checkArgument(bootstrapAddresses.isEmpty(), "--bootstrap needs --data-directory");
-    checkArgument(
-        generation == null && !keepsGeneration,
-        "--generation and --keep-generation need --data-directory");
+    checkArgument(generation == null, "--generation needs --data-directory");
     checkArgument(
         !opensShards || (prefix == null && !createsEmpty),
         "--open cannot be combined with --shard or --create-empty");

@@ -39,6 +39,7 @@ record ShardRevival(
       """
       What may be lost in these shards:
       - Commits that only the missing owners acknowledged; all commits, where no copy is left.
+      - Commits that a restore or damage has removed from every copy.
       - A transaction with a record or its decision record there may be left half applied, in
         other shards too. Its ID may resolve as aborted although it committed, or commit again.
         Such transactions are listed before the shards open.

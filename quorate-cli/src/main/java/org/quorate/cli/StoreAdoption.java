@@ -24,8 +24,7 @@ import org.quorate.protocol.runtime.CorruptStoreException;
  *
  * @param generation the invite's new generation, or null for the default
  */
-record StoreAdoption(
-    List<String> bootstrapAddresses, @Nullable Long generation, boolean keepsGeneration) {
+record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation) {
   private static final String LOSSES =
       """
       Adopted stores vote again as if they were the originals. What may be lost:
@@ -52,12 +51,9 @@ record StoreAdoption(
             : directory;
     Invite invite = readInvite(inviteDirectory);
     OptionalLong newGeneration =
-        selectGeneration(invite, /* isCluster= */ !nodeDirectories.contains(directory));
+        selectGeneration(/* isCluster= */ !nodeDirectories.contains(directory));
     output.println(LOSSES);
-    if (keepsGeneration) {
-      output.println(
-          "With --keep-generation no other copy of these stores may run: the two would corrupt each other.");
-    }
+
     confirmation.requireConsent("adopt the stores");
 
     List<String> failures = new ArrayList<>();
@@ -116,10 +112,8 @@ record StoreAdoption(
   }
 
   /** A cluster is adopted by one command, so it can take a generation that no other copy has. */
-  private OptionalLong selectGeneration(Invite invite, boolean isCluster) {
-    if (keepsGeneration) {
-      return OptionalLong.of(invite.getGeneration());
-    }
+  private OptionalLong selectGeneration(boolean isCluster) {
+
     if (generation != null) {
       return OptionalLong.of(generation);
     }

@@ -283,6 +283,39 @@ class RecoveryCommandsTest {
   }
 
   @Test
+  void movedNetworkKeepsItsInviteThroughRevival() throws Exception {
+    startNetwork(3);
+    List<Integer> ports = nodes.stream().map(QuorateNode::getListenPort).toList();
+    closeNodes();
+    Path copy = root.resolve("copy");
+    runShell("cp -a network copy");
+    assertThat(
+            runCommand(
+                    ExitCodes.USAGE,
+                    "recover",
+                    "--data-directory=" + copy,
+                    "--keep-generation",
+                    "--yes")
+                .errors())
+        .contains("quorate recover --invite FILE");
+    for (int index = 0; index < 3; index++) {
+      nodes.add(startNode(copy.resolve("node-" + index), ports.get(index)));
+    }
+
+    CommandResult revival =
+        runCommand(
+            ExitCodes.SUCCESS,
+            "recover",
+            "--invite=" + root.resolve("invite"),
+            "--wait=5s",
+            "--yes");
+
+    assertThat(revival.output()).contains("revived shard (root)", "repeat all revocations");
+    verifyRecords();
+    writeRecords("revived");
+  }
+
+  @Test
   void adoptedCopyCannotReachRunningOriginal() throws Exception {
     startNetwork(3);
     closeNodes();

@@ -32,11 +32,12 @@ class ForkedWatchTest {
     Invite invite;
     InetSocketAddress address;
     try (QuorateNode node = TestGateway.startNode(fork)) {
-      invite = node.getInvite();
+      invite = node.getInvite().withGeneration(7);
       address = new InetSocketAddress(LOOPBACK.getAddress(), node.getListenPort());
       putValue(node, "initial");
     }
     copyDirectory(fork, chosen);
+    QuorateNode.adopt(fork, new JdbcSqliteEngine(), invite.getGeneration());
     QuorateNode.adopt(chosen, new JdbcSqliteEngine(), invite.getGeneration());
     // Of two resumptions of one epoch, the later one is the fork.
     try (QuorateNode node = startNode(chosen, address)) {

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.quorate.api.Invite;
 import org.quorate.node.revocation.RevocationTable;
+import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.RoleState;
 
@@ -38,10 +40,10 @@ public final class Adoption {
    * Adopts the store in {@code dataDirectory}.
    *
    * @param generation the new generation, which is the same on every machine of one copy of the
-   *     network. It may be empty if the store needs no other node, and is then random. A store that
-   *     has lost rows to damage and is no copy then keeps its generation.
+   *     network. It may be empty if the store needs no other node, and is then random.
    * @param bootstrapAddresses the invite's new addresses, or none to keep the current ones
-   * @throws IllegalArgumentException if {@code generation} is empty and the store needs other nodes
+   * @throws IllegalArgumentException if {@code generation} is empty and the store needs other
+   *     nodes, or if the store has run in that generation or left it
    */
   public static Result adoptStore(
       Path dataDirectory,
@@ -61,6 +63,11 @@ public final class Adoption {
                   ? current
                   : current.withBootstrapAddresses(bootstrapAddresses))
               .withGeneration(generation.orElseGet(Adoption::drawGeneration));
+      checkNewGeneration(
+          next.getGeneration() != 0
+              && !IdScope.fromInvite(current).earlierGenerations().contains(next.getGeneration()),
+          dataDirectory,
+          next);
       OpenedStore store;
       try {
         store = runtime.openStore(current, new StoreOptions(engine, Long.MAX_VALUE));
@@ -71,6 +78,13 @@ public final class Adoption {
         throw exception;
       }
       NodeStore tables = runtime.callOnLoop(() -> new NodeStore(store.getStorage(), () -> 0));
+      // Until the node starts, an adoption can be repeated with other addresses.
+      checkNewGeneration(
+          next.getGeneration() != current.getGeneration()
+              || (store.isAuthentic()
+                  && runtime.callOnLoop(() -> StartLineage.isEveryStartAdopted(tables))),
+          dataDirectory,
+          next);
       if (!generation.isPresent()) {
         List<RoleState> roles =
             runtime.callOnLoop(
@@ -78,20 +92,14 @@ public final class Adoption {
                     tables.loadTable(NodeStore.Table.ROLES, RoleState.parser()).stream()
                         .filter(state -> !state.getRetired())
                         .collect(toImmutableList()));
-        // A damaged store that is no copy belongs to a network whose other nodes keep running.
-        if (bootstrapAddresses.isEmpty()
-            && store.isAuthentic()
-            && Iterables.any(roles, state -> state.getLostRegionsCount() > 0)) {
-          next = current;
-        } else {
-          checkGeneration(
-              !roles.isEmpty()
-                  && Iterables.all(
-                      roles, state -> state.getConfiguration().getRoute().getOwnersCount() == 1),
-              dataDirectory,
-              "belongs to a network of several nodes",
-              next);
-        }
+
+        checkGeneration(
+            !roles.isEmpty()
+                && Iterables.all(
+                    roles, state -> state.getConfiguration().getRoute().getOwnersCount() == 1),
+            dataDirectory,
+            "belongs to a network of several nodes",
+            next);
       }
       // The invite comes first, so that no adopted store is left in the original's generation.
       directory.writeText(TextFile.INVITE, next.encode());
@@ -116,11 +124,19 @@ public final class Adoption {
     checkArgument(
         isAdoptable,
         "the store in %s %s, so its adoption needs a generation that no other copy of that network"
-            + " has: pass the same one on every machine, such as --generation %s. If the other"
-            + " nodes keep running, pass --keep-generation instead",
+            + " has: pass the same one on every machine, such as --generation %s. If other nodes keep running,"
+            + " or the invites must stay valid, start the node and run \"quorate recover --invite FILE\" instead",
         dataDirectory,
         reason,
         suggested.getGeneration());
+  }
+
+  private static void checkNewGeneration(boolean isNew, Path dataDirectory, Invite next) {
+    checkGeneration(
+        isNew,
+        dataDirectory,
+        "has had generation " + next.getGeneration(),
+        next.withGeneration(drawGeneration()));
   }
 
   /** Returns a generation that no other copy of a network has. */

@@ -201,8 +201,8 @@ public final class QuorateNode implements AutoCloseable {
   /**
    * Like {@link #adopt(Path, SqliteEngine)}, for a network of any size.
    *
-   * @param generation a random number that is not negative. Every node of this copy of the network
-   *     gets the same one, and no other copy does.
+   * @param generation a new, positive random number. Every node of this copy of the network gets
+   *     the same one, and no other copy does.
    */
   public static void adopt(Path dataDirectory, SqliteEngine engine, long generation)
       throws IOException {

@@ -63,6 +63,24 @@ class AdoptionTest {
   }
 
   @Test
+  void refusesGenerationThatStoreHasHad() throws Exception {
+    Path directory = root.resolve("original");
+    for (long generation : List.of(7L, 8L, 8L)) {
+      QuorateNode.adopt(directory, new JdbcSqliteEngine(), generation);
+    }
+    QuorateNode.start(configureNode("original").build()).close();
+    String invite = Files.readString(directory.resolve("invite"));
+
+    for (long generation : List.of(0L, 7L, 8L)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> QuorateNode.adopt(directory, new JdbcSqliteEngine(), generation))
+          .withMessageContainingAll("has had generation " + generation, "recover --invite");
+    }
+
+    assertThat(directory.resolve("invite")).hasContent(invite);
+  }
+
+  @Test
   void corruptStoreNeedsGeneration() throws Exception {
     Path directory = root.resolve("original");
     QuorateNode.start(configureNode("original").build()).close();
@@ -71,7 +89,7 @@ class AdoptionTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> QuorateNode.adopt(directory))
-        .withMessageContainingAll("--generation", "--keep-generation");
+        .withMessageContainingAll("--generation", "recover --invite");
 
     assertThat(directory.resolve("invite")).hasContent(invite);
   }
@@ -88,7 +106,7 @@ class AdoptionTest {
   }
 
   @Test
-  void acceptingLossOfDamagedRowsKeepsGeneration() throws Exception {
+  void damagedStoreAdvisesRevival() throws Exception {
     String value = "balance ".repeat(500);
     Path rows = root.resolve("original/store/rows.db");
     try (QuorateNode node = QuorateNode.start(configureNode("original").build());
@@ -101,12 +119,11 @@ class AdoptionTest {
     TestFiles.flipBitsOfText(rows, value);
     try (QuorateNode node = QuorateNode.start(configureNode("original").build())) {
       assertThat(node.getStatus().getWarningsList())
-          .anyMatch(
-              text -> text.contains("quorate recover --data-directory DIR --keep-generation"));
+          .filteredOn(text -> text.startsWith("Damage to the store"))
+          .isNotEmpty()
+          .allMatch(
+              text -> text.contains("recover --invite FILE") && !text.contains("--data-directory"));
     }
-
-    assertThat(adoptStore("original", List.of()).getGeneration())
-        .isEqualTo(original.getGeneration());
   }
 
   private void copyOriginal(String name) throws Exception {

@@ -60,10 +60,8 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
             "Damage to the store has removed rows of "
                 + role
                 + ", so this node does not vote there until a majority of the"
-                + " owners has supplied them. If an owner is gone for good, revive the shard with"
-                + " \"quorate recover --invite FILE\". If every owner runs and none can supply them,"
-                + " stop the node and accept their loss with"
-                + " \"quorate recover --data-directory DIR --keep-generation\".");
+                + " owners has supplied them. If an owner is gone for good, or too few can supply them,"
+                + " revive the shard with \"quorate recover --invite FILE\".");
       }
       HandoffDriver driver = drivers.get(role.id);
       if (driver != null) {
@@ -80,8 +78,8 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "This store was copied, restored or damaged, so it does not vote. If the whole network was"
               + " moved or restored, stop every node and run \"quorate recover --data-directory DIR"
-              + " --generation N\" on each, with one new random N. If other nodes keep running, pass"
-              + " --keep-generation instead.");
+              + " --generation N\" on each, with one new random N. If other nodes keep running, or the"
+              + " invites must stay valid, run \"quorate recover --invite FILE\" instead.");
     }
 
     if (context.availability().hasDeclinedShard()) {

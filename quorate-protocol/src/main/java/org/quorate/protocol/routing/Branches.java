@@ -76,7 +76,7 @@ public final class Branches {
   }
 
   /** Returns the network time of the latest adoption that {@code route} lists, or 0. */
-  public static long getAdoptionMillis(Route route) {
+  private static long getAdoptionMillis(Route route) {
     long adoptionMillis = 0;
     for (Resumption resumption : route.getResumptionsList()) {
       if (resumption.getIsAdoption()) {

@@ -238,12 +238,8 @@ public final class BootstrapResolver implements RouteResolver {
     return callbacks;
   }
 
-  private RouteRequest.Target.Builder createTarget(long position, long knownEpoch) {
-    ShardRoute cached = routes.findRoute(position);
-    return RouteRequest.Target.newBuilder()
-        .setPosition(position)
-        .setKnownEpoch(knownEpoch)
-        .setKnownAdoptionMillis(cached == null ? 0 : Branches.getAdoptionMillis(cached.wire()));
+  private static RouteRequest.Target.Builder createTarget(long position, long knownEpoch) {
+    return RouteRequest.Target.newBuilder().setPosition(position).setKnownEpoch(knownEpoch);
   }
 
   private static @Nullable Route findCoveringRoute(RouteUpdate update, long position) {

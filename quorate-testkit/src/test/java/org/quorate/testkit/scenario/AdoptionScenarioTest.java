@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
@@ -99,11 +98,8 @@ class AdoptionScenarioTest extends Scenario {
     assertThat(readKey()).isEqualTo(createValue(1, "10"));
   }
 
-  /** No adopted store names the nodes that took the shard over after the backup. */
+  /** No restored store names the nodes that took the shard over after the backup. */
   @Test
-  @ExpectedToFail(
-      value = "adoption-yields-to-returning-node",
-      withExceptions = AssertionError.class)
   void ownersFromAfterBackupReplaceNoCommit() {
     startCluster(3, createSettings().withoutInvariantChecks());
     List<SimulatedNode> restored = cluster.getOwners(KEY);
@@ -113,11 +109,15 @@ class AdoptionScenarioTest extends Scenario {
     writeLaterVersions();
     laterOwners.forEach(SimulatedNode::crash);
     images.forEach(SimulatedNode::restoreFiles);
-    restored.forEach(SimulatedNode::adoptStore);
     cluster.setBootstrapNodes(restored);
     startNodes(restored);
+    recoverShards();
+    writeRecords(Map.of(KEY, NEW_VALUE));
 
-    verifyReturnKeepsCommits(laterOwners);
+    startNodes(laterOwners);
+    runSeconds(60);
+
+    assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
   }
 
   /** C answers without the role, so its later versions are not merged before the resumption. */

@@ -22,7 +22,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** A restart that follows a resumption or an adoption (R7). */
+/** A restart that follows a resumption or a restore (R7). */
 class RepeatedRestartScenarioTest extends Scenario {
   @Test
   void ownerThatFailsAfterResumptionSetsNothingAside() {
@@ -81,7 +81,7 @@ class RepeatedRestartScenarioTest extends Scenario {
   }
 
   @Test
-  void adoptedNetworkResumesAgainAlthoughClientReportsLaterEpoch() {
+  void revivedNetworkResumesAgainAlthoughClientReportsLaterEpoch() {
     SimulatedClient staleClient = restoreNetworkAndCrashIt();
 
     cluster.getNodes().forEach(SimulatedNode::start);
@@ -90,7 +90,7 @@ class RepeatedRestartScenarioTest extends Scenario {
   }
 
   @Test
-  void adoptedNetworkResumesWithoutOneOwnerAlthoughClientReportsLaterEpoch() {
+  void revivedNetworkResumesWithoutOneOwnerAlthoughClientReportsLaterEpoch() {
     SimulatedClient staleClient = restoreNetworkAndCrashIt();
 
     nodeA.start();
@@ -99,9 +99,8 @@ class RepeatedRestartScenarioTest extends Scenario {
     assertResumesDuringReads(staleClient);
   }
 
-  /** The client's route lists the adoption, so it follows the epoch of the images. */
   @Test
-  void adoptedOwnersThatAreRolledBackDoNotResumeWhileClientReportsLaterEpoch() {
+  void revivedOwnersThatAreRolledBackDoNotResumeWhileClientReportsLaterEpoch() {
     restoreNetworkAndCrashIt();
     List<SimulatedNode> founders = List.of(nodeA, nodeB, nodeC);
     List<DiskImage> images = founders.stream().map(SimulatedNode::captureDisk).toList();
@@ -110,7 +109,7 @@ class RepeatedRestartScenarioTest extends Scenario {
     cluster.addNodes(4);
     cluster.waitUntilSettled();
     SimulatedClient informedClient = addClient();
-    assertCommitted(startCommit(informedClient, createCheckedPut("ada")));
+    assertCommitted(startCommit(informedClient, createRevivedPut("ada")));
     SimulatedClient newClient = cluster.addClient();
     for (int index = 0; index < founders.size(); index++) {
       founders.get(index).rollBackDisk(images.get(index));
@@ -187,7 +186,8 @@ class RepeatedRestartScenarioTest extends Scenario {
     }
     assertThat(nodeA.getStatus().getRolesList())
         .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
-    assertThat(addClient().readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
   }
 
   /** Returns a client that knows a later epoch than the restored network has reached. */
@@ -202,10 +202,10 @@ class RepeatedRestartScenarioTest extends Scenario {
     staleClient.readSnapshot(List.of(KEY));
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).restoreFiles(backups.get(index));
-      nodes.get(index).adoptStore();
     }
     nodes.forEach(SimulatedNode::start);
     runSeconds(20);
+    recoverShards();
     cluster.waitUntilSettled();
     nodes.forEach(SimulatedNode::crash);
     return staleClient;

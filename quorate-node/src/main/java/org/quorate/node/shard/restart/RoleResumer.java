@@ -86,18 +86,14 @@ public final class RoleResumer {
     }
   }
 
-  /**
-   * Notes the suspended roles that are older than the route that a peer has for {@code target}. A
-   * route that lacks the latest adoption of a role belongs to the chain that was given up for it.
-   */
+  /** Notes the suspended roles that are older than the route that a peer has for {@code target}. */
   public void recordReportedEpoch(RouteRequest.Target target) {
     long epoch = target.getKnownEpoch();
     for (Role role : context.roles().getRoles()) {
       if (!role.isActing
           && epoch > role.id.getEpoch()
           && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
-          && Shards.containsPosition(role.getShard(), target.getPosition())
-          && target.getKnownAdoptionMillis() >= Branches.getAdoptionMillis(role.route.wire())) {
+          && Shards.containsPosition(role.getShard(), target.getPosition())) {
         if (epoch == role.id.getEpoch() + 1) {
           role.reportedSuccessorMillis = context.getMonotonicMillis();
         } else {

@@ -74,6 +74,12 @@ public final class StartLineage {
     store.putMessage(KEY, adopted.build());
   }
 
+  /** Returns whether no node has started on {@code store} since its adoption. */
+  public static boolean isEveryStartAdopted(NodeStore store) {
+    return Iterables.all(
+        store.getMessage(KEY, Lineage.parser()).getStartsList(), Lineage.Start::getAdopted);
+  }
+
   public long getIncarnation() {
     return incarnation;
   }
