@@ -23,6 +23,7 @@
     <module>quorate-node</module>
     <module>quorate-test-cluster</module>
     <module>quorate-gateway</module>
+    <module>quorate-http-client</module>
     <module>quorate-testkit</module>
     <module>quorate-cli</module>
     <module>examples/lisbet-commons</module>

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.client.ClientOptions;
+import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.client.UnavailableException;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Mixin;
@@ -23,9 +25,9 @@ import picocli.CommandLine.Spec;
 /** The options, connection and output that the client commands share. */
 abstract class ClientCommand implements Callable<Integer> {
   /** What a command does with its client. */
-  interface ClientAction {
+  interface ClientAction<C extends RecordClient> {
     /** Returns the exit code. */
-    int run(QuorateClient client) throws IOException;
+    int run(C client) throws IOException;
   }
 
   @Mixin InviteOption inviteOption;
@@ -55,39 +57,59 @@ abstract class ClientCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   private long deadlineNanos;
+  private boolean hasReportedCause;
 
   /** Runs {@code action} with a new client, and explains a network that never answered. */
-  final int runWithClient(ClientAction action) throws IOException {
-    ClientOptions options =
-        ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
-    if (stateDirectory != null) {
-      // Invocations may run concurrently, and a script keeps its own IDs with new-id.
-      options = options.withStateDirectory(stateDirectory).withOutbox(false);
-    }
+  final int runWithClient(ClientAction<QuorateClient> action) throws IOException {
+    ClientOptions options = createOptions();
     Invite invite = inviteOption.getInvite();
     try (QuorateClient client = QuorateClient.connect(invite, options)) {
-      deadlineNanos = System.nanoTime() + timeout.toNanos();
-      int exitCode;
-      try {
-        exitCode = action.run(client);
-      } catch (ForbiddenException exception) {
-        String detail = String.valueOf(exception.getMessage());
-        if (json) {
-          getOutput().println(JsonForms.formatError("forbidden", detail));
-        }
-        printError("forbidden: " + detail);
-        return ExitCodes.REFUSED;
-      } catch (UnavailableException exception) {
-        printError("unavailable: " + exception.getMessage());
-        exitCode = ExitCodes.ERROR;
-      }
-      if (!client.hasReachedNetwork()) {
+      int exitCode = runAction(client, action);
+      if (!client.hasReachedNetwork() && !hasReportedCause) {
         printError(
-            "no node answered at %s: the nodes are down or unreachable, the invite is for another network, or the nodes use another wire format version"
+            "no node answered at %s: the nodes are down or unreachable, UDP is blocked, the invite is for another network, or the nodes run release 0.1.0"
                 .formatted(String.join(", ", invite.getBootstrapAddresses())));
       }
       return exitCode;
     }
+  }
+
+  final ClientOptions createOptions() {
+    ClientOptions options =
+        ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
+    // Invocations may run concurrently, and a script keeps its own IDs with new-id.
+    return stateDirectory == null
+        ? options
+        : options.withStateDirectory(stateDirectory).withOutbox(false);
+  }
+
+  /** Starts the timeout, runs {@code action}, and reports the failures that any call can have. */
+  final <C extends RecordClient> int runAction(C client, ClientAction<C> action)
+      throws IOException {
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      return action.run(client);
+    } catch (ForbiddenException exception) {
+      String detail = String.valueOf(exception.getMessage());
+      reportCause(JsonForms.formatError("forbidden", detail), "forbidden: " + detail);
+      return ExitCodes.REFUSED;
+    } catch (IncompatibleVersionException exception) {
+      reportCause(
+          JsonForms.formatIncompatibility(exception),
+          "incompatible version: " + exception.getMessage());
+      return ExitCodes.INCOMPATIBLE_VERSION;
+    } catch (UnavailableException exception) {
+      printError("unavailable: " + exception.getMessage());
+      return ExitCodes.ERROR;
+    }
+  }
+
+  private void reportCause(String jsonForm, String message) {
+    hasReportedCause = true;
+    if (json) {
+      getOutput().println(jsonForm);
+    }
+    printError(message);
   }
 
   /** Returns the part of the timeout that the action has not used yet, but at least 1 ms. */

@@ -6,12 +6,12 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Option;
 
 /** A command that commits one transaction and reports its result. */
-abstract class CommitCommand extends ClientCommand {
+abstract class CommitCommand extends RecordCommand {
   @Option(
       names = "--id",
       paramLabel = "ID",
@@ -24,10 +24,10 @@ abstract class CommitCommand extends ClientCommand {
   @Override
   public final Integer call() throws IOException {
     TransactionRequest request = createRequest();
-    return runWithClient(client -> commitRequest(client, request));
+    return runWithRecordClient(client -> commitRequest(client, request));
   }
 
-  private int commitRequest(QuorateClient client, TransactionRequest request) {
+  private int commitRequest(RecordClient client, TransactionRequest request) {
     TransactionId id =
         givenId != null ? givenId : client.createTransactionId(request.getWrites().keySet());
     TransactionResult result;

@@ -17,5 +17,8 @@ final class ExitCodes {
   /** An unknown or expired outcome. */
   static final int UNKNOWN = 4;
 
+  /** Only nodes of another wire version have answered. */
+  static final int INCOMPATIBLE_VERSION = 5;
+
   private ExitCodes() {}
 }

@@ -16,13 +16,13 @@ import picocli.CommandLine.Parameters;
       "%nExample:",
       "  quorate get --invite network/invite calendar/drill deposit/ada"
     })
-final class GetCommand extends ClientCommand {
+final class GetCommand extends RecordCommand {
   @Parameters(paramLabel = "KEY", arity = "1..*", description = "Up to 64 keys.")
   private List<String> keys;
 
   @Override
   public Integer call() throws IOException {
-    return runWithClient(
+    return runWithRecordClient(
         client -> {
           Map<String, VersionedValue> records = client.getSnapshot(keys);
           printResult(

@@ -2,7 +2,9 @@ package org.quorate.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import java.nio.file.Path;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import picocli.CommandLine.Option;
@@ -19,36 +21,54 @@ final class InviteOption {
 
   /** Returns the invite, or null if neither the option nor the variable is set. */
   @Nullable Invite findInvite() {
-    if (file != null) {
-      return readInvite(file);
-    }
-    String text = System.getenv(VARIABLE_NAME);
-    return text == null || text.isEmpty() ? null : parseInvite(text, VARIABLE_NAME);
+    return file == null && Strings.isNullOrEmpty(System.getenv(VARIABLE_NAME)) ? null : getInvite();
   }
 
   /** Returns the invite, which is required. */
   Invite getInvite() {
-    Invite invite = findInvite();
-    if (invite == null) {
-      throw new IllegalArgumentException(
-          "no invite: pass --invite FILE, or set " + VARIABLE_NAME + " to the invite itself");
-    }
-    return invite;
+    return readRequired(Invite::parse);
+  }
+
+  /** Returns the text of the invite, which is required and may have a later format. */
+  String getText() {
+    return readRequired(
+        text -> {
+          Invite.parseNetworkId(text);
+          return text;
+        });
   }
 
   /** Returns the invite in {@code file}. */
   static Invite readInvite(Path file) {
+    return readFile(file, Invite::parse);
+  }
+
+  private <T> T readRequired(Function<String, T> parser) {
+    if (file != null) {
+      return readFile(file, parser);
+    }
+    String text = Strings.nullToEmpty(System.getenv(VARIABLE_NAME));
+    checkArgument(
+        !text.isEmpty(),
+        "no invite: pass --invite FILE, or set %s to the invite itself",
+        VARIABLE_NAME);
+    return parseText(text, VARIABLE_NAME, parser);
+  }
+
+  private static <T> T readFile(Path file, Function<String, T> parser) {
     checkArgument(
         !file.toString().startsWith("quorate:"),
         "--invite takes a file name; put the invite itself in %s",
         VARIABLE_NAME);
-    return parseInvite(
-        SecretFiles.readText("invite", file, Invite.MAX_TEXT_LENGTH), "invite file " + file);
+    return parseText(
+        SecretFiles.readText("invite", file, Invite.MAX_TEXT_LENGTH),
+        "invite file " + file,
+        parser);
   }
 
-  private static Invite parseInvite(String text, String source) {
+  private static <T> T parseText(String text, String source, Function<String, T> parser) {
     try {
-      return Invite.parse(text);
+      return parser.apply(text);
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(source + ": " + exception.getMessage(), exception);
     }

@@ -10,13 +10,13 @@ import picocli.CommandLine.Parameters;
     name = "locate",
     description = "Print the shard, epoch and owners of a key.",
     footer = {"%nExample:", "  quorate locate --invite network/invite calendar/drill"})
-final class LocateCommand extends ClientCommand {
+final class LocateCommand extends RecordCommand {
   @Parameters(paramLabel = "KEY", description = "The key, whether or not its record exists.")
   private String key;
 
   @Override
   public Integer call() throws IOException {
-    return runWithClient(
+    return runWithRecordClient(
         client -> {
           KeyLocation location = client.locate(key);
           printResult(

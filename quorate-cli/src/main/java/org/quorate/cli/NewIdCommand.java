@@ -17,11 +17,11 @@ import picocli.CommandLine.Command;
       "  id=$(quorate new-id)",
       "  quorate put --id \"$id\" calendar/drill booked || quorate outcome \"$id\""
     })
-final class NewIdCommand extends ClientCommand {
+final class NewIdCommand extends RecordCommand {
   @Override
   public Integer call() throws IOException {
-    return inviteOption.findInvite() != null
-        ? runWithClient(client -> printId(client.createPortableTransactionId()))
+    return hasGateway() || inviteOption.findInvite() != null
+        ? runWithRecordClient(client -> printId(client.createPortableTransactionId()))
         : printId(TransactionId.create(System.currentTimeMillis(), new SecureRandom()));
   }
 

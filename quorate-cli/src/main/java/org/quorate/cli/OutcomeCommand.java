@@ -15,13 +15,13 @@ import picocli.CommandLine.Parameters;
       "%nExample:",
       "  quorate outcome --invite network/invite \"$id\""
     })
-final class OutcomeCommand extends ClientCommand {
+final class OutcomeCommand extends RecordCommand {
   @Parameters(paramLabel = "ID", description = "The transaction ID.")
   private TransactionId id;
 
   @Override
   public Integer call() throws IOException {
-    return runWithClient(
+    return runWithRecordClient(
         client -> {
           Outcome outcome = client.resolveOutcome(id);
           printResult(

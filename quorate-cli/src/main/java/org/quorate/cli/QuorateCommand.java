@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.TransactionId;
+import org.quorate.client.IncompatibleVersionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -36,7 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  quorate put --invite network/invite calendar/drill free",
       "  quorate get --invite network/invite calendar/drill",
       "%nExit codes: 0 success or committed; 1 error or promise violated; 2 bad usage or input;",
-      "3 refused or aborted; 4 unknown or expired."
+      "3 refused or aborted; 4 unknown or expired; 5 the nodes have another wire version."
     },
     mixinStandardHelpOptions = true,
     versionProvider = QuorateCommand.VersionProvider.class,
@@ -182,6 +183,10 @@ public final class QuorateCommand {
     if (exception instanceof CredentialException rejection) {
       command.getErr().println("quorate: " + rejection.getMessage());
       return rejection.getTransactionId() == null ? ExitCodes.ERROR : ExitCodes.UNKNOWN;
+    }
+    if (exception instanceof IncompatibleVersionException) {
+      command.getErr().println("quorate: incompatible version: " + exception.getMessage());
+      return ExitCodes.INCOMPATIBLE_VERSION;
     }
     if (exception instanceof ForbiddenException) {
       command.getErr().println("quorate: forbidden: " + exception.getMessage());

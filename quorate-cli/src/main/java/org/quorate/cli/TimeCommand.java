@@ -13,10 +13,10 @@ import picocli.CommandLine.Command;
       "%nExample:",
       "  quorate time --invite network/invite --json"
     })
-final class TimeCommand extends ClientCommand {
+final class TimeCommand extends RecordCommand {
   @Override
   public Integer call() throws IOException {
-    return runWithClient(
+    return runWithRecordClient(
         client -> {
           Instant time = client.getNetworkTime();
           printResult(() -> JsonForms.formatTime(time), time::toString);

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
       "%nExample:",
       "  quorate watch --invite network/invite --json calendar/drill deposit/ada"
     })
-final class WatchCommand extends ClientCommand {
+final class WatchCommand extends RecordCommand {
   /** After a signal, a snapshot that the reader does not take in this time is cut off. */
   private static final Duration OUTPUT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -41,7 +41,7 @@ final class WatchCommand extends ClientCommand {
   @Override
   public Integer call() throws IOException {
     checkArgument(maxSnapshotCount > 0, "--count must be positive, got %s", maxSnapshotCount);
-    return runWithClient(
+    return runWithRecordClient(
         client -> {
           // A watch retries forever, which would hide a wrong invite.
           client.getSnapshot(keys);

@@ -277,7 +277,8 @@ class CredentialEndToEndTest {
 
     try (QuorateClient gateway =
             QuorateClient.connect(newIssuer.createMemberInvite("gateway", List.of(), null));
-        QuorateClient caller = CallerClients.connectCaller(gateway, oldMember)) {
+        CallerClients callers = new CallerClients(gateway);
+        QuorateClient caller = callers.connectCaller(oldMember)) {
       assertThat(caller.getRecord(KEY).getVersion()).isZero();
     }
   }
@@ -303,8 +304,9 @@ class CredentialEndToEndTest {
       gateway.getRecord(KEY);
       nodes.remove(0).close();
 
-      try (QuorateClient caller =
-          CallerClients.connectCaller(gateway, issuer.createMemberInvite("ada", CALENDARS, null))) {
+      try (CallerClients callers = new CallerClients(gateway);
+          QuorateClient caller =
+              callers.connectCaller(issuer.createMemberInvite("ada", CALENDARS, null))) {
         assertThat(caller.getRecord(KEY).getVersion()).isZero();
       }
     }

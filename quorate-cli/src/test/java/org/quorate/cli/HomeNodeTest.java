@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
-import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
+import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
@@ -175,10 +175,9 @@ class HomeNodeTest {
           "uses wire version 5, and this process uses version 4: upgrade this process";
 
       assertThatThrownBy(() -> client.getRecord("a")).hasMessageContaining(expected);
-      assertThat(client.runTransaction(transaction -> transaction.put("a", "1")))
-          .isInstanceOfSatisfying(
-              TransactionResult.Refused.class,
-              refused -> assertThat(refused.detail()).contains(expected));
+      assertThatThrownBy(() -> client.runTransaction(transaction -> transaction.put("a", "1")))
+          .isInstanceOf(IncompatibleVersionException.class)
+          .hasMessageContaining(expected);
       assertThat(newerNode.findVersionMismatch())
           .contains("127.0.0.7:", "version 4, and this process uses version 5: upgrade that peer");
     }

@@ -2,66 +2,142 @@ package org.quorate.client;
 
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.transport.Authority;
+import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
 
-/** Opens the clients and watches of a server that acts for its callers. */
-public final class CallerClients {
-  private CallerClients() {}
+/**
+ * The clients and calls of a server that acts for its callers. Each client has one socket, and all
+ * of them share a few event loops. It is no part of the supported API.
+ */
+public final class CallerClients implements AutoCloseable {
+  private static final int MAX_LOOP_COUNT = 8;
+
+  private final QuorateClient serverClient;
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  /**
+   * The result of one execution of a function that runs at a caller.
+   *
+   * @param staleKey a key that has changed since its read, or null. The result is then unknown, and
+   *     the ID is open for the next execution.
+   */
+  public record ExecutionResult(TransactionResult result, @Nullable String staleKey) {}
+
+  /** Starts the event loops. Close the clients before this object. */
+  public CallerClients(QuorateClient serverClient) {
+    this.serverClient = serverClient;
+    int loopCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_LOOP_COUNT);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(EventLoop.start("quorate-callers-" + index));
+    }
+  }
 
   /**
    * Connects with {@code callerInvite}, which need not be trusted. The result has the timeout and
-   * the bootstrap addresses and some routes of {@code serverClient}, whatever that invite names.
+   * the bootstrap addresses and some routes of the server's client, whatever that invite names.
    *
    * @throws CredentialException if the network's full invite has not signed {@code callerInvite}
    */
-  public static QuorateClient connectCaller(QuorateClient serverClient, Invite callerInvite)
-      throws IOException {
-    Invite own = serverClient.getConnection().getInvite();
+  public QuorateClient connectCaller(Invite callerInvite) throws IOException {
+    ClientConnection server = serverClient.getConnection();
+    Invite own = server.getInvite();
     if (!MessageDigest.isEqual(callerInvite.getSecret(), own.getSecret())
         || !Authority.createForCallers(own).isAuthentic(Membership.createClient(callerInvite))) {
       throw new CredentialException(
           callerInvite.getPrincipal(), CredentialException.Reason.UNKNOWN_ISSUER);
     }
-    QuorateClient caller =
-        QuorateClient.connect(
+    ClientOptions options = ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout());
+    EventLoop loop = loops.get(Math.floorMod(connectionCount.getAndIncrement(), loops.size()));
+    ClientConnection connection =
+        new ClientConnection(
             callerInvite.withBootstrapAddresses(own.getBootstrapAddresses()),
-            ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout()));
-    serverClient.getConnection().copyRoutesTo(caller.getConnection());
-    return caller;
+            options,
+            ClientInstrumentation.NONE,
+            new ClientConnection.SharedResources(loop, server.getBootstrapAddresses()));
+    server.copyRoutesTo(connection);
+    return new QuorateClient(new UdpTransport(connection), options);
   }
 
   /**
-   * Like {@link QuorateClient#watch}, but passes an empty map in place of downloading more than
-   * {@code maxValueBytes} in all. A snapshot that the listener then reads has the change. The watch
-   * may report one such change twice.
+   * Like {@link RecordClient#commit}, but the expected versions are the reads of a function. A null
+   * {@code request} means that the function has ended without one.
+   */
+  public static ExecutionResult commitExecution(
+      QuorateClient client, TransactionId id, @Nullable TransactionRequest request) {
+    UdpTransport transport = client.getTransport();
+    CallDeadline deadline = new CallDeadline(client.getTimeoutMillis());
+    transport.checkCallable();
+    transport.checkOwnId(id, deadline.getRemainingMillis());
+    RequestBody body = new RequestBody(request, /* isFromFunction= */ true);
+    TransactionResult result =
+        ClientConnection.waitForResult(
+            transport.startCommit(id, body, deadline.getRemainingMillis()));
+    return new ExecutionResult(result, body.findStaleKey());
+  }
+
+  /**
+   * Like {@link RecordClient#resolveOutcome}, but throws if a fixed request has committed the
+   * function's ID.
+   */
+  public static Outcome cancelFunction(QuorateClient client, TransactionId id) {
+    return Coordinator.getOutcome(commitExecution(client, id, /* request= */ null).result());
+  }
+
+  /**
+   * Returns whether the network has imported an export.
+   *
+   * @throws UnavailableException if no quorum answers within the timeout
+   */
+  public static boolean checkRestored(QuorateClient client) {
+    UdpTransport transport = client.getTransport();
+    return ClientConnection.waitForResult(transport.startRestoreCheck(client.getTimeoutMillis()))
+        .orElseThrow(
+            () ->
+                transport.createUnavailableError("no quorum answered", client.getTimeoutMillis()));
+  }
+
+  /**
+   * Like {@link RecordClient#watch}, but passes an empty map in place of downloading more than
+   * {@code maxValueBytes} in all. A snapshot that is read afterwards has the change. The watch may
+   * report one such change twice. Its listeners run on {@code workers}.
    */
   public static Watch watchSmallSnapshots(
       QuorateClient client,
       Collection<String> keys,
       int maxValueBytes,
+      Executor workers,
       Consumer<Map<String, VersionedValue>> listener) {
-    ClientConnection connection = client.getConnection();
-    connection.checkCallable();
-    Objects.requireNonNull(listener, "listener");
-    List<String> distinctKeys = QuorateClient.checkKeys(keys);
-    CompletableFuture<Optional<Watch>> watch =
-        connection.startOperation(
-            Optional.empty(),
-            (session, callback) ->
-                callback.accept(
-                    Optional.of(
-                        new Watch(connection, session, distinctKeys, maxValueBytes, listener))));
-    return ClientConnection.waitForResult(watch).orElseThrow(ClientConnection::createClosedError);
+    client.getTransport().checkCallable();
+    List<String> distinctKeys = TransportClient.checkKeys(keys);
+    return new Watch(
+        client.getTransport(),
+        listener,
+        workers,
+        events ->
+            UdpSubscription.openSubscription(
+                client.getConnection(), distinctKeys, maxValueBytes, events));
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(EventLoop::close);
   }
 }

@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -20,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
@@ -60,8 +61,12 @@ final class ClientConnection {
     void start(ClientSession session, Consumer<T> callback);
   }
 
+  /** What the connections of a server's callers have in common. */
+  record SharedResources(EventLoop loop, BootstrapAddresses bootstrapAddresses) {}
+
   private final Invite invite;
   private final EventLoop loop;
+  private final boolean ownsLoop;
   private final Scheduler scheduler = new ClosableScheduler();
   private final BootstrapAddresses bootstrapAddresses;
   private final long retentionMillis;
@@ -70,18 +75,20 @@ final class ClientConnection {
   private final AddressSelector addressSelector;
   private final ImportMarker importMarker;
   private final ClientSession session;
+  private final VersionMonitor versions;
 
   /** For each operation in flight, the task that ends it at close. Used on the loop. */
   private final IdentityHashMap<CompletableFuture<?>, Runnable> closeTasks =
       new IdentityHashMap<>();
 
   /** Used on the loop. */
-  private final Set<Watch> watches = new HashSet<>();
+  private final Set<UdpSubscription> subscriptions = new HashSet<>();
 
   /** Set once the network has rejected the credential, after which the session is stopped. */
   private volatile CredentialRejection.@Nullable Cause rejection;
 
-  private volatile boolean hasReachedNetwork;
+  private final AtomicLong arrivalCount = new AtomicLong();
+
   private volatile boolean mayAwaitOwners;
   private volatile boolean isClosed;
 
@@ -90,6 +97,15 @@ final class ClientConnection {
   }
 
   ClientConnection(Invite invite, ClientOptions options, ClientInstrumentation instrumentation)
+      throws IOException {
+    this(invite, options, instrumentation, /* shared= */ null);
+  }
+
+  ClientConnection(
+      Invite invite,
+      ClientOptions options,
+      ClientInstrumentation instrumentation,
+      @Nullable SharedResources shared)
       throws IOException {
     this.invite = invite;
     Path stateDirectory = options.stateDirectory();
@@ -102,8 +118,12 @@ final class ClientConnection {
     if (invite.getBootstrapAddresses().isEmpty() && savedRoutes.isEmpty()) {
       throw new UnknownHostException("the invite has no bootstrap address, and no route is cached");
     }
-    bootstrapAddresses = new BootstrapAddresses(invite.getBootstrapAddresses());
-    loop = EventLoop.start("quorate-client");
+    bootstrapAddresses =
+        shared == null
+            ? new BootstrapAddresses(invite.getBootstrapAddresses())
+            : shared.bootstrapAddresses();
+    ownsLoop = shared == null;
+    loop = shared == null ? EventLoop.start("quorate-client") : shared.loop();
     Counters counters = new Counters();
     try {
       endpoint =
@@ -113,7 +133,7 @@ final class ClientConnection {
               Membership.createClient(invite),
               counters);
     } catch (IOException exception) {
-      loop.close();
+      releaseLoop();
       throw exception;
     }
     addressSelector =
@@ -129,11 +149,14 @@ final class ClientConnection {
     RejectionMonitor rejections =
         new RejectionMonitor(
             invite.getPrincipal(), scheduler, session.getContext().clock(), this::failSession);
+    versions = new VersionMonitor(scheduler, this::sendProbe, this::failOperations);
+    endpoint.setMismatchListener(versions::recordMismatch);
     endpoint.start(
         instrumentation.wrapHandler(
             (sender, message) -> {
               rejections.observeMessage(sender, message);
-              hasReachedNetwork = true;
+              arrivalCount.incrementAndGet();
+              versions.recordArrival();
               network.recordArrival();
               session.handleMessage(addressSelector.recordSender(sender), message);
               if (message.hasRouteUpdate()) {
@@ -176,17 +199,30 @@ final class ClientConnection {
    */
   <T> CompletableFuture<T> startOperation(
       T defaultResult, long timeoutMillis, Operation<T> operation) {
-    return startOperation(
+    CompletableFuture<T> future = new CompletableFuture<>();
+    return submitOperation(
+        future,
         defaultResult,
         (session, callback) -> {
+          Supplier<@Nullable IncompatibleVersionException> observation =
+              versions.startObservation();
+          Consumer<T> onResult =
+              result -> {
+                // The timeout may be shorter than a probe.
+                IncompatibleVersionException error = observation.get();
+                if (error != null) {
+                  future.completeExceptionally(error);
+                }
+                callback.accept(result);
+              };
           Timer deadline =
               scheduler.schedule(
-                  timeoutMillis + DEADLINE_SLACK_MILLIS, () -> callback.accept(defaultResult));
-          operation.start(
-              session,
-              result -> {
-                deadline.cancel();
-                callback.accept(result);
+                  timeoutMillis + DEADLINE_SLACK_MILLIS, () -> onResult.accept(defaultResult));
+          versions.runAfterProbe(
+              () -> {
+                if (!future.isDone()) {
+                  startOnLoop(future, operation, onResult.andThen(result -> deadline.cancel()));
+                }
               });
         });
   }
@@ -198,41 +234,36 @@ final class ClientConnection {
    * @param resultOnClose the result if the connection is closed first
    */
   <T> CompletableFuture<T> startOperation(T resultOnClose, Operation<T> operation) {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    return submitOperation(new CompletableFuture<>(), resultOnClose, operation);
+  }
+
+  private <T> CompletableFuture<T> submitOperation(
+      CompletableFuture<T> future, T resultOnClose, Operation<T> operation) {
     Runnable closeTask = () -> future.complete(resultOnClose);
     submitTask(
         () -> {
           closeTasks.put(future, closeTask);
-          try {
-            checkCredential();
-            operation.start(
-                session,
-                result -> {
-                  closeTasks.remove(future);
-                  future.complete(result);
-                });
-          } catch (RuntimeException exception) {
-            closeTasks.remove(future);
-            future.completeExceptionally(exception);
-          }
+          startOnLoop(
+              future,
+              operation,
+              result -> {
+                closeTasks.remove(future);
+                future.complete(result);
+              });
         },
         closeTask);
     return future;
   }
 
-  /** Waits for the network's time. The result is empty if no node tells it in time. */
-  Optional<Instant> readNetworkTime(long timeoutMillis) {
-    return waitForResult(
-        this.<Instant>startOptionalOperation(
-            timeoutMillis,
-            (unused, callback) ->
-                session.synchronizeClock(
-                    timeoutMillis,
-                    isKnown ->
-                        callback.accept(
-                            isKnown
-                                ? Instant.ofEpochMilli(session.getContext().clock().getMillis())
-                                : null))));
+  private <T> void startOnLoop(
+      CompletableFuture<T> future, Operation<T> operation, Consumer<T> callback) {
+    try {
+      checkCredential();
+      operation.start(session, callback);
+    } catch (RuntimeException exception) {
+      closeTasks.remove(future);
+      future.completeExceptionally(exception);
+    }
   }
 
   /** Runs {@code task} on the loop, unless the connection is closed first. */
@@ -250,6 +281,12 @@ final class ClientConnection {
           target.executeTask(
               () -> routes.forEach(route -> target.session.getRouteCache().addRoute(route.wire())));
         });
+  }
+
+  /** Takes every route of {@code predecessor}, which is closed, so that no loop uses its cache. */
+  void inheritRoutes(ClientConnection predecessor) {
+    List<ShardRoute> routes = predecessor.session.getRouteCache().getRoutes();
+    executeTask(() -> routes.forEach(route -> session.getRouteCache().addRoute(route.wire())));
   }
 
   /** Moves to a new socket, and tells the owners of watched keys. Called on the loop. */
@@ -274,8 +311,8 @@ final class ClientConnection {
   }
 
   /** Returns the open watches, which fail with the session. Used on the loop. */
-  Set<Watch> getWatches() {
-    return watches;
+  Set<UdpSubscription> getSubscriptions() {
+    return subscriptions;
   }
 
   private void checkThread() {
@@ -315,15 +352,6 @@ final class ClientConnection {
     return session.getCoordinator().isForeignId(id);
   }
 
-  /** Returns whether the network has imported an export; empty if no quorum answers. */
-  Optional<Boolean> checkRestored(long timeoutMillis) {
-    return waitForResult(
-        this.<Boolean>startOptionalOperation(
-            timeoutMillis,
-            (session, callback) ->
-                session.getCoordinator().checkRestored(timeoutMillis, callback)));
-  }
-
   private void checkCredential() {
     CredentialRejection.Cause cause = rejection;
     if (cause != null) {
@@ -335,9 +363,13 @@ final class ClientConnection {
     rejection = cause;
     endpoint.close();
     CredentialException error = Credentials.createError(invite.getPrincipal(), cause);
+    failOperations(error);
+    subscriptions.forEach(subscription -> subscription.reportFailure(error));
+  }
+
+  private void failOperations(RuntimeException error) {
     new ArrayList<>(closeTasks.keySet()).forEach(future -> future.completeExceptionally(error));
     closeTasks.clear();
-    watches.forEach(watch -> watch.reportFailure(error));
   }
 
   /** Keeps overloaded owners and closed shards from rejecting the calls of this connection. */
@@ -354,6 +386,10 @@ final class ClientConnection {
     String mismatch = endpoint.findVersionMismatch();
     if (mismatch != null) {
       return problem + ". " + mismatch;
+    }
+    if (!hasReachedNetwork()) {
+      return problem
+          + ". No node has answered this client: UDP may be blocked, the nodes may be down, or the invite may be for another network";
     }
     return mayAwaitOwners
         ? problem
@@ -386,8 +422,8 @@ final class ClientConnection {
     return bootstrapAddresses.getPeers();
   }
 
-  boolean hasSameNetwork(ClientConnection other) {
-    return getInvite().getNetworkId().equals(other.getInvite().getNetworkId());
+  BootstrapAddresses getBootstrapAddresses() {
+    return bootstrapAddresses;
   }
 
   long getRetentionMillis() {
@@ -395,7 +431,22 @@ final class ClientConnection {
   }
 
   boolean hasReachedNetwork() {
-    return hasReachedNetwork;
+    return getArrivalCount() > 0;
+  }
+
+  /** Returns how many messages have arrived. */
+  long getArrivalCount() {
+    return arrivalCount.get();
+  }
+
+  /** Makes a reachable node raise {@link #getArrivalCount}. */
+  void sendProbe(long timeoutMillis) {
+    executeTask(() -> session.sendProbe(timeoutMillis));
+  }
+
+  /** Returns whether nodes have rejected the credential, which has closed the socket. */
+  boolean isRejected() {
+    return rejection != null;
   }
 
   boolean isClosed() {
@@ -417,12 +468,18 @@ final class ClientConnection {
                   closeTasks.clear();
                   return session.getRouteCache().getRoutes();
                 }));
-    loop.close();
+    releaseLoop();
     RouteFile file = routeFile;
     if (file != null) {
       file.waitForTask(
           CompletableFuture.runAsync(() -> file.writeRoutes(routes), AsyncCalls::runInBackground),
           timeoutMillis);
+    }
+  }
+
+  private void releaseLoop() {
+    if (ownsLoop) {
+      loop.close();
     }
   }
 

@@ -8,8 +8,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settings of a {@link QuorateClient}. Start from {@link #DEFAULT} and use the {@code with}
- * methods.
+ * Settings of a {@link RecordClient}. Start from {@link #DEFAULT} and use the {@code with} methods.
  *
  * @param timeout how long one call may take, from 1 ms to 1 day; 20 s by default
  * @param maxAsyncCallCount how many asynchronous calls may be in flight; 256 by default

@@ -17,7 +17,7 @@ import org.quorate.api.TransactionRequest;
 final class FunctionScope {
   private static final ThreadLocal<@Nullable FunctionScope> CURRENT = new ThreadLocal<>();
 
-  private final ClientConnection connection;
+  private final ClientTransport transport;
   private final Consumer<Collection<String>> enclosingCheck;
   private @Nullable FunctionScope enclosingScope;
   private Set<String> readKeys = ImmutableSet.of();
@@ -27,19 +27,19 @@ final class FunctionScope {
   private final AtomicInteger conflictExecutionNumber = new AtomicInteger();
 
   /** Creates the scope of a call that the current thread is starting. */
-  FunctionScope(ClientConnection connection) {
-    this.connection = connection;
-    enclosingCheck = captureCheck(connection);
+  FunctionScope(ClientTransport transport) {
+    this.transport = transport;
+    enclosingCheck = captureCheck(transport);
   }
 
   /**
    * Returns a check, for any thread, of the keys of a transaction that the current thread is
-   * starting on {@code connection}. It throws {@link IllegalStateException}.
+   * starting on {@code transport}. It throws {@link IllegalStateException}.
    */
-  static Consumer<Collection<String>> captureCheck(ClientConnection connection) {
+  static Consumer<Collection<String>> captureCheck(ClientTransport transport) {
     Consumer<Collection<String>> check = keys -> {};
     for (FunctionScope scope = CURRENT.get(); scope != null; scope = scope.enclosingScope) {
-      check = check.andThen(scope.createCheck(connection));
+      check = check.andThen(scope.createCheck(transport));
     }
     return check;
   }
@@ -63,8 +63,8 @@ final class FunctionScope {
     }
   }
 
-  private Consumer<Collection<String>> createCheck(ClientConnection nested) {
-    if (!nested.hasSameNetwork(connection)) {
+  private Consumer<Collection<String>> createCheck(ClientTransport nested) {
+    if (!nested.getNetworkId().equals(transport.getNetworkId())) {
       return keys -> {};
     }
     Set<String> capturedKeys = ImmutableSet.copyOf(readKeys);
@@ -82,8 +82,8 @@ final class FunctionScope {
   }
 
   /** An application's test causes one conflict through a second client, which is no loop yet. */
-  private boolean isFirstRival(ClientConnection nested, int number) {
-    return !nested.equals(connection)
+  private boolean isFirstRival(ClientTransport nested, int number) {
+    return !nested.equals(transport)
         && conflictExecutionNumber.updateAndGet(first -> first == 0 ? number : first) == number;
   }
 }

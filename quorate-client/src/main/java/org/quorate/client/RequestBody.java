@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -7,28 +8,61 @@ import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 
-/** Commits a fixed request, and checks that an earlier commit of its ID was the same request. */
+/** Commits one request, and checks that an earlier commit of its ID was the same request. */
 final class RequestBody implements TransactionBody {
-  private final TransactionRequest request;
+  private final @Nullable TransactionRequest request;
+  private final boolean isFromFunction;
+  private final CommitGate gate = new CommitGate();
   private boolean isIdReused;
+  private @Nullable String staleKey;
 
-  RequestBody(TransactionRequest request) {
+  /**
+   * If {@code isFromFunction}, the expected versions are the reads of a function elsewhere, and a
+   * null {@code request} cancels its call.
+   */
+  RequestBody(@Nullable TransactionRequest request, boolean isFromFunction) {
     this.request = request;
+    this.isFromFunction = isFromFunction;
+  }
+
+  CommitGate getGate() {
+    return gate;
+  }
+
+  /** Returns the key whose stale read has ended the call, or null. */
+  @Nullable String findStaleKey() {
+    return staleKey;
   }
 
   @Override
   public void execute(TransactionContext context) {
-    context.commit(request);
+    if (request == null) {
+      context.cancel();
+    } else if (gate.tryPass()) {
+      context.commit(request);
+    }
   }
 
   @Override
   public boolean hasFixedRequest() {
-    return true;
+    return !isFromFunction;
+  }
+
+  @Override
+  public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
+    if (isFromFunction
+        && request != null
+        && request.getExpectedVersions().containsKey(mismatch.key())) {
+      staleKey = mismatch.key();
+    }
+    return staleKey != null;
   }
 
   @Override
   public void observeEarlierCommit(long fingerprint) {
-    isIdReused = !RequestFingerprint.matchesRequest(fingerprint, request);
+    isIdReused =
+        (!isFromFunction || RequestFingerprint.isFixedRequest(fingerprint))
+            && (request == null || !RequestFingerprint.matchesRequest(fingerprint, request));
   }
 
   /** Returns {@code result}, or throws if it is the commit of a different request. */

@@ -6,47 +6,43 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
-import org.quorate.protocol.runtime.Scheduler;
 
 /** Runs commits and resolutions within one timeout, and keeps their IDs in the outbox meanwhile. */
 final class TransactionCalls {
-  private final ClientConnection connection;
+  private final ClientTransport transport;
   private final @Nullable TransactionOutbox outbox;
   private final long timeoutMillis;
 
-  /** Creates an ID for the given keys. */
-  private final Function<Collection<String>, TransactionId> idSource;
-
   TransactionCalls(
-      ClientConnection connection,
-      @Nullable TransactionOutbox outbox,
-      long timeoutMillis,
-      Function<Collection<String>, TransactionId> idSource) {
-    this.connection = connection;
+      ClientTransport transport, @Nullable TransactionOutbox outbox, long timeoutMillis) {
+    this.transport = transport;
     this.outbox = outbox;
     this.timeoutMillis = timeoutMillis;
-    this.idSource = idSource;
   }
 
   /** Returns the blocking part of a call, which creates its own ID if {@code id} is null. */
   Supplier<TransactionResult> prepareFunction(
       @Nullable TransactionId id, TransactionFunction function) {
-    connection.checkCallable();
+    transport.checkCallable();
     TransactionRunner runner =
         new TransactionRunner(
-            connection,
+            transport,
             function,
             timeoutMillis,
-            (keys, remainingMillis) ->
-                storeId(id == null ? idSource.apply(keys) : id, remainingMillis));
+            /* hasGivenId= */ id != null,
+            id == null
+                ? createIdSource()
+                : (keys, remainingMillis) -> storeId(id, remainingMillis));
     return () -> {
       if (id != null) {
         runner.startCall(ImmutableList.of());
@@ -56,10 +52,26 @@ final class TransactionCalls {
     };
   }
 
+  /** Returns the source of one call's IDs. The call takes another only once the last is aborted. */
+  private BiFunction<Collection<String>, LongSupplier, TransactionId> createIdSource() {
+    AtomicReference<@Nullable TransactionId> latestId = new AtomicReference<>();
+    return (keys, remainingMillis) -> {
+      TransactionId id =
+          ClientConnection.waitForResult(
+              transport.startIdCreation(
+                  TransportClient.checkKeys(keys), remainingMillis.getAsLong()));
+      TransactionId abortedId = latestId.getAndSet(storeId(id, remainingMillis));
+      if (abortedId != null) {
+        finishId(abortedId, remainingMillis);
+      }
+      return id;
+    };
+  }
+
   void checkRequest(TransactionRequest request) {
-    connection.checkCallable();
+    transport.checkCallable();
     Objects.requireNonNull(request, "request");
-    FunctionScope.captureCheck(connection).accept(listKeys(request));
+    FunctionScope.captureCheck(transport).accept(listKeys(request));
   }
 
   private static Set<String> listKeys(TransactionRequest request) {
@@ -68,9 +80,7 @@ final class TransactionCalls {
 
   /** Returns the milliseconds that remain of a timeout that starts now. */
   LongSupplier startTimeout() {
-    Scheduler scheduler = connection.getScheduler();
-    long deadlineMillis = scheduler.getMonotonicMillis() + timeoutMillis;
-    return () -> Math.max(deadlineMillis - scheduler.getMonotonicMillis(), 0);
+    return new CallDeadline(timeoutMillis)::getRemainingMillis;
   }
 
   TransactionResult runCommit(TransactionId id, TransactionRequest request) {
@@ -83,7 +93,7 @@ final class TransactionCalls {
   }
 
   private TransactionId storeId(TransactionId id, LongSupplier remainingMillis) {
-    connection.checkOwnId(id, remainingMillis.getAsLong());
+    transport.checkOwnId(id, remainingMillis.getAsLong());
     if (outbox != null) {
       outbox.storeId(id, null, remainingMillis.getAsLong());
     }
@@ -102,8 +112,8 @@ final class TransactionCalls {
     TransactionResult result;
     try {
       result = call.get();
-    } catch (IllegalArgumentException rejection) {
-      // The ID has committed another request, or is dated too far ahead to be sent.
+    } catch (IllegalArgumentException | ForbiddenException rejection) {
+      // The ID has committed another request, is dated too far ahead, or is another member's.
       if (givenId != null) {
         finishId(givenId, remainingMillis);
       }
@@ -121,9 +131,10 @@ final class TransactionCalls {
     }
   }
 
-  Outcome runResolution(TransactionId id, LongSupplier remainingMillis) {
+  Outcome runResolution(TransactionId id) {
+    LongSupplier remainingMillis = startTimeout();
     Outcome outcome =
-        ClientConnection.waitForResult(startResolution(id, remainingMillis.getAsLong()));
+        ClientConnection.waitForResult(transport.startResolution(id, remainingMillis.getAsLong()));
     if (outcome != Outcome.UNKNOWN) {
       finishId(id, remainingMillis);
     }
@@ -132,28 +143,14 @@ final class TransactionCalls {
 
   CompletableFuture<TransactionResult> startCommit(
       TransactionId id, TransactionRequest request, long remainingMillis) {
-    RequestBody body = new RequestBody(request);
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
-    return new TransactionStarter(connection, id, remainingMillis)
-        .startCall(body)
+    return transport
+        .startCommit(id, request, remainingMillis)
         .thenApply(
             result -> {
-              functions.recordResult(connection, startSequence, listKeys(request), result);
-              return body.checkResult(result);
+              functions.recordResult(transport, startSequence, listKeys(request), result);
+              return result;
             });
-  }
-
-  CompletableFuture<Outcome> startResolution(TransactionId id, long remainingMillis) {
-    return new TransactionStarter(connection, id, remainingMillis).startResolution();
-  }
-
-  /** Resolves an ID of the outbox, which a clock that has since been corrected may have dated. */
-  CompletableFuture<Outcome> startStoredResolution(TransactionId id, long remainingMillis) {
-    return connection.startOperation(
-        Outcome.UNKNOWN,
-        remainingMillis,
-        (session, callback) ->
-            session.getCoordinator().resolveOutcome(id, remainingMillis, callback));
   }
 }

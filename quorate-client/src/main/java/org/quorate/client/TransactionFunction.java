@@ -1,6 +1,6 @@
 package org.quorate.client;
 
-/** The application's part of a transaction. See {@link QuorateClient#runTransaction}. */
+/** The application's part of a transaction. See {@link RecordClient#runTransaction}. */
 @FunctionalInterface
 public interface TransactionFunction {
   /**

@@ -3,7 +3,6 @@ package org.quorate.client;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,47 +10,35 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
-import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.Keys;
-import org.quorate.protocol.transaction.MemberRights;
-import org.quorate.protocol.transaction.RequestFingerprint;
-import org.quorate.protocol.transaction.TransactionBody;
-import org.quorate.protocol.transaction.TransactionContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a blocking transaction function on the calling thread, for a coordinator on the loop. Serves
- * one call.
+ * Runs a blocking transaction function on the calling thread, over any transport. Serves one call.
  */
 final class TransactionRunner implements FunctionExecution.Reader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionRunner.class);
 
-  private record Call(TransactionId id, CompletableFuture<TransactionResult> result) {}
+  private record Call(TransactionId id, ClientTransport.FunctionCall steps) {}
 
-  private final ClientConnection connection;
+  private final ClientTransport transport;
   private final TransactionFunction function;
   private final FunctionScope scope;
-  private final long deadlineMillis;
+  private final CallDeadline deadline;
+  private final boolean hasGivenId;
 
   /** Returns the call's ID, ready for use, given the known keys and the remaining timeout. */
   private final BiFunction<Collection<String>, LongSupplier, TransactionId> idSource;
-
-  /** A context for each execution that the coordinator starts, then an empty one at the end. */
-  private final BlockingQueue<Optional<TransactionContext>> contexts = new LinkedBlockingQueue<>();
 
   private final long startSequence;
 
@@ -72,86 +59,80 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   private @Nullable Call call;
 
-  /** Null before the call has started, and after it has ended. */
-  private @Nullable TransactionContext context;
+  /** Why the call got no ID. The function may swallow the exception, so it is thrown again. */
+  private @Nullable RuntimeException idFailure;
 
-  /** Set on the loop, before the result, if another call has committed the ID. */
-  private volatile long earlierFingerprint;
+  /** False before the call has started, and after it has ended. */
+  private boolean isExecutionDue;
 
-  private @Nullable TransactionRequest latestRequest;
   private @Nullable Throwable failure;
   private TransactionResult.@Nullable Refused refusal;
 
   /** Starts the timeout. Called on the application's thread. */
   TransactionRunner(
-      ClientConnection connection,
+      ClientTransport transport,
       TransactionFunction function,
       long timeoutMillis,
+      boolean hasGivenId,
       BiFunction<Collection<String>, LongSupplier, TransactionId> idSource) {
-    this.connection = connection;
+    this.transport = transport;
+    this.hasGivenId = hasGivenId;
     this.function = Objects.requireNonNull(function, "function");
     this.idSource = idSource;
-    scope = new FunctionScope(connection);
+    scope = new FunctionScope(transport);
     startSequence = WaitingFunctions.INSTANCE.drawSequence();
-    deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
+    deadline = new CallDeadline(timeoutMillis);
   }
 
   /**
-   * Starts the coordinator's call unless it has started, and returns its ID. Otherwise the first
+   * Starts the transport's call unless it has started, and returns its ID. Otherwise the first
    * execution does so, once it has named some keys.
    */
   TransactionId startCall(Collection<String> keys) {
+    if (idFailure != null) {
+      throw idFailure;
+    }
     if (call == null) {
-      TransactionId id = idSource.apply(keys, this::getRemainingMillis);
-      TransactionBody body =
-          new TransactionBody() {
-            @Override
-            public void execute(TransactionContext started) {
-              contexts.add(Optional.of(started));
-            }
-
-            @Override
-            public void observeEarlierCommit(long fingerprint) {
-              earlierFingerprint = fingerprint;
-            }
-          };
-      CompletableFuture<TransactionResult> result =
-          new TransactionStarter(connection, id, getRemainingMillis()).startCall(body);
-      var unused = result.whenComplete((value, error) -> contexts.add(Optional.empty()));
-      call = new Call(id, result);
-      takeContext();
+      List<String> firstKeys = ImmutableList.copyOf(keys);
+      Supplier<TransactionId> nextIds = () -> idSource.apply(firstKeys, this::getRemainingMillis);
+      TransactionId id;
+      try {
+        id = nextIds.get();
+      } catch (RuntimeException exception) {
+        idFailure = exception;
+        throw exception;
+      }
+      call =
+          new Call(
+              id, transport.startFunction(id, hasGivenId ? null : nextIds, getRemainingMillis()));
+      isExecutionDue = call.steps().awaitExecution();
     }
     return call.id();
   }
 
-  /** Executes the function until the call ends, and returns the coordinator's result. */
+  /** Executes the function until the call ends, and returns the transport's result. */
   TransactionResult runTransaction() {
-    while (call == null || context != null) {
+    while (call == null || isExecutionDue) {
       runExecution();
-      if (context != null) {
-        takeContext();
-      }
     }
-    TransactionResult result = ClientConnection.waitForResult(call.result());
-    WaitingFunctions.INSTANCE.recordResult(connection, startSequence, touchedKeys, result);
+    TransactionResult result = call.steps().getResult();
+    WaitingFunctions.INSTANCE.recordResult(transport, startSequence, touchedKeys, result);
     return result;
   }
 
-  private void takeContext() {
-    Optional<TransactionContext> next = Uninterruptibles.takeUninterruptibly(contexts);
-    context = Objects.requireNonNull(call).result().isDone() ? null : next.orElse(null);
-  }
-
   private void runExecution() {
-    // The coordinator ignores the cancellation of a superseded context, so it is repeated here.
+    // The cancellation of a superseded execution is ignored, so it is repeated here.
     TransactionRequest request = isCancelled() ? null : runFunction();
-    latestRequest = request;
-    TransactionContext current = context;
-    if (current != null && isCancelled()) {
-      connection.executeTask(current::cancel);
-    } else if (current != null && request != null) {
-      connection.executeTask(() -> current.commit(request));
+    if (!isExecutionDue) {
+      return;
     }
+    ClientTransport.FunctionCall steps = Objects.requireNonNull(call).steps();
+    if (isCancelled()) {
+      steps.cancelCall();
+    } else if (request != null) {
+      steps.commitWrites(request);
+    }
+    isExecutionDue = steps.awaitExecution();
   }
 
   private @Nullable TransactionRequest runFunction() {
@@ -213,54 +194,42 @@ final class TransactionRunner implements FunctionExecution.Reader {
     scope.checkKeys(allKeys);
     endInterval();
     startCall(allKeys);
-    TransactionContext current = context;
-    if (current == null) {
+    if (!isExecutionDue) {
       return null;
     }
-    CompletableFuture<Optional<Map<String, VersionedValue>>> read =
-        connection.startOptionalOperation(
-            getRemainingMillis(),
-            (session, callback) -> {
-              current.declareWrites(declaredKeys);
-              current.read(keys, callback, () -> callback.accept(null));
-            });
-    Map<String, VersionedValue> records = ClientConnection.waitForResult(read).orElse(null);
+    Map<String, VersionedValue> records =
+        Objects.requireNonNull(call).steps().readRecords(keys, declaredKeys);
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     keys.forEach(key -> readSequences.putIfAbsent(key, functions.drawSequence()));
-    interval = functions.startInterval(connection, readSequences);
+    interval = functions.startInterval(transport, readSequences);
     return records;
   }
 
   @Override
   public boolean canRead(String key) {
-    return MemberRights.canRead(connection.getInvite().getPrincipal(), Keys.encodeKey(key));
+    return transport.canRead(key);
   }
 
   @Override
   public @Nullable Instant readNetworkTime() {
-    Optional<Instant> time = connection.readNetworkTime(getRemainingMillis() / 2);
-    if (!time.isPresent()) {
+    try {
+      return ClientConnection.waitForResult(transport.startTimeRead(getRemainingMillis() / 2));
+    } catch (UnavailableException exception) {
       refusal =
           new TransactionResult.Refused(
               startCall(ImmutableList.of()),
               RefusalReason.UNAVAILABLE,
               "no node answered a request for the network's time");
+      return null;
     }
-    return time.orElse(null);
   }
 
   long getRemainingMillis() {
-    return Math.max(deadlineMillis - connection.getScheduler().getMonotonicMillis(), 0);
+    return deadline.getRemainingMillis();
   }
 
   /** Returns the result for the application, or throws the exception of its function. */
   TransactionResult interpretResult(TransactionResult result) {
-    // A function may compute other writes in each call, so only a fixed request can be compared.
-    if (RequestFingerprint.isFixedRequest(earlierFingerprint)
-        && (latestRequest == null
-            || !RequestFingerprint.matchesRequest(earlierFingerprint, latestRequest))) {
-      throw new TransactionIdReusedException(result.id());
-    }
     if (!(result instanceof TransactionResult.Refused)) {
       // An earlier call with this ID has or may have committed, and its writes may be the cause.
       if (failure != null) {
@@ -272,6 +241,10 @@ final class TransactionRunner implements FunctionExecution.Reader {
       Throwables.throwIfUnchecked(failure);
       throw new IllegalStateException("transaction function threw a checked exception", failure);
     }
-    return refusal == null ? result : refusal;
+    // The call may have moved to another ID since the refusal.
+    return refusal == null
+        ? result
+        : new TransactionResult.Refused(
+            result.id(), refusal.reason(), refusal.detail(), refusal.kind(), refusal.key());
   }
 }

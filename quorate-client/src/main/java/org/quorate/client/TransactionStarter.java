@@ -36,13 +36,13 @@ final class TransactionStarter {
   }
 
   /** Returns the result, or a future that fails with {@link IllegalArgumentException}. */
-  CompletableFuture<TransactionResult> startCall(TransactionBody body) {
+  CompletableFuture<TransactionResult> startCall(TransactionBody body, CommitGate gate) {
     return connection
         .<Supplier<TransactionResult>>startOperation(
             () -> new TransactionResult.Unknown(id),
             timeoutMillis,
             (session, callback) -> checkIdAndRun(session, body, callback))
-        .exceptionally(this::rethrowFailure)
+        .exceptionally(failure -> handleFailure(failure, gate))
         .thenApply(result -> explainResult(result.get()));
   }
 
@@ -54,7 +54,10 @@ final class TransactionStarter {
         .thenApply(Supplier::get);
   }
 
-  private Supplier<TransactionResult> rethrowFailure(Throwable failure) {
+  private Supplier<TransactionResult> handleFailure(Throwable failure, CommitGate gate) {
+    if (failure instanceof IncompatibleVersionException && !gate.tryWithdraw()) {
+      return () -> new TransactionResult.Unknown(id);
+    }
     throw failure instanceof CredentialException rejection
         ? rejection.withTransactionId(id)
         : new CompletionException(failure);

@@ -7,7 +7,7 @@ import org.quorate.api.TransactionId;
 /**
  * A transaction that an earlier client left in the outbox.
  *
- * @param label the argument of {@link QuorateClient#createTransactionId(String)}, or null if the ID
+ * @param label the argument of {@link RecordClient#createTransactionId(String)}, or null if the ID
  *     had none or its file is damaged
  * @param outcome final, unless it is {@link Outcome#UNKNOWN}
  */

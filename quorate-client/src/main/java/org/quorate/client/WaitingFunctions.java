@@ -24,12 +24,12 @@ final class WaitingFunctions {
     /** For each key that the function has read, the sequence number of that read's end. */
     private final Map<String, Long> readSequences;
 
-    private final ClientConnection connection;
+    private final ClientTransport transport;
     private volatile boolean hasOwnClientCommit;
     private volatile boolean hasOtherClientCommit;
 
-    private Interval(ClientConnection connection, Map<String, Long> readSequences) {
-      this.connection = connection;
+    private Interval(ClientTransport transport, Map<String, Long> readSequences) {
+      this.transport = transport;
       this.readSequences = ImmutableMap.copyOf(readSequences);
     }
 
@@ -58,15 +58,15 @@ final class WaitingFunctions {
     return sequence.incrementAndGet();
   }
 
-  Interval startInterval(ClientConnection connection, Map<String, Long> readSequences) {
-    Interval interval = new Interval(connection, readSequences);
+  Interval startInterval(ClientTransport transport, Map<String, Long> readSequences) {
+    Interval interval = new Interval(transport, readSequences);
     intervals.add(interval);
     return interval;
   }
 
   /** Notes the {@code result} of a transaction on {@code keys}. */
   void recordResult(
-      ClientConnection connection,
+      ClientTransport transport,
       long startSequence,
       Collection<String> keys,
       TransactionResult result) {
@@ -80,9 +80,9 @@ final class WaitingFunctions {
           keys, key -> interval.readSequences.getOrDefault(key, Long.MAX_VALUE) < startSequence)) {
         continue;
       }
-      if (interval.connection.equals(connection)) {
+      if (interval.transport.equals(transport)) {
         interval.hasOwnClientCommit = true;
-      } else if (interval.connection.hasSameNetwork(connection)) {
+      } else if (interval.transport.getNetworkId().equals(transport.getNetworkId())) {
         interval.hasOtherClientCommit = true;
       }
     }

@@ -3,29 +3,26 @@ package org.quorate.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.quorate.api.CredentialException;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
-import org.quorate.protocol.transaction.ClientSession;
-import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running {@link QuorateClient#watch}. Thread-safe. */
+/** A running {@link RecordClient#watch}. Thread-safe. */
 public final class Watch implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
 
-  private final ClientConnection connection;
-  private final KeyWatch keyWatch;
+  private final ClientTransport transport;
+  private final ClientTransport.Subscription subscription;
 
   /** Runs the calls of both listeners in order, off the event loop. */
-  private final Executor listenerCalls =
-      MoreExecutors.newSequentialExecutor(AsyncCalls::runInBackground);
+  private final Executor listenerCalls;
 
   /** Accessed only through {@link #listenerCalls}, as are the next three fields. */
   private Consumer<WatchState> stateListener = state -> {};
@@ -42,30 +39,34 @@ public final class Watch implements AutoCloseable {
   private volatile boolean isClosed;
   private final CompletableFuture<CredentialException> rejection = new CompletableFuture<>();
 
-  /** Starts the watch. Called on the event loop. */
+  /** Starts the watch, whose listeners run on {@code workers}. */
   Watch(
-      ClientConnection connection,
-      ClientSession session,
-      List<String> keys,
-      int maxValueBytes,
-      Consumer<Map<String, VersionedValue>> listener) {
-    this.connection = connection;
-    this.keyWatch =
-        session.startWatch(
-            keys,
-            new KeyWatch.Listener() {
+      ClientTransport transport,
+      Consumer<Map<String, VersionedValue>> listener,
+      Executor workers,
+      Function<ClientTransport.WatchEvents, ClientTransport.Subscription> subscriber) {
+    requireNonNull(listener, "listener");
+    this.transport = transport;
+    listenerCalls = MoreExecutors.newSequentialExecutor(workers);
+    subscription =
+        subscriber.apply(
+            new ClientTransport.WatchEvents() {
               @Override
-              public void handleSnapshot(Map<String, VersionedValue> records, Runnable onConsumed) {
-                callListener(() -> deliverSnapshot(() -> listener.accept(records), onConsumed));
+              public void offerSnapshot(ClientTransport.PendingSnapshot snapshot) {
+                callListener(() -> deliverSnapshot(snapshot, listener));
               }
 
               @Override
-              public void handleState(WatchState newState) {
-                reportState(newState);
+              public void reportState(WatchState newState) {
+                changeState(newState);
+              }
+
+              @Override
+              public void reportFailure(CredentialException error) {
+                rejection.complete(error);
+                changeState(WatchState.DISCONNECTED);
               }
             });
-    keyWatch.limitValueBytes(maxValueBytes);
-    connection.getWatches().add(this);
   }
 
   /** Returns whether the watch currently learns of changes. */
@@ -96,15 +97,6 @@ public final class Watch implements AutoCloseable {
     var unused = rejection.thenAccept(error -> callListener(() -> listener.accept(error)));
   }
 
-  /** Called on the event loop. */
-  void reportFailure(CredentialException error) {
-    keyWatch.close();
-    rejection.complete(error);
-    if (state != WatchState.DISCONNECTED) {
-      reportState(WatchState.DISCONNECTED);
-    }
-  }
-
   /**
    * Ends the watch without blocking, so a listener may call it. A listener call that has been
    * dispatched runs to its end. Idempotent.
@@ -112,26 +104,20 @@ public final class Watch implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    connection.executeTask(
-        () -> {
-          keyWatch.close();
-          connection.getWatches().remove(this);
-        });
+    subscription.close();
   }
 
-  /** The client may have read or committed a later version while the snapshot was queued. */
-  private void deliverSnapshot(Runnable listenerCall, Runnable onConsumed) {
-    isSnapshotDue = keyWatch.isSuperseded();
-    if (isSnapshotDue) {
-      connection.executeTask(keyWatch::discardSnapshot);
-      return;
-    }
-    runListener(listenerCall);
-    connection.executeTask(onConsumed);
+  private void deliverSnapshot(
+      ClientTransport.PendingSnapshot snapshot, Consumer<Map<String, VersionedValue>> listener) {
+    isSnapshotDue =
+        !snapshot.deliverSnapshot(records -> runListener(() -> listener.accept(records)));
     runListener(this::deliverState);
   }
 
-  private void reportState(WatchState newState) {
+  private synchronized void changeState(WatchState newState) {
+    if (state == newState) {
+      return;
+    }
     state = newState;
     callListener(
         () -> {
@@ -154,7 +140,7 @@ public final class Watch implements AutoCloseable {
 
   private void runListener(Runnable call) {
     try {
-      if (!isClosed && !connection.isClosed()) {
+      if (!isClosed && !transport.isClosed()) {
         call.run();
       }
     } catch (Throwable failure) {

@@ -3,18 +3,20 @@ package org.quorate.gateway;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
-import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
@@ -27,6 +29,7 @@ import org.quorate.gateway.json.TransactionParser;
 final class ApiEndpoints {
   private static final String KEY = "key";
   private static final String TIMEOUT = "timeout_ms";
+  private static final String FUNCTION = "function";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final SnapshotReader snapshots;
@@ -70,8 +73,9 @@ final class ApiEndpoints {
 
   /** The caller may use the ID at another gateway, so this client must not assume it unused. */
   void createId(Exchange exchange, QuorateClient client) throws IOException {
-    exchange.parseQuery();
-    exchange.sendJson(200, JsonForms.formatId(client.createPortableTransactionId()));
+    exchange.parseQuery(TIMEOUT);
+    exchange.sendJson(
+        200, JsonForms.formatId(applyTimeout(exchange, client).createPortableTransactionId()));
   }
 
   void readTime(Exchange exchange, QuorateClient client) throws IOException {
@@ -79,7 +83,14 @@ final class ApiEndpoints {
     exchange.sendJson(200, JsonForms.formatTime(applyTimeout(exchange, client).getNetworkTime()));
   }
 
+  void describeNetwork(Exchange exchange, QuorateClient client) throws IOException {
+    exchange.parseQuery(TIMEOUT);
+    boolean isRestored = CallerClients.checkRestored(applyTimeout(exchange, client));
+    exchange.sendJson(200, JsonForms.formatFields(Map.of("restored", isRestored)));
+  }
+
   void commitWithNewId(Exchange exchange, QuorateClient client) throws IOException {
+    exchange.parseQuery(TIMEOUT);
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     sendResult(
@@ -89,11 +100,23 @@ final class ApiEndpoints {
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
+    exchange.parseQuery(TIMEOUT, FUNCTION);
     TransactionRequest request = readTransaction(exchange);
-    try {
-      sendResult(exchange, applyTimeout(exchange, client).commit(id, request));
-    } catch (TransactionIdReusedException exception) {
-      throw new HttpError(Code.ID_REUSED, String.valueOf(exception.getMessage()));
+    QuorateClient timedClient = applyTimeout(exchange, client);
+    if (!exchange.getFlag(FUNCTION)) {
+      sendResult(exchange, timedClient.commit(id, request));
+      return;
+    }
+    CallerClients.ExecutionResult execution =
+        CallerClients.commitExecution(timedClient, id, request);
+    String staleKey = execution.staleKey();
+    if (staleKey == null) {
+      sendResult(exchange, execution.result());
+    } else {
+      exchange.sendJson(
+          412,
+          JsonForms.formatFields(
+              ImmutableMap.of("id", id.toString(), "outcome", "unknown", "stale_key", staleKey)));
     }
   }
 
@@ -109,9 +132,13 @@ final class ApiEndpoints {
   }
 
   void resolveOutcome(Exchange exchange, QuorateClient client) throws IOException {
-    exchange.parseQuery(TIMEOUT);
+    exchange.parseQuery(TIMEOUT, FUNCTION);
     TransactionId id = parseId(exchange);
-    Outcome outcome = applyTimeout(exchange, client).resolveOutcome(id);
+    QuorateClient timedClient = applyTimeout(exchange, client);
+    Outcome outcome =
+        exchange.getFlag(FUNCTION)
+            ? CallerClients.cancelFunction(timedClient, id)
+            : timedClient.resolveOutcome(id);
     int status =
         switch (outcome) {
           case COMMITTED, ABORTED -> 200;
@@ -153,13 +180,13 @@ final class ApiEndpoints {
   }
 
   private static TransactionRequest readTransaction(Exchange exchange) throws IOException {
-    exchange.parseQuery(TIMEOUT);
     byte[] body = readJsonBody(exchange, TransactionParser.MAX_INPUT_BYTES);
-    return TransactionParser.parseTransaction(new ByteArrayInputStream(body));
+    return TransactionParser.parseTransaction(
+        new ByteArrayInputStream(body), /* mayBeEmpty= */ exchange.getFlag(FUNCTION));
   }
 
   /** Parses the ID in /v1/transactions/{id}. */
-  private static TransactionId parseId(Exchange exchange) {
+  static TransactionId parseId(Exchange exchange) {
     return TransactionId.parse(Splitter.on('/').splitToList(exchange.getPath()).get(3));
   }
 

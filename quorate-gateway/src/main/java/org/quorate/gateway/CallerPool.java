@@ -13,13 +13,14 @@ import org.quorate.api.Invite;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
+import org.quorate.gateway.http.HttpError;
 
 /**
  * One client for each invite that callers present, so that the owners enforce each caller's rights.
  * The limits on requests and watches bound the clients in use. Thread-safe.
  */
 final class CallerPool implements AutoCloseable {
-  /** Each has a thread and three open files. */
+  /** Each has one socket. */
   static final int MAX_IDLE_CLIENT_COUNT = 256;
 
   /** An endpoint that gets its caller's client. */
@@ -36,7 +37,7 @@ final class CallerPool implements AutoCloseable {
     }
   }
 
-  private final QuorateClient gatewayClient;
+  private final CallerClients connections;
   private final Map<String, SharedClient> clientsInUse = new HashMap<>();
 
   /** Least recently used first. */
@@ -45,7 +46,7 @@ final class CallerPool implements AutoCloseable {
   private boolean isClosed;
 
   CallerPool(QuorateClient gatewayClient) {
-    this.gatewayClient = gatewayClient;
+    connections = new CallerClients(gatewayClient);
   }
 
   /** Runs {@code endpoint} with a client of {@code invite}. */
@@ -53,8 +54,8 @@ final class CallerPool implements AutoCloseable {
     String key = invite.withBootstrapAddresses(List.of()).encode();
     QuorateClient client = acquireClient(key);
     if (client == null) {
-      // Connecting resolves host names, so it must not hold the lock.
-      client = addClient(key, CallerClients.connectCaller(gatewayClient, invite));
+      // Connecting verifies a signature, so it must not hold the lock.
+      client = addClient(key, connectCaller(invite));
     }
     boolean isReusable = true;
     try {
@@ -70,12 +71,24 @@ final class CallerPool implements AutoCloseable {
     }
   }
 
-  /** Closes the idle clients now, and each other one after its last request. */
+  /** Closes every client, which ends the calls in flight. */
   @Override
   public synchronized void close() {
     isClosed = true;
     idleClients.values().forEach(QuorateClient::close);
     idleClients.clear();
+    clientsInUse.values().forEach(shared -> shared.client.close());
+    connections.close();
+  }
+
+  private QuorateClient connectCaller(Invite invite) {
+    try {
+      return connections.connectCaller(invite);
+    } catch (IOException exception) {
+      throw new HttpError(
+          HttpError.Code.OVERLOADED,
+          "the gateway cannot open a socket for this caller: " + exception.getMessage());
+    }
   }
 
   private synchronized @Nullable QuorateClient acquireClient(String key) {

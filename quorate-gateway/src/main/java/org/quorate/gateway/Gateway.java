@@ -1,17 +1,18 @@
 package org.quorate.gateway;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.UnavailableException;
@@ -71,6 +72,7 @@ public final class Gateway implements AutoCloseable {
       router.addRoute(method, "/v1/watch", watches);
     }
     addApiRoute("GET", "/v1/time", api::readTime);
+    addApiRoute("GET", "/v1/network", api::describeNetwork);
     addApiRoute("POST", "/v1/ids", api::createId);
     addApiRoute("POST", "/v1/transactions", api::commitWithNewId);
     addApiRoute("PUT", "/v1/transactions/{id}", api::commitWithGivenId);
@@ -139,24 +141,7 @@ public final class Gateway implements AutoCloseable {
     try {
       callers.serveRequest(exchange, AccessGuard.parseInvite(exchange), endpoint);
     } catch (CredentialException exception) {
-      String message = String.valueOf(exception.getMessage());
-      TransactionId id = exception.getTransactionId();
-      if (id == null) {
-        throw new HttpError(Code.UNAUTHORIZED, message);
-      }
-      exchange.setHeader("WWW-Authenticate", "Bearer");
-      exchange.sendJson(
-          401,
-          JsonForms.formatFields(
-              ImmutableMap.of(
-                  "error",
-                  "unauthorized",
-                  "message",
-                  message,
-                  "id",
-                  id.toString(),
-                  "outcome",
-                  "unknown")));
+      throw HttpError.createUnauthorized(exception);
     }
   }
 
@@ -164,7 +149,16 @@ public final class Gateway implements AutoCloseable {
     try {
       router.handleRequest(exchange);
     } catch (ForbiddenException exception) {
-      throw new HttpError(Code.FORBIDDEN, String.valueOf(exception.getMessage()));
+      String key = exception.getKey();
+      throw new HttpError(
+          Code.FORBIDDEN,
+          String.valueOf(exception.getMessage()),
+          key == null ? Map.of() : Map.of("key", key));
+    } catch (TransactionIdReusedException exception) {
+      throw new HttpError(
+          Code.ID_REUSED,
+          String.valueOf(exception.getMessage()),
+          Map.of("id", ApiEndpoints.parseId(exchange).toString()));
     } catch (UnavailableException exception) {
       throw new HttpError(Code.UNAVAILABLE, String.valueOf(exception.getMessage()));
     } catch (CredentialException exception) {

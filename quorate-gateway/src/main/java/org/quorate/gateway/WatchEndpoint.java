@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
@@ -34,6 +37,8 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
   private static final long KEEP_ALIVE_MILLIS = 2_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WatchEndpoint.class);
+  private static final Executor WORKERS =
+      Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
   private static final String STATES = "states";
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -60,7 +65,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
     }
     try (Watch watch =
         CallerClients.watchSmallSnapshots(
-            client, keys, SnapshotReader.MAX_UNRESERVED_BYTES, stream::handleSnapshot)) {
+            client, keys, SnapshotReader.MAX_UNRESERVED_BYTES, WORKERS, stream::handleSnapshot)) {
       watch.setStateListener(stream::sendState);
       watch.addFailureListener(stream::handleFailure);
       stream.sendComments();
@@ -149,9 +154,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint {
     void handleFailure(CredentialException rejection) {
       if (guard.hasInvite(exchange)) {
         sendText(
-            "event: error\ndata: "
-                + JsonForms.formatError("unauthorized", String.valueOf(rejection.getMessage()))
-                + "\n\n");
+            "event: error\ndata: " + HttpError.createUnauthorized(rejection).formatBody() + "\n\n");
       }
       close();
     }

@@ -2,12 +2,15 @@ package org.quorate.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,24 +143,21 @@ class GatewayCredentialTest {
 
   @Test
   void boundsIdleClientsAndClosesThem() throws Exception {
-    long initialCount = countClientThreads();
-
-    for (int index = 0; index < CallerPool.MAX_IDLE_CLIENT_COUNT + 20; index++) {
+    long initialCount = countOpenFiles();
+    for (int index = 0; index < 2 * CallerPool.MAX_IDLE_CLIENT_COUNT; index++) {
       assertThat(sendGet(createMember("member-" + index), SNAPSHOT).status()).isEqualTo(200);
     }
 
-    // The surplus client is closed after the response has been sent.
-    TestGateway.waitUntil(
-        () -> countClientThreads() - initialCount <= CallerPool.MAX_IDLE_CLIENT_COUNT);
-    assertThat(countClientThreads() - initialCount).isEqualTo(CallerPool.MAX_IDLE_CLIENT_COUNT);
+    // Each client has one socket. The margin is for the node's files and the test's connection.
+    assertThat(countOpenFiles() - initialCount)
+        .isCloseTo(CallerPool.MAX_IDLE_CLIENT_COUNT, Offset.offset(10L));
     gateway.close();
-    assertThat(countClientThreads()).isLessThan(initialCount);
+    assertThat(countOpenFiles()).isLessThan(initialCount + 10);
   }
 
-  private static long countClientThreads() {
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().equals("quorate-client"))
-        .count();
+  private static long countOpenFiles() {
+    return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getOpenFileDescriptorCount();
   }
 
   private Invite createMember(String subject) {

@@ -35,8 +35,8 @@ public final class CredentialException extends RuntimeException {
         null);
   }
 
-  private CredentialException(
-      String message, Reason reason, @Nullable TransactionId transactionId) {
+  /** Creates the exception for a rejection that a gateway has described in {@code message}. */
+  public CredentialException(String message, Reason reason, @Nullable TransactionId transactionId) {
     super(message);
     this.reason = reason;
     this.transactionId = transactionId;

@@ -1,6 +1,7 @@
 package org.quorate.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -26,6 +27,9 @@ public final class Limits {
    * reach, so every export can be imported. No commit follows it.
    */
   public static final long MAX_IMPORTED_VERSION = (1L << 62) + (1L << 61) + 1;
+
+  /** The most open watches of one client. */
+  public static final int MAX_WATCH_COUNT = 4_096;
 
   private Limits() {}
 
@@ -109,5 +113,14 @@ public final class Limits {
         "request has %s records; the limit is %s",
         recordCount,
         MAX_RECORD_COUNT);
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if a client with {@code openCount} watches may open no
+   * more.
+   */
+  public static void checkWatchCount(int openCount) {
+    checkState(
+        openCount < MAX_WATCH_COUNT, "%s watches are open, which is the limit", MAX_WATCH_COUNT);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
@@ -224,6 +225,10 @@ public final class DatagramTransport implements Network {
 
   @Nullable String findVersionMismatch() {
     return versions.findMismatch();
+  }
+
+  void setMismatchListener(Consumer<VersionMismatch> listener) {
+    versions.setListener(listener);
   }
 
   long getReassemblyBytes() {

@@ -18,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
@@ -111,6 +112,13 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   /** Returns a sentence about a recent peer with another wire version, or null. */
   public @Nullable String findVersionMismatch() {
     return transport.findVersionMismatch();
+  }
+
+  /**
+   * Calls {@code listener}, on the loop, for each datagram of a member with another wire version.
+   */
+  public void setMismatchListener(Consumer<VersionMismatch> listener) {
+    transport.setMismatchListener(listener);
   }
 
   /** Installs injected delay and loss for outgoing datagrams, or removes them if null. */

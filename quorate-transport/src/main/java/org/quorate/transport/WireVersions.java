@@ -2,7 +2,7 @@ package org.quorate.transport;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.slf4j.Logger;
@@ -30,11 +30,16 @@ final class WireVersions {
   private final KeyRing keyRing;
   private final DatagramSink sink;
   private volatile @Nullable Mismatch mismatch;
+  private volatile Consumer<VersionMismatch> listener = found -> {};
 
   WireVersions(TransportContext context, KeyRing keyRing, DatagramSink sink) {
     this.context = context;
     this.keyRing = keyRing;
     this.sink = sink;
+  }
+
+  void setListener(Consumer<VersionMismatch> listener) {
+    this.listener = listener;
   }
 
   /** Answers a long header of another version, whose membership tag is valid. */
@@ -69,18 +74,13 @@ final class WireVersions {
   }
 
   private void recordMismatch(InetSocketAddress source, int remoteVersion) {
-    int localVersion = context.options().wireVersion();
-    String description =
-        String.format(
-            Locale.ROOT,
-            "The peer at %s uses wire version %d, and this process uses version %d: upgrade %s.",
-            Peer.formatAddress(source),
-            remoteVersion,
-            localVersion,
-            remoteVersion < localVersion ? "that peer" : "this process");
+    VersionMismatch found =
+        new VersionMismatch(source, context.options().wireVersion(), remoteVersion);
+    String description = found.formatDescription();
     if (findMismatch() == null) {
       LOGGER.warn("{}", description);
     }
     mismatch = new Mismatch(description, context.getNowMillis() + MEMORY_MILLIS);
+    listener.accept(found);
   }
 }

@@ -22,7 +22,6 @@ import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 import org.quorate.gateway.http.HttpError.Code;
-import org.quorate.gateway.json.JsonForms;
 
 /** One request and its response. Not thread-safe. */
 public final class Exchange {
@@ -191,8 +190,7 @@ public final class Exchange {
     if (error.code == Code.UNAUTHORIZED) {
       setHeader("WWW-Authenticate", "Bearer");
     }
-    String message = String.valueOf(error.getMessage());
-    sendJson(error.code.status, JsonForms.formatError(JsonForms.getName(error.code), message));
+    sendJson(error.code.status, error.formatBody());
   }
 
   void releaseBody() {

@@ -1,5 +1,12 @@
 package org.quorate.gateway.http;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.quorate.api.CredentialException;
+import org.quorate.api.TransactionId;
+import org.quorate.gateway.json.JsonForms;
+
 /** Ends a request with an error response. The message is shown to the caller. */
 public final class HttpError extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -28,9 +35,40 @@ public final class HttpError extends RuntimeException {
 
   final Code code;
 
+  /** The fields of the response's body. */
+  private final ImmutableMap<String, String> fields;
+
   /** Creates an error without a stack trace. */
   public HttpError(Code code, String message) {
+    this(code, message, Map.of());
+  }
+
+  /** Creates an error whose body has {@code details} beside its code and message. */
+  public HttpError(Code code, String message, Map<String, String> details) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.code = code;
+    fields =
+        ImmutableMap.<String, String>builder()
+            .put("error", JsonForms.getName(code))
+            .put("message", message)
+            .putAll(details)
+            .buildOrThrow();
+  }
+
+  /** Returns the error for a caller whose own credential has ended. */
+  public static HttpError createUnauthorized(CredentialException rejection) {
+    Map<String, String> details = new LinkedHashMap<>();
+    details.put("credential", JsonForms.getName(rejection.getReason()));
+    TransactionId id = rejection.getTransactionId();
+    if (id != null) {
+      details.put("id", id.toString());
+      details.put("outcome", "unknown");
+    }
+    return new HttpError(Code.UNAUTHORIZED, String.valueOf(rejection.getMessage()), details);
+  }
+
+  /** Returns the response's body. */
+  public String formatBody() {
+    return JsonForms.formatFields(fields);
   }
 }

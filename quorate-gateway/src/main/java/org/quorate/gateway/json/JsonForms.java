@@ -28,6 +28,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ImportCounts;
+import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.status.NetworkActivity;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
@@ -203,7 +204,19 @@ public final class JsonForms {
     return formatFields(ImmutableMap.of("error", code, "message", message));
   }
 
-  /** Returns an object of strings and numbers. */
+  /** Returns {@code {"error", "local_wire_version", "remote_wire_version"}}. */
+  public static String formatIncompatibility(IncompatibleVersionException error) {
+    return formatFields(
+        ImmutableMap.of(
+            "error",
+            "incompatible_version",
+            "local_wire_version",
+            error.getLocalWireVersion(),
+            "remote_wire_version",
+            error.getRemoteWireVersion()));
+  }
+
+  /** Returns an object of strings, numbers and booleans. */
   public static String formatFields(Map<String, ?> fields) {
     return formatObject(
         json -> {

@@ -49,6 +49,12 @@ public final class TransactionParser {
    * @throws IOException if {@code input} fails
    */
   public static TransactionRequest parseTransaction(InputStream input) throws IOException {
+    return parseTransaction(input, /* mayBeEmpty= */ false);
+  }
+
+  /** Like the other overload, but accepts a transaction without a record if {@code mayBeEmpty}. */
+  public static TransactionRequest parseTransaction(InputStream input, boolean mayBeEmpty)
+      throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(input.readNBytes(MAX_INPUT_BYTES + 1));
     checkArgument(
         bytes.limit() <= MAX_INPUT_BYTES,
@@ -62,7 +68,7 @@ public final class TransactionParser {
     try (JsonParser parser =
         JsonTokens.FACTORY.createParser(text.array(), start, text.position() - start)) {
       try {
-        TransactionRequest request = new TransactionParser(parser).readTransaction();
+        TransactionRequest request = new TransactionParser(parser).readTransaction(mayBeEmpty);
         checkArgument(!isMalformed, encodingError);
         return request;
       } catch (JsonProcessingException | IllegalArgumentException exception) {
@@ -98,13 +104,13 @@ public final class TransactionParser {
     return '"' + JsonTokens.abbreviateText(path) + '"';
   }
 
-  private TransactionRequest readTransaction() throws IOException {
+  private TransactionRequest readTransaction(boolean mayBeEmpty) throws IOException {
     parser.nextToken();
     tokens.readObject(this::readSection);
     checkArgument(parser.nextToken() == null, "unexpected content after the transaction");
     TransactionRequest request = builder.build();
     checkArgument(
-        !request.getWrites().isEmpty() || !request.getExpectedVersions().isEmpty(),
+        mayBeEmpty || !request.getWrites().isEmpty() || !request.getExpectedVersions().isEmpty(),
         "transaction has no record");
     return request;
   }

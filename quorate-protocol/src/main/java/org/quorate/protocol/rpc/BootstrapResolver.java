@@ -109,6 +109,11 @@ public final class BootstrapResolver implements RouteResolver {
         });
   }
 
+  /** Asks some nodes for an empty reply, which shows whether any is reachable. */
+  public void sendProbe(long timeoutMillis) {
+    requester.sendRequest(RouteRequest.newBuilder(), timeoutMillis, update -> true, answered -> {});
+  }
+
   /** The download goes to {@code owner}, which spares the few nodes that every invite names. */
   private void prefetchSmallMap(Peer owner) {
     requester.rememberPeer(owner);

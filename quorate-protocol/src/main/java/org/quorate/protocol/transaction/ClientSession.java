@@ -75,6 +75,11 @@ public final class ClientSession implements MessageHandler {
     resolver.startWarmUp();
   }
 
+  /** See {@link BootstrapResolver#sendProbe}. */
+  public void sendProbe(long timeoutMillis) {
+    resolver.sendProbe(timeoutMillis);
+  }
+
   /** Passes whether the network time is known, at once if it already is. */
   public void synchronizeClock(long timeoutMillis, Consumer<Boolean> callback) {
     resolver.synchronizeClock(timeoutMillis, callback);

@@ -592,7 +592,7 @@ public final class Coordinator {
         .synchronizeClock(keys, Math.min(timeoutMillis, CONNECT_TIMEOUT_MILLIS), callback);
   }
 
-  private static Outcome getOutcome(TransactionResult result) {
+  public static Outcome getOutcome(TransactionResult result) {
     if (result instanceof TransactionResult.Committed) {
       return Outcome.COMMITTED;
     }

@@ -1,13 +1,12 @@
 package org.quorate.protocol.transaction.watch;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 
@@ -16,8 +15,6 @@ import org.quorate.protocol.Keys;
  * watch delivers a version below one that its client has read or committed.
  */
 public final class WatchRegistry {
-  private static final int MAX_WATCH_COUNT = 4_096;
-
   private record WatchedKey(KeyWatch watch, String key) {}
 
   private final Set<KeyWatch> watches = new LinkedHashSet<>();
@@ -52,10 +49,7 @@ public final class WatchRegistry {
   }
 
   void addWatch(KeyWatch watch) {
-    checkState(
-        watches.size() < MAX_WATCH_COUNT,
-        "%s watches are open, which is the limit",
-        MAX_WATCH_COUNT);
+    Limits.checkWatchCount(watches.size());
     watches.add(watch);
     watch
         .getKeys()

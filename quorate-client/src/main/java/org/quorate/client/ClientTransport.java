@@ -1,0 +1,142 @@
+package org.quorate.client;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.Invite;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.api.WatchState;
+
+/**
+ * Carries the calls of a {@link TransportClient} to the network. It is no part of the supported
+ * API. Thread-safe. A {@code start} method does not block. Its future completes within the timeout,
+ * on any thread, with the result or exception that {@link RecordClient} documents.
+ */
+public interface ClientTransport {
+  /** The network's side of one call that runs a transaction function. Its methods may block. */
+  interface FunctionCall {
+    /**
+     * Returns true once the function has to run, or run again, and false once the call has ended.
+     */
+    boolean awaitExecution();
+
+    /** Reads in one snapshot with the execution's earlier reads; null if it is discarded. */
+    @Nullable Map<String, VersionedValue> readRecords(List<String> keys, List<String> declaredKeys);
+
+    /** Ends the execution, and commits {@code writes} if no record that it read has changed. */
+    void commitWrites(TransactionRequest writes);
+
+    /** Ends the execution, and the call without a write. */
+    void cancelCall();
+
+    /** Returns the result, after {@link #awaitExecution} has returned false. */
+    TransactionResult getResult();
+  }
+
+  /** A snapshot that waits for a watch's listener. */
+  interface PendingSnapshot {
+    /** Calls {@code listener}, or returns false if a newer snapshot will follow instead. */
+    boolean deliverSnapshot(Consumer<Map<String, VersionedValue>> listener);
+  }
+
+  /** Receives the events of one watch, on any thread and without blocking. */
+  interface WatchEvents {
+    /** Queues {@code snapshot}. A subscription has at most one waiting. */
+    void offerSnapshot(PendingSnapshot snapshot);
+
+    /** Reports the current state. */
+    void reportState(WatchState state);
+
+    /** Reports that the watch has ended with the credential. */
+    void reportFailure(CredentialException error);
+  }
+
+  /** The source of a watch's events. */
+  interface Subscription {
+    /** Waits briefly for a rejection that only the other side can make, and throws it. */
+    default void checkAcceptance(long timeoutMillis) {}
+
+    /** Ends the events without blocking. Idempotent. */
+    void close();
+  }
+
+  /** Returns the {@link Invite#getNetworkId} of the client's invite. */
+  String getNetworkId();
+
+  /** Checks that an application's call may start, and may block the calling thread. */
+  default void checkCallable() {
+    if (isClosed()) {
+      throw ClientConnection.createClosedError();
+    }
+  }
+
+  /** Returns whether the credential is known to allow reading {@code key}. */
+  boolean canRead(String key);
+
+  /** May throw {@link ForbiddenException} for another member's {@code id}, before it is stored. */
+  default void checkOwnId(TransactionId id, long timeoutMillis) {}
+
+  /** Starts {@link RecordClient#createTransactionId(java.util.Collection)}. */
+  CompletableFuture<TransactionId> startIdCreation(List<String> keys, long timeoutMillis);
+
+  /** Starts {@link RecordClient#createPortableTransactionId}. */
+  CompletableFuture<TransactionId> startPortableIdCreation(long timeoutMillis);
+
+  /** Starts {@link RecordClient#getNetworkTime}. */
+  CompletableFuture<Instant> startTimeRead(long timeoutMillis);
+
+  /** Starts a snapshot of {@code keys}, which are distinct and valid. */
+  CompletableFuture<Map<String, VersionedValue>> startSnapshot(
+      List<String> keys, long timeoutMillis);
+
+  /** Starts {@link RecordClient#commit}. */
+  CompletableFuture<TransactionResult> startCommit(
+      TransactionId id, TransactionRequest request, long timeoutMillis);
+
+  /**
+   * Starts the call of a transaction function.
+   *
+   * @param idSource stores and returns a new ID; null if the application knows {@code id}
+   */
+  FunctionCall startFunction(
+      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis);
+
+  /** Starts {@link RecordClient#resolveOutcome}. */
+  CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis);
+
+  /** Like {@link #startResolution}, for an ID of the outbox, which is never an input error. */
+  CompletableFuture<Outcome> startStoredResolution(TransactionId id, long timeoutMillis);
+
+  /** Starts {@link RecordClient#tryPeekOutcome}. */
+  CompletableFuture<Optional<Outcome>> startOutcomeRead(TransactionId id, long timeoutMillis);
+
+  /** Asks whether the network has imported an export; empty if no quorum answers. */
+  CompletableFuture<Optional<Boolean>> startRestoreCheck(long timeoutMillis);
+
+  /** Starts {@link RecordClient#locate}. */
+  CompletableFuture<KeyLocation> startLookup(String key, long timeoutMillis);
+
+  /** Subscribes to {@code keys}, which are distinct and valid. */
+  Subscription openSubscription(List<String> keys, WatchEvents events);
+
+  /** See {@link RecordClient#handleNetworkChange}. */
+  void handleNetworkChange();
+
+  /** Returns whether {@link #close} has been called. */
+  boolean isClosed();
+
+  /** Ends the calls in flight, and waits up to {@code timeoutMillis} for the disk. Idempotent. */
+  void close(long timeoutMillis);
+}

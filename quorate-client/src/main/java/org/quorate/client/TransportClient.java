@@ -1,0 +1,306 @@
+package org.quorate.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.Limits;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+
+/**
+ * What every client does whatever its transport: input checks, the outbox, transaction functions
+ * and asynchronous calls. Extending it is no part of the supported API.
+ */
+public abstract class TransportClient implements RecordClient {
+  private final ClientTransport transport;
+  private final ClientOptions options;
+  private final AsyncCalls asyncCalls;
+  private final @Nullable TransactionOutbox outbox;
+  private final TransactionCalls calls;
+
+  /** Opens the outbox, and closes {@code transport} if that fails. */
+  protected TransportClient(ClientTransport transport, ClientOptions options) throws IOException {
+    this(
+        transport,
+        options,
+        new AsyncCalls(options.maxAsyncCallCount()),
+        openOutbox(transport, options));
+  }
+
+  /** Creates a client that prefers UDP, and uses {@code fallback} while no node answers. */
+  protected TransportClient(Invite invite, ClientTransport fallback, ClientOptions options)
+      throws IOException {
+    this(new FallbackTransport(invite, fallback, options), options);
+  }
+
+  /** Creates a view of {@code original} with another timeout. */
+  protected TransportClient(TransportClient original, Duration timeout) {
+    this(
+        original.transport,
+        original.options.withTimeout(timeout),
+        original.asyncCalls,
+        original.outbox);
+  }
+
+  private TransportClient(
+      ClientTransport transport,
+      ClientOptions options,
+      AsyncCalls asyncCalls,
+      @Nullable TransactionOutbox outbox) {
+    this.transport = transport;
+    this.options = options;
+    this.asyncCalls = asyncCalls;
+    this.outbox = outbox;
+    calls = new TransactionCalls(transport, outbox, getTimeoutMillis());
+  }
+
+  private static @Nullable TransactionOutbox openOutbox(
+      ClientTransport transport, ClientOptions options) throws IOException {
+    Path stateDirectory = options.stateDirectory();
+    if (stateDirectory == null || !options.usesOutbox()) {
+      return null;
+    }
+    long timeoutMillis = options.timeout().toMillis();
+    try {
+      return TransactionOutbox.openOutbox(
+          stateDirectory, transport.getNetworkId(), AsyncCalls::runInBackground, timeoutMillis);
+    } catch (IOException | RuntimeException exception) {
+      transport.close(/* timeoutMillis= */ 0);
+      throw exception;
+    }
+  }
+
+  @Override
+  public final Duration getTimeout() {
+    return options.timeout();
+  }
+
+  @Override
+  public final TransactionId createTransactionId(Collection<String> keys) {
+    transport.checkCallable();
+    return ClientConnection.waitForResult(
+        transport.startIdCreation(checkKeys(keys), getTimeoutMillis()));
+  }
+
+  @Override
+  public final TransactionId createTransactionId(String label) {
+    requireNonNull(label, "label");
+    TransactionOutbox store = getOutbox();
+    LongSupplier remainingMillis = calls.startTimeout();
+    TransactionId id = createTransactionId();
+    store.storeId(id, label, remainingMillis.getAsLong());
+    return id;
+  }
+
+  @Override
+  public final CompletableFuture<TransactionId> createTransactionIdAsync(Collection<String> keys) {
+    transport.checkCallable();
+    List<String> distinctKeys = checkKeys(keys);
+    return asyncCalls.startCall(() -> transport.startIdCreation(distinctKeys, getTimeoutMillis()));
+  }
+
+  @Override
+  public final TransactionId createPortableTransactionId() {
+    transport.checkCallable();
+    return ClientConnection.waitForResult(transport.startPortableIdCreation(getTimeoutMillis()));
+  }
+
+  @Override
+  public final Instant getNetworkTime() {
+    transport.checkCallable();
+    return ClientConnection.waitForResult(transport.startTimeRead(getTimeoutMillis()));
+  }
+
+  @Override
+  public final List<UnfinishedTransaction> resolveUnfinishedTransactions() {
+    LongSupplier remainingMillis = calls.startTimeout();
+    List<UnfinishedTransaction> resolved = new ArrayList<>(resolveImportedTransactions());
+    resolved.addAll(
+        OutboxResolution.resolveTransactions(
+            getOutbox().listRecovered(), remainingMillis, transport::startStoredResolution));
+    return resolved;
+  }
+
+  private List<UnfinishedTransaction> resolveImportedTransactions() {
+    List<UnfinishedTransaction> transactions = getOutbox().listOtherNetworks();
+    if (transactions.isEmpty()) {
+      return transactions;
+    }
+    // The rest of the timeout is for the IDs of this network.
+    Optional<Boolean> isRestored =
+        ClientConnection.waitForResult(transport.startRestoreCheck(getTimeoutMillis() / 2));
+    if (!isRestored.isPresent()) {
+      return transactions;
+    }
+    return isRestored.get()
+        ? Lists.transform(
+            transactions,
+            entry -> new UnfinishedTransaction(entry.id(), entry.label(), Outcome.EXPIRED))
+        : ImmutableList.of();
+  }
+
+  @Override
+  public final void acknowledgeTransaction(TransactionId id) {
+    getOutbox().removeId(id, getTimeoutMillis());
+  }
+
+  @Override
+  public final TransactionResult runTransaction(TransactionId id, TransactionFunction function) {
+    return calls.prepareFunction(requireNonNull(id, "id"), function).get();
+  }
+
+  @Override
+  public final TransactionResult runTransaction(TransactionFunction function) {
+    return calls.prepareFunction(null, function).get();
+  }
+
+  @Override
+  public final CompletableFuture<TransactionResult> runTransactionAsync(
+      TransactionId id, TransactionFunction function) {
+    return asyncCalls.runCall(calls.prepareFunction(requireNonNull(id, "id"), function));
+  }
+
+  @Override
+  public final CompletableFuture<TransactionResult> runTransactionAsync(
+      TransactionFunction function) {
+    return asyncCalls.runCall(calls.prepareFunction(null, function));
+  }
+
+  @Override
+  public final TransactionResult commit(TransactionId id, TransactionRequest request) {
+    calls.checkRequest(request);
+    return calls.runCommit(id, request);
+  }
+
+  @Override
+  public final CompletableFuture<TransactionResult> commitAsync(
+      TransactionId id, TransactionRequest request) {
+    calls.checkRequest(request);
+    return outbox == null
+        ? asyncCalls.startCall(() -> calls.startCommit(id, request, getTimeoutMillis()))
+        : asyncCalls.runCall(() -> calls.runCommit(id, request));
+  }
+
+  @Override
+  public final Map<String, VersionedValue> getSnapshot(Collection<String> keys) {
+    transport.checkCallable();
+    return ClientConnection.waitForResult(
+        transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
+  }
+
+  @Override
+  public final CompletableFuture<Map<String, VersionedValue>> getSnapshotAsync(
+      Collection<String> keys) {
+    transport.checkCallable();
+    return asyncCalls.startCall(() -> transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
+  }
+
+  @Override
+  public final Watch watch(
+      Collection<String> keys, Consumer<Map<String, VersionedValue>> listener) {
+    transport.checkCallable();
+    List<String> distinctKeys = checkKeys(keys);
+    checkArgument(!distinctKeys.isEmpty(), "a watch needs at least 1 key");
+    return new Watch(
+        transport,
+        listener,
+        AsyncCalls::runInBackground,
+        events -> {
+          ClientTransport.Subscription subscription =
+              transport.openSubscription(distinctKeys, events);
+          subscription.checkAcceptance(getTimeoutMillis());
+          return subscription;
+        });
+  }
+
+  @Override
+  public final Outcome resolveOutcome(TransactionId id) {
+    transport.checkCallable();
+    return calls.runResolution(id);
+  }
+
+  @Override
+  public final CompletableFuture<Outcome> resolveOutcomeAsync(TransactionId id) {
+    transport.checkCallable();
+    return outbox == null
+        ? asyncCalls.startCall(() -> transport.startResolution(id, getTimeoutMillis()))
+        : asyncCalls.runCall(() -> calls.runResolution(id));
+  }
+
+  @Override
+  public final Optional<Outcome> tryPeekOutcome(TransactionId id) {
+    transport.checkCallable();
+    return ClientConnection.waitForResult(transport.startOutcomeRead(id, getTimeoutMillis()));
+  }
+
+  @Override
+  public final KeyLocation locate(String key) {
+    transport.checkCallable();
+    Limits.checkKey(key);
+    return ClientConnection.waitForResult(transport.startLookup(key, getTimeoutMillis()));
+  }
+
+  @Override
+  public final void handleNetworkChange() {
+    transport.checkCallable();
+    transport.handleNetworkChange();
+  }
+
+  @Override
+  public final void close() {
+    LongSupplier remainingMillis = calls.startTimeout();
+    transport.close(remainingMillis.getAsLong());
+    if (outbox != null) {
+      outbox.close(remainingMillis.getAsLong());
+    }
+  }
+
+  /** Returns whether the client has a fallback transport, and new calls use it. */
+  protected final boolean isUsingFallback() {
+    return transport instanceof FallbackTransport both && both.isUsingFallback();
+  }
+
+  final ClientOptions getOptions() {
+    return options;
+  }
+
+  final long getTimeoutMillis() {
+    return options.timeout().toMillis();
+  }
+
+  static ImmutableList<String> checkKeys(Collection<String> keys) {
+    ImmutableList<String> distinctKeys = ImmutableSet.copyOf(keys).asList();
+    Limits.checkRecordCount(distinctKeys.size());
+    distinctKeys.forEach(Limits::checkKey);
+    return distinctKeys;
+  }
+
+  private TransactionOutbox getOutbox() {
+    transport.checkCallable();
+    if (outbox == null) {
+      throw new IllegalStateException("the client has no outbox; set ClientOptions.stateDirectory");
+    }
+    return outbox;
+  }
+}

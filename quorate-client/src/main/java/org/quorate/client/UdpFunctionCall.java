@@ -1,0 +1,109 @@
+package org.quorate.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.RequestFingerprint;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+
+/** Connects a function on the calling thread to a coordinator's call on the event loop. */
+final class UdpFunctionCall implements ClientTransport.FunctionCall {
+  private final ClientConnection connection;
+  private final CallDeadline deadline;
+  private final CommitGate gate = new CommitGate();
+  private final CompletableFuture<TransactionResult> pendingResult;
+
+  /** A context for each execution that the coordinator starts, then an empty one at the end. */
+  private final BlockingQueue<Optional<TransactionContext>> contexts = new LinkedBlockingQueue<>();
+
+  /** Null before the first execution, and after the call has ended. */
+  private @Nullable TransactionContext context;
+
+  /** The writes of the latest execution, if it has submitted any. */
+  private @Nullable TransactionRequest latestRequest;
+
+  /** Set on the loop, before the result, if another call has committed the ID. */
+  private volatile long earlierFingerprint;
+
+  UdpFunctionCall(ClientConnection connection, TransactionId id, long timeoutMillis) {
+    this.connection = connection;
+    deadline = new CallDeadline(timeoutMillis);
+    TransactionBody body =
+        new TransactionBody() {
+          @Override
+          public void execute(TransactionContext started) {
+            contexts.add(Optional.of(started));
+          }
+
+          @Override
+          public void observeEarlierCommit(long fingerprint) {
+            earlierFingerprint = fingerprint;
+          }
+        };
+    pendingResult = new TransactionStarter(connection, id, timeoutMillis).startCall(body, gate);
+    var unused = pendingResult.whenComplete((value, error) -> contexts.add(Optional.empty()));
+  }
+
+  @Override
+  public boolean awaitExecution() {
+    Optional<TransactionContext> next = Uninterruptibles.takeUninterruptibly(contexts);
+    context = pendingResult.isDone() ? null : next.orElse(null);
+    if (context != null) {
+      latestRequest = null;
+    }
+    return context != null;
+  }
+
+  @Override
+  public @Nullable Map<String, VersionedValue> readRecords(
+      List<String> keys, List<String> declaredKeys) {
+    TransactionContext current = requireNonNull(context);
+    CompletableFuture<Optional<Map<String, VersionedValue>>> read =
+        connection.startOptionalOperation(
+            deadline.getRemainingMillis(),
+            (session, callback) -> {
+              current.declareWrites(declaredKeys);
+              current.read(keys, callback, () -> callback.accept(null));
+            });
+    return ClientConnection.waitForResult(read).orElse(null);
+  }
+
+  @Override
+  public void commitWrites(TransactionRequest writes) {
+    TransactionContext current = requireNonNull(context);
+    latestRequest = writes;
+    if (gate.tryPass()) {
+      connection.executeTask(() -> current.commit(writes));
+    }
+  }
+
+  @Override
+  public void cancelCall() {
+    connection.executeTask(requireNonNull(context)::cancel);
+  }
+
+  @Override
+  public TransactionResult getResult() {
+    TransactionResult result = ClientConnection.waitForResult(pendingResult);
+    // A function may compute other writes in each call, so only a fixed request can be compared.
+    if (RequestFingerprint.isFixedRequest(earlierFingerprint)
+        && (latestRequest == null
+            || !RequestFingerprint.matchesRequest(earlierFingerprint, latestRequest))) {
+      throw new TransactionIdReusedException(result.id());
+    }
+    return result;
+  }
+}

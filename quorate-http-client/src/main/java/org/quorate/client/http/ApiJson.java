@@ -1,0 +1,168 @@
+package org.quorate.client.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.NodeAddress;
+import org.quorate.api.Outcome;
+import org.quorate.api.RefusalKind;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.api.Write;
+
+/** The bodies of version 1 of the HTTP API. Fields that a later release adds are ignored. */
+final class ApiJson {
+  private ApiJson() {}
+
+  static byte[] encodeKeys(Collection<String> keys) {
+    return encodeObject(ImmutableMap.of("keys", keys));
+  }
+
+  static byte[] encodeRequest(TransactionRequest request) {
+    Map<String, Object> puts = new LinkedHashMap<>();
+    Map<String, Object> additions = new LinkedHashMap<>();
+    Map<String, Object> appends = new LinkedHashMap<>();
+    List<String> deletions = new ArrayList<>();
+    request
+        .getWrites()
+        .forEach(
+            (key, write) -> {
+              if (write instanceof Write.Put put) {
+                checkMinVersion(key, put.minVersion());
+                puts.put(key, encodeValue(put.value()));
+              } else if (write instanceof Write.Delete delete) {
+                checkMinVersion(key, delete.minVersion());
+                deletions.add(key);
+              } else if (write instanceof Write.Add add) {
+                additions.put(
+                    key, ImmutableMap.of("delta", add.delta(), "min", add.min(), "max", add.max()));
+              } else {
+                appends.put(key, encodeValue(((Write.Append) write).suffix()));
+              }
+            });
+    return encodeObject(
+        ImmutableMap.of(
+            "expect",
+            request.getExpectedVersions(),
+            "put",
+            puts,
+            "delete",
+            deletions,
+            "add",
+            additions,
+            "append",
+            appends));
+  }
+
+  /** Returns the records of a snapshot, which must be those of {@code keys}. */
+  static Map<String, VersionedValue> decodeRecords(JsonObject snapshot, Collection<String> keys)
+      throws IOException {
+    Map<String, VersionedValue> records = new LinkedHashMap<>();
+    for (JsonObject record : snapshot.getObjects("records")) {
+      records.put(
+          record.getString("key"),
+          new VersionedValue(record.getLong("version"), decodeValue(record)));
+    }
+    if (!Iterables.elementsEqual(records.keySet(), keys)) {
+      throw new IOException("the snapshot has other keys than the request");
+    }
+    return Collections.unmodifiableMap(records);
+  }
+
+  /** Returns a final result, and throws for an unknown one, so that the request is repeated. */
+  static TransactionResult decodeResult(JsonObject result, TransactionId id) throws IOException {
+    return switch (result.getString("outcome")) {
+      case "committed" -> new TransactionResult.Committed(id, result.getBoolean("by_earlier_call"));
+      case "refused" -> decodeRefusal(result, id);
+      case "expired" -> new TransactionResult.Expired(id);
+      default -> throw new IOException("the outcome is unknown");
+    };
+  }
+
+  static Outcome decodeOutcome(JsonObject outcome) throws IOException {
+    return outcome
+        .findConstant("outcome", Outcome.values())
+        .orElseThrow(() -> new IOException("the answer has no outcome"));
+  }
+
+  static KeyLocation decodeLocation(JsonObject location) throws IOException {
+    List<NodeAddress> owners = new ArrayList<>();
+    for (JsonObject owner : location.getObjects("owners")) {
+      owners.add(new NodeAddress(owner.getString("id"), owner.getString("address")));
+    }
+    return new KeyLocation(location.getString("shard"), location.getLong("epoch"), owners);
+  }
+
+  static CredentialException decodeRejection(JsonObject error) throws IOException {
+    String id = error.findString("id");
+    return new CredentialException(
+        error.getString("message"),
+        error
+            .findConstant("credential", CredentialException.Reason.values())
+            .orElse(CredentialException.Reason.UNKNOWN_ISSUER),
+        id == null ? null : TransactionId.parse(id));
+  }
+
+  private static TransactionResult decodeRefusal(JsonObject refusal, TransactionId id)
+      throws IOException {
+    RefusalKind kind = refusal.findConstant("kind", RefusalKind.values()).orElse(null);
+    RefusalReason closestReason =
+        refusal.getBoolean("retryable") ? RefusalReason.UNAVAILABLE : RefusalReason.GUARD;
+    return new TransactionResult.Refused(
+        id,
+        refusal.findConstant("reason", RefusalReason.values()).orElse(closestReason),
+        refusal.getString("detail"),
+        kind,
+        kind == null ? null : refusal.getString("key"));
+  }
+
+  private static void checkMinVersion(String key, long minVersion) {
+    checkArgument(
+        minVersion == 0,
+        "the write of \"%s\" has minVersion %s, which the HTTP API does not support",
+        key,
+        minVersion);
+  }
+
+  private static Object encodeValue(byte[] value) {
+    return Utf8.isWellFormed(value)
+        ? new String(value, UTF_8)
+        : ImmutableMap.of("value_base64", Base64.getEncoder().encodeToString(value));
+  }
+
+  private static byte @Nullable [] decodeValue(JsonObject record) {
+    String text = record.findString("value");
+    String base64 = record.findString("value_base64");
+    if (base64 != null) {
+      return Base64.getDecoder().decode(base64);
+    }
+    return text == null ? null : text.getBytes(UTF_8);
+  }
+
+  private static byte[] encodeObject(Map<String, ?> fields) {
+    try {
+      return JSON.std.asBytes(fields);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package org.quorate.client.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Queues;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import okhttp3.Call;
+import okhttp3.Callback;
+import okhttp3.Interceptor;
+import okhttp3.Request;
+import okhttp3.Response;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionIdReusedException;
+import org.quorate.client.CallDeadline;
+import org.quorate.client.UnavailableException;
+
+/**
+ * Sends one request to the gateways in turn, until one of them answers or rejects it. A slow
+ * gateway keeps its copy of the request while the next one gets another.
+ */
+final class GatewayCall<T> {
+  /** Decodes an answer, or throws {@link IOException} to have the request repeated. */
+  interface Decoder<T> {
+    T decodeAnswer(JsonObject answer) throws IOException;
+  }
+
+  /** The answer, or else the transient or permanent failure, of one copy of the request. */
+  private record Reply<T>(Call call, @Nullable T answer, @Nullable Exception failure) {}
+
+  private static final long MAX_HEDGE_DELAY_MILLIS = 5_000;
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
+  private static final long MAX_GATEWAY_TIMEOUT_MILLIS = 60_000;
+
+  /** Lets the gateway's own answer to a timeout, which names the cause, arrive in time. */
+  private static final long MAX_RESPONSE_MARGIN_MILLIS = 1_000;
+
+  /** The largest snapshot fits even if every byte is a 6-byte escape. */
+  private static final long MAX_ANSWER_BYTES = 100L << 20;
+
+  private final Gateways gateways;
+  private final GatewayRequest request;
+  private final Decoder<T> decoder;
+  private final BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
+  private final Set<Call> pendingCalls = new HashSet<>();
+
+  /** Includes the retries that OkHttp makes by itself. */
+  private final AtomicInteger transmissionCount = new AtomicInteger();
+
+  private String problem = "no gateway answered";
+
+  GatewayCall(Gateways gateways, GatewayRequest request, Decoder<T> decoder) {
+    this.gateways = gateways;
+    this.request = request;
+    this.decoder = decoder;
+  }
+
+  /** Intercepts each request that is about to be written to a connection. */
+  static Response countTransmission(Interceptor.Chain chain) throws IOException {
+    AtomicInteger count = chain.request().tag(AtomicInteger.class);
+    if (count != null) {
+      count.incrementAndGet();
+    }
+    return chain.proceed(chain.request());
+  }
+
+  /**
+   * Returns whether a gateway may have run a copy of the request besides the one that ended the
+   * call.
+   */
+  boolean isRepeated() {
+    return transmissionCount.get() > 1;
+  }
+
+  /** Returns the latest transient failure. */
+  String getProblem() {
+    return problem;
+  }
+
+  /**
+   * Like {@link #tryFetchAnswer}, but throws {@link UnavailableException} in place of an empty
+   * result.
+   */
+  T fetchAnswer(long timeoutMillis) {
+    return tryFetchAnswer(timeoutMillis)
+        .orElseThrow(
+            () ->
+                new UnavailableException(
+                    gateways.isClosed()
+                        ? "no answer before the client was closed"
+                        : "no answer within the timeout of " + timeoutMillis + " ms: " + problem));
+  }
+
+  /** Returns the first answer, or none at the timeout or at close. Throws a gateway's rejection. */
+  Optional<T> tryFetchAnswer(long timeoutMillis) {
+    CallDeadline deadline = new CallDeadline(timeoutMillis);
+    long hedgeDelayMillis = Math.min(timeoutMillis / 2, MAX_HEDGE_DELAY_MILLIS);
+    int firstIndex = gateways.getPreferredIndex();
+    CallDeadline nextCopy = new CallDeadline(0);
+    try {
+      for (int copyCount = 0; !deadline.isExpired() && !gateways.isClosed(); ) {
+        if (nextCopy.isExpired()) {
+          if (pendingCalls.size() < gateways.getCount()) {
+            sendCopy(
+                (firstIndex + copyCount++) % gateways.getCount(), deadline.getRemainingMillis());
+          }
+          nextCopy = new CallDeadline(hedgeDelayMillis);
+          continue;
+        }
+        Reply<T> reply =
+            pollReply(Math.min(nextCopy.getRemainingMillis(), deadline.getRemainingMillis()));
+        if (reply == null) {
+          continue;
+        }
+        pendingCalls.remove(reply.call());
+        if (reply.answer() != null) {
+          return Optional.of(reply.answer());
+        }
+        Exception failure = requireNonNull(reply.failure());
+        Throwables.throwIfUnchecked(failure);
+        problem = reply.call().request().url().resolve("/") + ": " + failure.getMessage();
+        nextCopy =
+            new CallDeadline(
+                Gateways.drawBackoffMillis(copyCount / gateways.getCount(), MAX_BACKOFF_MILLIS));
+      }
+      return Optional.empty();
+    } finally {
+      pendingCalls.forEach(Call::cancel);
+    }
+  }
+
+  private @Nullable Reply<T> pollReply(long timeoutMillis) {
+    List<Reply<T>> next = new ArrayList<>();
+    Queues.drainUninterruptibly(replies, next, 1, timeoutMillis, TimeUnit.MILLISECONDS);
+    return next.isEmpty() ? null : next.get(0);
+  }
+
+  private void sendCopy(int index, long remainingMillis) {
+    long marginMillis = Math.min(remainingMillis / 10, MAX_RESPONSE_MARGIN_MILLIS);
+    long gatewayMillis =
+        Longs.constrainToRange(remainingMillis - marginMillis, 1, MAX_GATEWAY_TIMEOUT_MILLIS);
+    Request base = gateways.createRequest(index, request);
+    Call call =
+        gateways
+            .getHttp()
+            .newCall(
+                base.newBuilder()
+                    .url(
+                        base.url()
+                            .newBuilder()
+                            .addQueryParameter("timeout_ms", Long.toString(gatewayMillis))
+                            .build())
+                    .tag(AtomicInteger.class, transmissionCount)
+                    .build());
+    pendingCalls.add(call);
+    call.enqueue(
+        new Callback() {
+          @Override
+          public void onFailure(Call unused, IOException failure) {
+            replies.add(new Reply<>(call, null, failure));
+          }
+
+          @Override
+          public void onResponse(Call unused, Response response) {
+            try (response) {
+              T answer = decodeResponse(response);
+              gateways.recordAnswer(index);
+              replies.add(new Reply<>(call, answer, null));
+            } catch (IOException | RuntimeException failure) {
+              replies.add(new Reply<>(call, null, failure));
+            }
+          }
+        });
+  }
+
+  private T decodeResponse(Response response) throws IOException {
+    JsonObject answer = readAnswer(response);
+    try {
+      return decoder.decodeAnswer(answer);
+    } catch (IllegalArgumentException exception) {
+      throw new IOException("the answer is malformed: " + exception.getMessage(), exception);
+    }
+  }
+
+  /**
+   * Returns the body of a response that is no error.
+   *
+   * @throws IOException if the error may be transient. Any other one has an unchecked exception.
+   */
+  static JsonObject readAnswer(Response response) throws IOException {
+    // A proxy's error page is not JSON.
+    if (!String.valueOf(response.header("Content-Type")).startsWith("application/json")) {
+      checkArgument(
+          response.code() != 413, "a proxy refused the request as too large (HTTP status 413)");
+      throw new IOException("HTTP status " + response.code() + " without a JSON body");
+    }
+    if (response.body().source().request(MAX_ANSWER_BYTES + 1)) {
+      throw new IOException("the answer has more than " + MAX_ANSWER_BYTES + " bytes");
+    }
+    JsonObject body = JsonObject.parseObject(response.body().string());
+    String error = body.findString("error");
+    if (error == null) {
+      return body;
+    }
+    String message = body.getString("message");
+    throw switch (error) {
+      case "bad_request", "body_too_large" -> new IllegalArgumentException(message);
+      case "id_reused" ->
+          new TransactionIdReusedException(TransactionId.parse(body.getString("id")));
+      case "forbidden" -> new ForbiddenException(message, body.findString("key"));
+      case "unauthorized" -> ApiJson.decodeRejection(body);
+      default -> throw new IOException(message);
+    };
+  }
+}

@@ -1,0 +1,153 @@
+package org.quorate.client.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import okhttp3.ConnectionPool;
+import okhttp3.ConnectionSpec;
+import okhttp3.Dispatcher;
+import okhttp3.HttpUrl;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+
+/** A client's gateways, its connections to them, and the credential that they get. Thread-safe. */
+final class Gateways {
+  /** Has no thread while idle, so clients share it and never shut it down. */
+  static final ExecutorService WORKERS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder()
+              .setDaemon(true)
+              .setNameFormat("quorate-http-client-%d")
+              .build());
+
+  private static final MediaType JSON_TYPE = MediaType.get("application/json");
+
+  /** Below the 30 s after which a gateway closes an idle connection. */
+  private static final long IDLE_CONNECTION_SECONDS = 25;
+
+  private static final int MAX_IDLE_CONNECTION_COUNT = 16;
+
+  private final List<HttpUrl> urls;
+  private final String authorization;
+  private final OkHttpClient http;
+
+  /** The gateway that answered last. */
+  private volatile int preferredIndex;
+
+  private volatile boolean isClosed;
+
+  Gateways(List<URI> gateways, String invite) {
+    checkArgument(!gateways.isEmpty(), "gateways is empty; expected at least 1 URL");
+    urls = ImmutableList.copyOf(Lists.transform(gateways, Gateways::parseUrl));
+    // The invite's checksum has matched, so any other character is whitespace.
+    authorization = "Bearer " + CharMatcher.inRange('!', '~').retainFrom(invite);
+    // The callers' threads and the limits on asynchronous calls and watches bound the requests.
+    Dispatcher dispatcher = new Dispatcher(WORKERS);
+    dispatcher.setMaxRequests(Integer.MAX_VALUE);
+    dispatcher.setMaxRequestsPerHost(Integer.MAX_VALUE);
+    http =
+        new OkHttpClient.Builder()
+            .dispatcher(dispatcher)
+            .connectionPool(
+                new ConnectionPool(
+                    MAX_IDLE_CONNECTION_COUNT, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS))
+            .connectionSpecs(
+                ImmutableSet.copyOf(
+                        Lists.transform(
+                            urls,
+                            url ->
+                                url.isHttps()
+                                    ? ConnectionSpec.MODERN_TLS
+                                    : ConnectionSpec.CLEARTEXT))
+                    .asList())
+            .addNetworkInterceptor(GatewayCall::countTransmission)
+            .followRedirects(false)
+            .readTimeout(0, TimeUnit.MILLISECONDS)
+            .writeTimeout(0, TimeUnit.MILLISECONDS)
+            .build();
+  }
+
+  private static HttpUrl parseUrl(URI gateway) {
+    HttpUrl url = HttpUrl.parse(gateway.toString());
+    checkArgument(
+        gateway.getRawUserInfo() == null, "a gateway URL must have no user name or password");
+    if (url == null || url.query() != null || url.fragment() != null) {
+      throw new IllegalArgumentException(
+          "a gateway URL must be https://HOST[:PORT][/PATH], got " + gateway);
+    }
+    String host = url.host();
+    checkArgument(
+        url.isHttps()
+            || host.equals("localhost")
+            || (InetAddresses.isInetAddress(host)
+                && InetAddresses.forString(host).isLoopbackAddress()),
+        "gateway URL %s must use https, because each request has the invite; http is only for loopback",
+        gateway);
+    return url.newBuilder().addPathSegments("v1/").build();
+  }
+
+  OkHttpClient getHttp() {
+    return http;
+  }
+
+  int getCount() {
+    return urls.size();
+  }
+
+  int getPreferredIndex() {
+    return preferredIndex;
+  }
+
+  void recordAnswer(int index) {
+    preferredIndex = index;
+  }
+
+  /** Returns {@code request} for the gateway at {@code index}. */
+  Request createRequest(int index, GatewayRequest request) {
+    return new Request.Builder()
+        .url(requireNonNull(urls.get(index).resolve(request.target())))
+        .header("Authorization", authorization)
+        .method(
+            request.method(),
+            request.method().equals("GET") ? null : RequestBody.create(request.body(), JSON_TYPE))
+        .build();
+  }
+
+  /**
+   * Returns a random delay whose limit doubles with {@code retryCount}, up to {@code maxMillis}.
+   */
+  static long drawBackoffMillis(int retryCount, long maxMillis) {
+    return ThreadLocalRandom.current()
+        .nextLong(Math.min(20L << Math.min(retryCount, 20), maxMillis));
+  }
+
+  /** Closes every connection. The requests and watches on them start over. */
+  void closeConnections() {
+    http.dispatcher().cancelAll();
+    // Closing a TLS connection writes to it, which Android forbids on its main thread.
+    WORKERS.execute(http.connectionPool()::evictAll);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    closeConnections();
+  }
+}

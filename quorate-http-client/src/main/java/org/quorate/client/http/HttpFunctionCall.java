@@ -1,0 +1,185 @@
+package org.quorate.client.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.Outcome;
+import org.quorate.api.RefusalKind;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.CallDeadline;
+import org.quorate.client.ClientTransport;
+import org.quorate.client.RepeatedCalls;
+import org.quorate.client.UnavailableException;
+
+/**
+ * Runs a function without locks: its reads are snapshots, and its commit expects their versions. A
+ * gateway answers a stale read without ending the ID, so every execution has the same one.
+ */
+final class HttpFunctionCall implements ClientTransport.FunctionCall {
+  /** The end of the timeout is kept for turning a contended call into a definite refusal. */
+  private static final long MAX_RESERVE_MILLIS = 4_000;
+
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
+
+  private final HttpTransport transport;
+  private final TransactionId id;
+  private final HttpCommit commit;
+  private final CallDeadline deadline;
+  private final CallDeadline executionDeadline;
+  private Map<String, VersionedValue> reads = ImmutableMap.of();
+  private int conflictCount;
+  private @Nullable TransactionResult result;
+
+  /**
+   * What {@link #getResult} throws. It must not pass through the function, which could swallow it.
+   */
+  private @Nullable RuntimeException failure;
+
+  HttpFunctionCall(
+      HttpTransport transport, TransactionId id, HttpCommit commit, long timeoutMillis) {
+    this.transport = transport;
+    this.id = id;
+    this.commit = commit;
+    deadline = new CallDeadline(timeoutMillis);
+    executionDeadline =
+        new CallDeadline(timeoutMillis - Math.min(timeoutMillis / 4, MAX_RESERVE_MILLIS));
+  }
+
+  @Override
+  public boolean awaitExecution() {
+    if (!hasEnded() && conflictCount > 0) {
+      long backoffMillis = Gateways.drawBackoffMillis(conflictCount - 1, MAX_BACKOFF_MILLIS);
+      Uninterruptibles.sleepUninterruptibly(
+          Math.min(backoffMillis, executionDeadline.getRemainingMillis()), TimeUnit.MILLISECONDS);
+      if (executionDeadline.isExpired()) {
+        runStep(() -> refuseOutOfTime(""));
+      }
+    }
+    reads = ImmutableMap.of();
+    return !hasEnded();
+  }
+
+  @Override
+  public @Nullable Map<String, VersionedValue> readRecords(
+      List<String> keys, List<String> declaredKeys) {
+    int earlierConflictCount = conflictCount;
+    runStep(() -> extendSnapshot(keys));
+    return hasEnded() || conflictCount > earlierConflictCount ? null : reads;
+  }
+
+  @Override
+  public void commitWrites(TransactionRequest writes) {
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    reads.forEach((key, record) -> request.expect(key, record.getVersion()));
+    writes.getWrites().forEach(request::write);
+    runStep(() -> commitRequest(request.build()));
+  }
+
+  @Override
+  public void cancelCall() {
+    runStep(
+        () ->
+            refuseCall(
+                new TransactionResult.Refused(
+                    id, RefusalReason.ABORTED, "the application cancelled the transaction")));
+  }
+
+  @Override
+  public TransactionResult getResult() {
+    if (failure == null) {
+      return requireNonNull(result);
+    }
+    if (!commit.hasUnansweredRequest()) {
+      throw failure;
+    }
+    return RepeatedCalls.handleRejection(id, failure);
+  }
+
+  /** Reads the earlier keys again, because all reads of an execution belong to one snapshot. */
+  private void extendSnapshot(List<String> keys) {
+    List<String> allKeys = ImmutableList.copyOf(Iterables.concat(reads.keySet(), keys));
+    try {
+      Map<String, VersionedValue> snapshot =
+          transport.readSnapshot(allKeys, executionDeadline.getRemainingMillis());
+      conflictCount += snapshot.entrySet().containsAll(reads.entrySet()) ? 0 : 1;
+      reads = snapshot;
+    } catch (UnavailableException exception) {
+      refuseOutOfTime(String.valueOf(exception.getMessage()));
+    } catch (ForbiddenException exception) {
+      if (exception.getKey() == null) {
+        throw exception;
+      }
+      refuseCall(
+          new TransactionResult.Refused(
+              id,
+              RefusalReason.FORBIDDEN,
+              String.valueOf(exception.getMessage()),
+              RefusalKind.READ_FORBIDDEN,
+              exception.getKey()));
+    }
+  }
+
+  private void commitRequest(TransactionRequest request) {
+    result = commit.sendRequest(request, /* isFromFunction= */ true, deadline.getRemainingMillis());
+    if (result != null) {
+      return;
+    }
+    conflictCount++;
+    // A rerun would read the function's own writes if the unanswered request has committed.
+    if (commit.hasUnansweredRequest()
+        && transport
+            .readOutcome(id, deadline.getRemainingMillis())
+            .equals(Optional.of(Outcome.COMMITTED))) {
+      result = commit.createFoundCommit();
+    }
+  }
+
+  private void refuseOutOfTime(String readProblem) {
+    refuseCall(
+        conflictCount > 0
+            ? new TransactionResult.Refused(
+                id,
+                RefusalReason.CONFLICT,
+                "timeout after " + conflictCount + " contended attempts")
+            : new TransactionResult.Refused(id, RefusalReason.UNAVAILABLE, readProblem));
+  }
+
+  /** Any client may commit the ID, so a refusal is final only once the ID is aborted. */
+  private void refuseCall(TransactionResult.Refused refusal) {
+    result =
+        switch (transport.resolveOutcome(
+            id, /* isFromFunction= */ true, deadline.getRemainingMillis())) {
+          case ABORTED -> refusal;
+          case COMMITTED -> commit.createFoundCommit();
+          case EXPIRED -> new TransactionResult.Expired(id);
+          case UNKNOWN -> new TransactionResult.Unknown(id);
+        };
+  }
+
+  private void runStep(Runnable step) {
+    try {
+      if (!hasEnded()) {
+        step.run();
+      }
+    } catch (RuntimeException exception) {
+      failure = exception;
+    }
+  }
+
+  private boolean hasEnded() {
+    return result != null || failure != null;
+  }
+}

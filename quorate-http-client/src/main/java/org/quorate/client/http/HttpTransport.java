@@ -1,0 +1,216 @@
+package org.quorate.client.http;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.net.UrlEscapers;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ForbiddenException;
+import org.quorate.api.Invite;
+import org.quorate.api.KeyLocation;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.ClientTransport;
+import org.quorate.client.RepeatedCalls;
+
+/** Carries a client's calls over version 1 of the HTTP API. */
+final class HttpTransport implements ClientTransport {
+  private final String networkId;
+  private final Gateways gateways;
+  private final HttpWatches watches = new HttpWatches();
+  private final RepeatedCalls repeats = new RepeatedCalls();
+
+  HttpTransport(List<URI> urls, String invite, ClientOptions options) {
+    checkArgument(
+        options.localAddress() == null,
+        "a client of gateways takes no local address, got %s",
+        options.localAddress());
+    networkId = Invite.parseNetworkId(invite);
+    gateways = new Gateways(urls, invite);
+  }
+
+  @Override
+  public String getNetworkId() {
+    return networkId;
+  }
+
+  /** Only a gateway reads the rights in an invite. */
+  @Override
+  public boolean canRead(String key) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<TransactionId> startIdCreation(List<String> keys, long timeoutMillis) {
+    return startPortableIdCreation(timeoutMillis).thenApply(repeats::recordCreation);
+  }
+
+  @Override
+  public CompletableFuture<TransactionId> startPortableIdCreation(long timeoutMillis) {
+    return startRequest(
+        "POST", "ids", answer -> TransactionId.parse(answer.getString("id")), timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<Instant> startTimeRead(long timeoutMillis) {
+    return startRequest(
+        "GET", "time", answer -> Instant.ofEpochMilli(answer.getLong("time_ms")), timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
+      List<String> keys, long timeoutMillis) {
+    return runInBackground(
+        () -> keys.isEmpty() ? ImmutableMap.of() : readSnapshot(keys, timeoutMillis));
+  }
+
+  Map<String, VersionedValue> readSnapshot(List<String> keys, long timeoutMillis) {
+    GatewayRequest request = new GatewayRequest("POST", "snapshot", ApiJson.encodeKeys(keys));
+    Map<String, VersionedValue> records =
+        new GatewayCall<>(gateways, request, answer -> ApiJson.decodeRecords(answer, keys))
+            .fetchAnswer(timeoutMillis);
+    watches.observeRecords(records);
+    return records;
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult> startCommit(
+      TransactionId id, TransactionRequest request, long timeoutMillis) {
+    HttpCommit commit = createCommit(id);
+    return runInBackground(
+        () ->
+            requireNonNull(
+                commit.sendRequest(request, /* isFromFunction= */ false, timeoutMillis)));
+  }
+
+  @Override
+  public FunctionCall startFunction(
+      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis) {
+    return new HttpFunctionCall(this, id, createCommit(id), timeoutMillis);
+  }
+
+  private HttpCommit createCommit(TransactionId id) {
+    return new HttpCommit(gateways, watches, id, repeats.recordCall(id));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis) {
+    return runInBackground(() -> resolveOutcome(id, /* isFromFunction= */ false, timeoutMillis));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> startStoredResolution(TransactionId id, long timeoutMillis) {
+    return runInBackground(
+        () -> {
+          try {
+            return resolveOutcome(id, /* isFromFunction= */ false, timeoutMillis);
+          } catch (IllegalArgumentException | ForbiddenException rejection) {
+            // The ID is dated too far ahead, or an earlier invite has created it.
+            return Outcome.UNKNOWN;
+          }
+        });
+  }
+
+  Outcome resolveOutcome(TransactionId id, boolean isFromFunction, long timeoutMillis) {
+    GatewayCall.Decoder<Outcome> decoder =
+        answer -> {
+          Outcome outcome = ApiJson.decodeOutcome(answer);
+          if (outcome == Outcome.UNKNOWN) {
+            throw new IOException("no quorum answered the gateway");
+          }
+          return outcome;
+        };
+    String target = "transactions/" + id + "/resolve" + (isFromFunction ? "?function=true" : "");
+    return fetchOutcome(new GatewayRequest("POST", target), decoder, timeoutMillis)
+        .orElse(Outcome.UNKNOWN);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Outcome>> startOutcomeRead(
+      TransactionId id, long timeoutMillis) {
+    return runInBackground(() -> readOutcome(id, timeoutMillis));
+  }
+
+  Optional<Outcome> readOutcome(TransactionId id, long timeoutMillis) {
+    GatewayCall.Decoder<Outcome> decoder =
+        answer -> {
+          if ("unavailable".equals(answer.findString("reason"))) {
+            throw new IOException("no quorum answered the gateway");
+          }
+          return ApiJson.decodeOutcome(answer);
+        };
+    return fetchOutcome(new GatewayRequest("GET", "transactions/" + id), decoder, timeoutMillis);
+  }
+
+  private Optional<Outcome> fetchOutcome(
+      GatewayRequest request, GatewayCall.Decoder<Outcome> decoder, long timeoutMillis) {
+    Optional<Outcome> outcome =
+        new GatewayCall<>(gateways, request, decoder).tryFetchAnswer(timeoutMillis);
+    if (outcome.equals(Optional.of(Outcome.COMMITTED))) {
+      watches.observeCommit(/* request= */ null);
+    }
+    return outcome;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Boolean>> startRestoreCheck(long timeoutMillis) {
+    GatewayCall<Boolean> call =
+        new GatewayCall<>(
+            gateways,
+            new GatewayRequest("GET", "network"),
+            answer -> answer.getBoolean("restored"));
+    return runInBackground(() -> call.tryFetchAnswer(timeoutMillis));
+  }
+
+  @Override
+  public CompletableFuture<KeyLocation> startLookup(String key, long timeoutMillis) {
+    return startRequest(
+        "GET",
+        "locate?key=" + UrlEscapers.urlFormParameterEscaper().escape(key),
+        ApiJson::decodeLocation,
+        timeoutMillis);
+  }
+
+  @Override
+  public Subscription openSubscription(List<String> keys, WatchEvents events) {
+    return new HttpSubscription(this, gateways, watches, keys, events);
+  }
+
+  @Override
+  public void handleNetworkChange() {
+    gateways.closeConnections();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return gateways.isClosed();
+  }
+
+  @Override
+  public void close(long timeoutMillis) {
+    gateways.close();
+  }
+
+  private <T> CompletableFuture<T> startRequest(
+      String method, String target, GatewayCall.Decoder<T> decoder, long timeoutMillis) {
+    GatewayCall<T> call = new GatewayCall<>(gateways, new GatewayRequest(method, target), decoder);
+    return runInBackground(() -> call.fetchAnswer(timeoutMillis));
+  }
+
+  private static <T> CompletableFuture<T> runInBackground(Supplier<T> blockingCall) {
+    return CompletableFuture.supplyAsync(blockingCall, Gateways.WORKERS);
+  }
+}

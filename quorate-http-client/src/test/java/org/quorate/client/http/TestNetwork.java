@@ -1,0 +1,144 @@
+package org.quorate.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.quorate.api.Invite;
+import org.quorate.api.Permission;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
+import org.quorate.gateway.Gateway;
+import org.quorate.gateway.GatewayConfig;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+
+/** One node behind a {@link UdpRelay}, a gateway, and whatever a test adds; all on loopback. */
+final class TestNetwork implements AutoCloseable {
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  final UdpRelay relay = addResource(new UdpRelay());
+  final Invite invite;
+  final QuorateClient operator;
+  final URI gateway;
+
+  TestNetwork(Path directory) throws IOException {
+    NodeConfig config =
+        NodeConfig.newBuilder()
+            .setDataDirectory(directory)
+            .setListenAddress(ANY_PORT)
+            .setAdvertiseAddress(relay.getAddress())
+            .build();
+    QuorateNode.createNetwork(
+        config,
+        Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());
+    QuorateNode node = addResource(QuorateNode.start(config));
+    relay.startForwarding(node.getListenPort());
+    invite = node.getInvite();
+    operator = addResource(QuorateClient.connect(invite));
+    operator.getRecord("ready");
+    gateway = addResource(startGateway(operator)).getUri();
+  }
+
+  /** Serves the invite in the first argument, and prints the URL. For tests that kill a gateway. */
+  public static void main(String[] arguments) throws IOException {
+    System.out.println(startGateway(QuorateClient.connect(Invite.parse(arguments[0]))).getUri());
+    System.in.readAllBytes();
+    System.exit(0);
+  }
+
+  private static Gateway startGateway(QuorateClient client) throws IOException {
+    return new Gateway(
+        client, new GatewayConfig(ANY_PORT, null, Set.of(), 64, 64, Duration.ofSeconds(30)));
+  }
+
+  <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Returns an invite whose appends need a delegate. */
+  Invite createMember(String subject) {
+    return new CredentialIssuer(invite)
+        .createMemberInvite(
+            subject,
+            List.of(
+                Permission.parse("read,write:calendar/*"),
+                Permission.parse("read,append:ledger/*")),
+            null);
+  }
+
+  QuorateHttpClient connectHttp(Invite holder, URI... gateways) throws IOException {
+    return addResource(QuorateHttpClient.connect(List.of(gateways), holder.encode()));
+  }
+
+  /** Returns the URL of a server that stands in for a gateway. */
+  URI startMock(HttpHandler handler) throws IOException {
+    HttpServer server = HttpServer.create(ANY_PORT, 0);
+    server.createContext("/", handler);
+    server.start();
+    addResource(() -> server.stop(0));
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  /** Returns the URL of a proxy of the gateway that disconnects in place of answering a PUT. */
+  URI startLossyProxy() throws IOException {
+    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    return startMock(
+        exchange -> {
+          HttpRequest request =
+              HttpRequest.newBuilder(gateway.resolve(exchange.getRequestURI()))
+                  .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
+                  .header("Content-Type", "application/json")
+                  .method(
+                      exchange.getRequestMethod(),
+                      HttpRequest.BodyPublishers.ofByteArray(
+                          exchange.getRequestBody().readAllBytes()))
+                  .build();
+          HttpResponse<String> response =
+              http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+          if (!request.method().equals("PUT")) {
+            sendJson(exchange, response.statusCode(), response.body());
+          }
+          exchange.close();
+        });
+  }
+
+  static void sendJson(HttpExchange exchange, int status, String json) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", "application/json");
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(json.getBytes(UTF_8));
+    exchange.close();
+  }
+
+  /** Polls until the test's timeout. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+}
