@@ -39,7 +39,7 @@ import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
-import org.quorate.testkit.simulation.network.Partition;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /**
  * Loses a majority under load, and interrupts its revival at random times. The property {@code
@@ -90,14 +90,18 @@ class RandomRevivalTest extends Scenario {
     ShardMap shards = cluster.getShardMap();
 
     load.runTransactions(30, 100);
-    Partition lag = cluster.isolatePeers(survivors);
-    load.runTransactions(random.nextBoolean() ? 0 : random.nextInt(15), 100);
+    MessageRule lag =
+        dropMessages(
+            random.nextBoolean()
+                ? Messages.matchRecipients(survivors)
+                : Messages.CHANGE.and(Messages.matchRecipients(owners)));
+    load.runTransactions(random.nextInt(15), 100);
     List<SimulatedNode> lostOwners = owners.subList(0, lostCount);
     load.entries.forEach(entry -> recordLostKeys(shards, lostOwners, entry));
     lostOwners.forEach(SimulatedNode::crash);
     clients.subList(0, 2).forEach(SimulatedClient::crash);
     clients.subList(2, 4).forEach(SimulatedClient::pause);
-    lag.heal();
+    lag.remove();
     load.runTransactions(15, 2_000);
     interruptRecoveries();
     PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
