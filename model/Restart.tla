@@ -18,7 +18,8 @@ VARIABLES
   witnessed,    \* by co-owner: the latest write mark, and the votes that it covered
   coVotes,      \* by co-owner: the votes with which it completed a quorum
   writeCount, incarnation,
-  rollbacks     \* the kinds of restore so far: "file" changes the directory, "block" does not
+  rollbacks     \* the kinds of restore so far: "file" changes the directory, "inPlace" only
+                \* the times of a file, and "block" nothing
 
 vars == <<coVotes, store, backup, suspended, answered, witnessed, writeCount, incarnation, rollbacks>>
 
@@ -27,7 +28,7 @@ GetSequence == store.starts[Current].sequence
 
 Init ==
   /\ store = [starts |-> <<[incarnation |-> 1, sequence |-> 0, distrusted |-> FALSE]>>, votes |-> {},
-              merged |-> {}, copied |-> FALSE]
+              merged |-> {}, copied |-> FALSE, suspect |-> FALSE]
   /\ coVotes = [w \in Witnesses |-> {}]
   /\ backup = store
   /\ suspended = FALSE
@@ -62,7 +63,9 @@ Start(disk, restoreKinds) ==
       start == [incarnation |-> incarnation + 1, sequence |-> disk.starts[Len(disk.starts)].sequence,
                 distrusted |-> isCopy]
   IN /\ incarnation < MaxIncarnation /\ incarnation' = incarnation + 1
-     /\ store' = [disk EXCEPT !.starts = Append(@, start), !.copied = @ \/ isCopy]
+     /\ store' = [disk EXCEPT !.starts = Append(@, start), !.copied = @ \/ isCopy,
+                              !.suspect = \/ restoreKinds \cap {"inPlace", "chown"} # {}
+                                          \/ @ /\ Weakening # "ForgetSuspicion"]
      /\ suspended' = TRUE /\ answered' = {} /\ rollbacks' = rollbacks \cup restoreKinds
      /\ UNCHANGED <<coVotes, backup, witnessed, writeCount>>
 
@@ -82,12 +85,14 @@ ReceiveAnswer(w) ==
 Resume ==
   /\ suspended /\ suspended' = FALSE
   /\ answered # {}
+  /\ store.suspect /\ Weakening # "SuspectResumesWithMajority" => answered = Witnesses
   /\ \A i \in IF Weakening = "CheckLastStartOnly" THEN {Current} ELSE DOMAIN store.starts : ~store.starts[i].distrusted
   /\ UNCHANGED <<coVotes, store, backup, answered, witnessed, writeCount, incarnation, rollbacks>>
 
 Next ==
   \/ Write \/ TakeBackup \/ Resume
   \/ Start(store, {}) \/ Start(backup, {"file"}) \/ Start(backup, {"block"})
+  \/ Start(store, {"chown"}) \/ Start(backup, {"inPlace"})
   \/ \E w \in Witnesses : SendMark(w) \/ ReceiveAnswer(w)
 
 CopyNeverResumes == store.copied => suspended
@@ -96,8 +101,11 @@ CopyNeverResumes == store.copied => suspended
 QuorumVoteSurvivesRollback ==
   ~suspended => \A w \in answered : coVotes[w] \subseteq store.votes \cup store.merged
 
+VoteSurvivesFileRestore ==
+  ~suspended /\ "block" \notin rollbacks => \A w \in Witnesses : coVotes[w] \subseteq store.votes \cup store.merged
+
 WitnessedRollbackNeverResumes ==
   ~suspended => \A w \in answered : witnessed[w].votes \subseteq store.votes
 
-HonestStorePasses == rollbacks = {} => \A i \in DOMAIN store.starts : ~store.starts[i].distrusted
+HonestStorePasses == rollbacks \subseteq {"chown"} => \A i \in DOMAIN store.starts : ~store.starts[i].distrusted
 =============================================================================

@@ -11,7 +11,8 @@ its successor again if everyone who knew the handoff has failed. Nothing checked
 **Fix.** A majority has accepted any chosen successor, so the resumption's merge finds it. A role that knows
 a later route resumes only if it has accepted that route (`RoleResumer.lacksChosenSuccessor`), and then
 `RequestGate` lets it serve nothing. An administrator's report of the next epoch defers a role that has
-accepted no successor.
+accepted no successor. A report used to expire after 60 s or a restart, and the role then forked. It is now stored with the role, and the merge
+passes it to the co-owners. If the whole network was restored, `status` asks for a revival.
 
 **Cost.** A shard that chooses its successor again is unavailable until it has. Not measured.
 

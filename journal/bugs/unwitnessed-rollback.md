@@ -34,7 +34,7 @@ lost, only silent for the wait; if one voter answers within it, the merge restor
 A wait for every owner would close the case. Any power cut that costs one disk would then be an outage, and so would
 one restart while one of three owners is down. The operator's only answer would be to adopt the stores, which is run 1 again.
 
-Files that `cp -a` writes over the existing ones have the metadata that `chown -R` leaves, which must not count as a copy.
+Only a rollback that leaves [no evidence](#a-restore-in-place) remains: a volume snapshot, or a restore in place on Windows.
 
 **Test.** `ResumptionScenarioTest.commitSurvivesRollbackOfOneVoterWhileOtherIsDown` is run 1, and is expected to fail.
 
@@ -49,6 +49,24 @@ a commit in run 1 nor start a [fork](fork-deletes-commits.md). A store of an ear
 **Cost.** `touch store/marker`, and a forced rewrite with current data such as `rsync --ignore-times`, leave the same evidence and now count as a copy.
 If a majority of a shard's owners was treated so, they need an adoption.
 
-**Not covered.** Volume snapshots, `cp -a` over the files, `rsync -a --inplace`, and a restore that keeps modification times if the file system reuses the deleted file's inode.
-
 **Test.** `DataDirectoryTest.restoredStoreFailsUntilIdentityIsDurable`.
+
+## A restore in place
+
+`cp -a` over the files, `rsync --inplace`, and `tar` with a reused inode number passed those checks. They leave what `chown -R` leaves, which must not
+need an operator, so that evidence had been ignored.
+
+**Fix.** Such a store is *suspect*, and resumes only after a merge from every owner, as an adopted one does. In run 1, A waits for B. A write leaves the change
+time of `sequence` equal to its modification time, and the file also holds that time; a difference of over 1 s in either is the evidence. The first
+batch stores the suspicion with all earlier starts, before it overwrites the file.
+
+| Choice | Reason |
+|---|---|
+| No flag in heartbeats, and no count of unsuspected stores | If they are a majority they resume by themselves, and the suspect rejoins through their handoff |
+| The recorded time is the file's own, not the process's | The clock of a network file system may be ahead. It costs one more write and two `stat` calls for each batch, and no sync |
+| It counts only if the log is not ahead of the file | `fdatasync` orders no times, so a power cut can keep the times of a write without its content |
+| No check without Unix attributes | Java has no change time on Windows, which may also set the modification time when the file is closed |
+
+**Cost.** After `chown -R` on a majority, one lost owner means a revival. Power cuts were simulated by editing the file; only ext4 was tested.
+
+**Tests.** `SuspectStoreScenarioTest`, `RestoredFilesProcessTest`, `DataDirectoryTest`, and `VoteSurvivesFileRestore` in the model Restart.

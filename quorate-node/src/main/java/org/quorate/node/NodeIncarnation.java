@@ -100,6 +100,12 @@ final class NodeIncarnation {
         runtime.callOnLoop(
             () -> {
               StartLineage.recordLocation(store.getStorage(), location);
+              if (store.isSuspect()) {
+                LOGGER.info(
+                    "Another program has changed the files of the store in {}",
+                    config.dataDirectory);
+                StartLineage.suspectStarts(store.getStorage());
+              }
               NodeStateMachine machine =
                   new NodeStateMachine(environment, store.getStorage(), settings);
               // One task, so the store becomes authentic in the batch that distrusts its roles.

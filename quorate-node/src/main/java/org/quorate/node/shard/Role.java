@@ -95,12 +95,6 @@ public final class Role {
   /** When the latest such lookup started; negative infinity if none has. */
   public long routeLookupMillis = Long.MIN_VALUE / 2;
 
-  /** When a peer last reported a route at least two epochs later; negative infinity if never. */
-  public long reportedOutlivedMillis = Long.MIN_VALUE / 2;
-
-  /** When a peer last reported a route of the next epoch; negative infinity if never. */
-  public long reportedSuccessorMillis = Long.MIN_VALUE / 2;
-
   /** When this incarnation began the wait after which it resumed this role; infinity if never. */
   public long resumptionWaitStartMillis = Long.MAX_VALUE;
 

@@ -105,9 +105,18 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + role
               + " until more owners answer. If they are gone and no other copy of it runs, revive the shard with"
               + " \"quorate recover --invite FILE\".");
-    } else if (isAdoptionBlocked(role)) {
+    } else if (resumer.isDeferredByReport(role)) {
       status.addWarnings(
-          "This store was adopted, so it does not vote in "
+          "A client or node has named a later epoch than "
+              + role
+              + ", so this store is outdated and does not vote there. Start the later owners. If they are"
+              + " gone, or the whole network was restored, revive the shard with \"quorate recover --invite FILE\".");
+    } else if (awaitsEveryOwner(role)) {
+      status.addWarnings(
+          (context.lineage().isAdopted(role.getNamedIncarnation())
+                  ? "This store was adopted"
+                  : "The files of this store were restored, or their owner or mode was changed")
+              + ", so it does not vote in "
               + role
               + " until every owner answers. Start the missing owners. If they are gone, revive the"
               + " shard with \"quorate recover --invite FILE\".");
@@ -128,10 +137,11 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     }
   }
 
-  private boolean isAdoptionBlocked(Role role) {
+  private boolean awaitsEveryOwner(Role role) {
     return !role.isActing
         && !role.isFenced()
-        && context.lineage().isAdopted(role.getNamedIncarnation())
+        && context.lineage().isTrusted(role.getNamedIncarnation())
+        && context.lineage().needsEveryOwner(role.getNamedIncarnation())
         && role.countActivatedOwners() < role.getQuorumSize()
         && Iterables.any(role.views, Role.OwnerView::isFailed);
   }

@@ -62,6 +62,13 @@ public final class OpenedStore {
   }
 
   /**
+   * Returns true if the files may have been restored in place, or have only a new owner or mode.
+   */
+  public boolean isSuspect() {
+    return storage.isSuspect();
+  }
+
+  /**
    * Writes the network's ID and the marker's fingerprint; once they are durable, the store opens as
    * authentic. Call it on the event loop in the task of the first write, which for a store that is
    * not authentic is the task that distrusts or adopts its roles.

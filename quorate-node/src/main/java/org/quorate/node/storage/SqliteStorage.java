@@ -75,6 +75,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private final OpenFileGuard rowsFileGuard;
   private final RedoLog redoLog;
   private final SequenceFile sequenceFile;
+  private final boolean isSuspect;
   private final DiskWorker logWorker;
   private final DiskWorker checkpointWorker;
   private final PagePreloader preloader;
@@ -143,6 +144,7 @@ public final class SqliteStorage implements Storage, Closeable {
     lastSequence = redoLog.getLastSequence();
     sequenceFile = resources.register(new SequenceFile(directory, syncer));
     rolledBack = !isLogComplete || sequenceFile.readSequence() > lastSequence;
+    isSuspect = sequenceFile.isChangedExternally(lastSequence);
     DurableFiles.syncFile(directory);
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop, lockCheck));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop, lockCheck));
@@ -207,6 +209,11 @@ public final class SqliteStorage implements Storage, Closeable {
    */
   public boolean isRolledBack() {
     return rolledBack;
+  }
+
+  /** See {@link SequenceFile#isChangedExternally}. The first batch erases that evidence. */
+  boolean isSuspect() {
+    return isSuspect;
   }
 
   /** Returns a sentence for each condition that currently delays or refuses writes. */
@@ -469,7 +476,9 @@ public final class SqliteStorage implements Storage, Closeable {
         () -> {
           redoLog.appendBatch(batchSequence, batch.entries);
           rowsFileGuard.verifyFile(/* minSize= */ 1);
-          sequenceFile.writeSequence(batchSequence);
+          if (!batch.entries.isEmpty()) {
+            sequenceFile.writeSequence(batchSequence);
+          }
           if (checkpointOverlay != null) {
             redoLog.rotateFile();
           }

@@ -116,6 +116,42 @@ class DataDirectoryTest {
     assertThat(reopenStore().isAuthentic()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a backup/. data",
+        "tar -C backup -c . | tar -C data -x --overwrite",
+        "rsync -a --inplace backup/ data",
+        "rsync -rc --inplace backup/ data"
+      })
+  void storeIsSuspectAfterRestoreInPlace(String restoreCommand) throws Exception {
+    backUpAndCommitValue();
+
+    runShell("rm data/store/r* && " + restoreCommand);
+
+    assertThat(reopenStore().isSuspect()).isTrue();
+    assertThat(store.getStorage().get(KEY)).isEqualTo(copyFromUtf8("old"));
+    assertThat(reopenStore().isSuspect()).isTrue();
+    commitValue("suspected");
+    assertThat(reopenStore().isSuspect()).isFalse();
+  }
+
+  /** The times and the content of the last write reach the disk independently. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp -a data unused && mv data moved && mv moved data",
+        "cp backup/store/sequence data/store"
+      })
+  void storeIsNotSuspectAfterPowerCut(String command) throws Exception {
+    backUpAndCommitValue();
+    loop.runFor(Duration.ofMillis(1_100));
+
+    runShell(command);
+
+    assertThat(reopenStore().isSuspect()).isFalse();
+  }
+
   /** These change no content, but leave the same evidence as a restore. */
   @ParameterizedTest
   @ValueSource(
@@ -145,14 +181,7 @@ class DataDirectoryTest {
         "mv data/store/sequence backup/store && rm data/store/* && cp -a backup/store data"
       })
   void restoredStoreFailsUntilIdentityIsDurable(String restoreCommand) throws Exception {
-    commitValue("old");
-    store.getStorage().close();
-    runShell("cp -a data backup");
-    loop.runFor(Duration.ofMillis(1_100));
-    reopenStore();
-
-    commitValue("new");
-    store.getStorage().close();
+    backUpAndCommitValue();
 
     runShell(restoreCommand);
 
@@ -208,6 +237,16 @@ class DataDirectoryTest {
     store.getStorage().close();
     store = openStore(NETWORK_ID);
     return store;
+  }
+
+  private void backUpAndCommitValue() throws Exception {
+    commitValue("old");
+    store.getStorage().close();
+    runShell("cp -a data backup");
+    loop.runFor(Duration.ofMillis(1_100));
+    reopenStore();
+    commitValue("new");
+    store.getStorage().close();
   }
 
   private void commitValue(String value) {

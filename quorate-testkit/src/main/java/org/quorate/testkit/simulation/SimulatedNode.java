@@ -52,6 +52,7 @@ public final class SimulatedNode extends SimulatedPeer {
   private Duration syncLatency;
   private List<Peer> bootstrapPeers = List.of();
   private boolean storeAuthentic = true;
+  private boolean isStoreSuspect;
   private boolean diskFull;
   private boolean isArchiveFailing;
   private long location = 1;
@@ -102,6 +103,19 @@ public final class SimulatedNode extends SimulatedPeer {
   /** Crashes the node and restores its files from {@code image}, which its next start detects. */
   public void restoreFiles(DiskImage image) {
     replaceDisk(image, /* authentic= */ false, "has its files restored");
+  }
+
+  /** Crashes the node and writes {@code image} over its files, as {@code cp -a} does. */
+  public void restoreFilesInPlace(DiskImage image) {
+    replaceDisk(image, /* authentic= */ true, "has its files restored in place");
+    isStoreSuspect = true;
+  }
+
+  /** Crashes the node and leaves the evidence of {@link #restoreFilesInPlace}, with no loss. */
+  public void changeFileOwner() {
+    crash();
+    logEvent("has the owner of its files changed");
+    isStoreSuspect = true;
   }
 
   /** Crashes the node and rolls its block device back, which only other nodes can detect. */
@@ -320,9 +334,13 @@ public final class SimulatedNode extends SimulatedPeer {
         (key, value) -> {
           // A start records the identity of its files with its first write.
           storeAuthentic = true;
+          isStoreSuspect = false;
           checker.accept(key, value);
         });
     stoppedImage = DiskImage.EMPTY;
+    if (isStoreSuspect) {
+      StartLineage.suspectStarts(storage);
+    }
     StartLineage.recordLocation(storage, location);
     Genesis genesis = cluster.getSettings().genesis();
     return new NodeStateMachine(
@@ -353,6 +371,7 @@ public final class SimulatedNode extends SimulatedPeer {
     logEvent(description);
     stoppedImage = image;
     storeAuthentic = authentic;
+    isStoreSuspect = false;
     intactIncarnations.clear();
   }
 

@@ -10,6 +10,7 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -21,9 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -65,7 +68,37 @@ class AppendOrderScenarioTest extends ShardedScenario {
             createValue(3, hasFloorRounds ? "10ca" : "10ac")));
   }
 
-  /** As above, but c follows a only through b, which has all its locks. */
+  /** During the round, b learns that the owners of the other record are not the chosen chain. */
+  @Test
+  void floorRoundFailsIfCachedRouteReplacesItsOwners() {
+    startAppendCluster(/* hasFloorRounds= */ true);
+    SimulatedClient clientA = addClient();
+    SimulatedClient clientB = addClient();
+    TransactionId idA = createRemoteId(clientA);
+    advanceNetworkTime(clientA, 10_000);
+    MessageRule otherLocks =
+        holdMessages(LOCK_REQUEST.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
+    Call callA = startCommit(clientA, idA, createAppend("a", KEY, otherKey));
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    MessageRule replies = holdMessages(matchMessage(Message::hasPinReply));
+    Call callB = startCommit(clientB, createRemoteId(clientB), createAppend("b", KEY));
+    awaitMatches(replies, 1);
+    Route route = getConfiguration(ByteString.copyFromUtf8(otherKey)).getRoute();
+
+    clientB
+        .getSession()
+        .getRouteCache()
+        .addRoute(route.toBuilder().setEpoch(Epochs.computeRevivalEpoch(route.getEpoch())).build());
+    replies.release();
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(callB.result().isDone()).isFalse();
+    otherLocks.release();
+    assertCommitted(callA);
+    assertCommitted(callB);
+  }
+
+  /** Like the first test, but c follows a only through b, which has all its locks. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void appendWaitsForChainThroughRecordThatItDoesNotTouch(boolean hasFloorRounds) {

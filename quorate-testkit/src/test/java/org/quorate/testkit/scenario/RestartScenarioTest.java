@@ -18,7 +18,6 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getPhase;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
-import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import java.time.Duration;
 import java.util.List;
@@ -30,8 +29,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
-import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -187,37 +184,27 @@ class RestartScenarioTest extends Scenario {
     assertThat(getCount(nodeA, "rollbacks_witnessed")).isZero();
   }
 
-  /** A second client renews the report after the first one has stopped asking. */
   @Test
-  void resumesEpochSixtySecondsAfterLastReport() {
-    startCluster(3, createSettings().withoutInvariantChecks());
+  void reportOfLaterEpochOutlastsItsSenderAndRestarts() {
+    startCluster(3);
     long epoch = getRoute().getEpoch();
     DiskImage backup = captureDiskAndAdvanceTwoEpochs(epoch);
-    SimulatedClient firstClient = addClient();
-    SimulatedClient secondClient = addClient();
-
+    SimulatedClient client = addClient();
     nodeB.crash();
     nodeA.rollBackDisk(backup);
-    dropMessages(ELECTION);
     nodeA.start();
     nodeC.start();
-    assertUnreadable(firstClient);
-    assertThat(firstClient.getSession().getRouteCache().getRoutes())
-        .extracting(ShardRoute::getEpoch)
-        .containsExactly(epoch + 2);
-    runSeconds(30);
-    secondClient.startSnapshot(List.of(KEY));
-    awaitMessage(
-        matchKind(Message.BodyCase.ROUTE_REQUEST)
-            .and(matchSenders(secondClient))
-            .and(matchRecipients(nodeA)));
-    secondClient.crashAfterTask();
+    assertUnreadable(client);
 
-    runSeconds(59);
-    assertThat(getPhase(nodeA, epoch)).isEqualTo(RolePhase.ROLE_SUSPENDED);
-    runSeconds(2);
-    assertThat(getPhase(nodeA, epoch)).isEqualTo(RolePhase.ROLE_ELECTING);
-    verifyRecord(1, "10");
+    client.crash();
+    nodeA.restart();
+    nodeC.restart();
+    runSeconds(600);
+
+    assertUnreadable(cluster.addClient());
+    assertThat(nodeA.getStatus().getWarningsList()).anyMatch(text -> text.contains("later epoch"));
+    recoverShards();
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "10");
   }
 
   @Test

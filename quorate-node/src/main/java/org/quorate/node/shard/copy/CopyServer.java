@@ -204,7 +204,7 @@ public final class CopyServer {
     if (!state.getActivated()
         || isWithheld(role)
         || !context.lineage().isTrusted(incarnation)
-        || (!role.isActing && context.lineage().isAdopted(incarnation))) {
+        || (!role.isActing && context.lineage().needsEveryOwner(incarnation))) {
       state.addLostRegions(Region.coverShard(role.getShard()).encode());
     }
     return state;

@@ -53,11 +53,12 @@ final class ResumptionMerge {
    * Returns whether each region that this store has lost is merged from a majority of owners that
    * have it intact. Such a majority includes another voter of each commit that this node voted on.
    *
-   * <p>An adopted store may have lost any row, and needs every owner. One that returned later could
-   * hold higher versions, which a merge would put over the commits made since the resumption.
+   * <p>A suspect or adopted store may have lost any row, and needs every owner. One that returned
+   * later could hold higher versions, which a merge would put over the commits made since the
+   * resumption.
    */
   boolean hasRepairedLostRegions() {
-    if (context.lineage().isAdopted(role.getNamedIncarnation()) && !hasMergedAllOwners()) {
+    if (context.lineage().needsEveryOwner(role.getNamedIncarnation()) && !hasMergedAllOwners()) {
       return false;
     }
     for (RowRegion encoded : role.state.getLostRegionsList()) {
@@ -102,6 +103,7 @@ final class ResumptionMerge {
     }
     RoleState.Builder merged =
         role.state.toBuilder()
+            .setReportedEpoch(Math.max(role.state.getReportedEpoch(), source.getReportedEpoch()))
             .setPromisedBallot(
                 Math.max(role.state.getPromisedBallot(), source.getPromisedBallot()));
     if (source.hasAccepted() && source.getAcceptedBallot() > merged.getAcceptedBallot()) {

@@ -34,16 +34,13 @@ public final class RoleResumer {
   /** How long silent owners get to answer, and successors to send two probes. */
   private static final long GRACE_MILLIS = 2 * EpochProber.INTERVAL_MILLIS + 500;
 
-  /** A report of a later epoch expires, because its sender's cache may predate a restore. */
-  private static final long REPORT_VALIDITY_MILLIS = 60_000;
-
   /** The resumption of a role that has been needed since {@code startMillis}. */
   private record Attempt(long startMillis, ResumptionMerge merge) {}
 
   private final ShardContext context;
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
-  /** The roles in {@link #attempts} whose deferral by a report has been logged. */
+  /** The roles whose deferral by a report has been logged. */
   private final Set<RoleId> deferredRoles = new HashSet<>();
 
   /** When a co-owner last reported a second process with this identity. */
@@ -56,6 +53,7 @@ public final class RoleResumer {
         .addListener(
             role -> {
               if (role.state.getRetired()) {
+                deferredRoles.remove(role.id);
                 endAttempt(role.id);
               }
             });
@@ -91,14 +89,11 @@ public final class RoleResumer {
     long epoch = target.getKnownEpoch();
     for (Role role : context.roles().getRoles()) {
       if (!role.isActing
-          && epoch > role.id.getEpoch()
+          && epoch > Math.max(role.id.getEpoch(), role.state.getReportedEpoch())
           && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
           && Shards.containsPosition(role.getShard(), target.getPosition())) {
-        if (epoch == role.id.getEpoch() + 1) {
-          role.reportedSuccessorMillis = context.getMonotonicMillis();
-        } else {
-          role.reportedOutlivedMillis = context.getMonotonicMillis();
-        }
+        context.roles().updateState(role, role.state.toBuilder().setReportedEpoch(epoch));
+        context.store().sync(() -> {});
       }
     }
   }
@@ -110,6 +105,11 @@ public final class RoleResumer {
         && !context.lineage().isTrusted(role.getNamedIncarnation())
         && role.countActivatedOwners() < role.getQuorumSize()
         && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
+  }
+
+  /** Returns whether a report of a later epoch has kept {@code role} from resuming. */
+  public boolean isDeferredByReport(Role role) {
+    return deferredRoles.contains(role.id) && isReportedOutlived(role);
   }
 
   /** Notes that a co-owner hears a second process with this identity. */
@@ -191,18 +191,12 @@ public final class RoleResumer {
         || mayHaveRivalQuorum(role)) {
       return;
     }
-    if (isReportedOutlived(role)) {
+    if (isReportedOutlived(role) || lacksChosenSuccessor(role)) {
       context.peer().countEvent("resumptions_deferred");
       if (deferredRoles.add(role.id)) {
-        LOGGER.warn(
-            "Not resuming {}, because a client or node reports a later epoch. If the whole network was restored, restart its clients without their routes-* files",
-            role);
+        LOGGER.warn("Not resuming {}, because a client or node reports a later epoch", role);
       }
-      return;
-    }
-    if (lacksChosenSuccessor(role)) {
-      // A co-owner may have accepted that successor since the merge.
-      context.peer().countEvent("resumptions_deferred");
+      // A co-owner may have accepted the successor since the merge.
       endAttempt(role.id);
       return;
     }
@@ -285,7 +279,7 @@ public final class RoleResumer {
   }
 
   private void endAttempt(RoleId id) {
-    deferredRoles.remove(id);
+
     Attempt attempt = attempts.remove(id);
     if (attempt != null) {
       attempt.merge().close();
@@ -328,11 +322,7 @@ public final class RoleResumer {
    * A sealed role only serves copies, and an adopted store is expected to be behind its clients.
    */
   private boolean isReportedOutlived(Role role) {
-    long reportedMillis =
-        role.state.hasAccepted()
-            ? role.reportedOutlivedMillis
-            : Math.max(role.reportedOutlivedMillis, role.reportedSuccessorMillis);
-    return context.getMonotonicMillis() - reportedMillis <= REPORT_VALIDITY_MILLIS
+    return role.state.getReportedEpoch() > role.id.getEpoch() + (role.state.hasAccepted() ? 1 : 0)
         && !role.state.hasSuccessors()
         && !context.lineage().isAdopted(role.getNamedIncarnation());
   }

@@ -65,6 +65,16 @@ public final class StartLineage {
         KEY, store.getMessage(KEY, Lineage.parser()).toBuilder().setLocation(location).build());
   }
 
+  /** Records that the files of {@code storage}, which is about to start, may have been restored. */
+  public static void suspectStarts(Storage storage) {
+    NodeStore store = new NodeStore(storage, () -> 0);
+    Lineage.Builder lineage = store.getMessage(KEY, Lineage.parser()).toBuilder();
+    for (int index = 0; index < lineage.getStartsCount(); index++) {
+      lineage.setStarts(index, lineage.getStarts(index).toBuilder().setSuspect(true));
+    }
+    store.putMessage(KEY, lineage.build());
+  }
+
   /** Makes every start in {@code store} resumable, at an operator's request. */
   public static void adoptStarts(NodeStore store) {
     Lineage.Builder adopted = store.getMessage(KEY, Lineage.parser()).toBuilder().clearStarts();
@@ -124,6 +134,12 @@ public final class StartLineage {
   boolean isRelocatedSince(long other) {
     Lineage.Start start = findStart(other);
     return start != null && start.getLocation() != 0 && start.getLocation() != location;
+  }
+
+  /** Returns whether the roles of {@code other} may lack any vote, being suspect or adopted. */
+  public boolean needsEveryOwner(long other) {
+    Lineage.Start start = findStart(other);
+    return start != null && (start.getSuspect() || start.getAdopted());
   }
 
   /** Returns whether an operator has adopted the start of {@code other}. */

@@ -106,7 +106,9 @@ final class PermanentFaults {
     context.scheduleStep(
         context.drawDurationMillis(),
         () -> {
-          if (replaceDisk(victim, () -> victim.restoreFiles(image))) {
+          Consumer<DiskImage> restore =
+              choices.drawChance(0.5) ? victim::restoreFiles : victim::restoreFilesInPlace;
+          if (replaceDisk(victim, () -> restore.accept(image))) {
             onDeferredFault.accept(FaultKind.FILE_RESTORE);
           }
         });
