@@ -99,7 +99,7 @@ final class InDoubtCollector {
                 new CommitId(updateId.timestamp(), 1), new CommitId(updateId.timestamp() + 1, 0))
             .values();
     if (candidates.size() == 1) {
-      Iterables.getOnlyElement(candidates).keys().addAll(updates.keys());
+      requireNonNull(Iterables.getOnlyElement(candidates)).keys().addAll(updates.keys());
       return true;
     }
     candidates.forEach(candidate -> updates.ids().addAll(candidate.ids()));

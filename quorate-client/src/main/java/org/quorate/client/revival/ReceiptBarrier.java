@@ -1,5 +1,7 @@
 package org.quorate.client.revival;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -93,7 +95,7 @@ final class ReceiptBarrier {
 
     @Override
     protected void handleReply(Peer sender, Message message) {
-      Target<Set<Long>> target = Iterables.getOnlyElement(getTargets());
+      Target<Set<Long>> target = requireNonNull(Iterables.getOnlyElement(getTargets()));
       Voter voter = message.getReceiptLockReply().getVoter();
       Set<Long> attemptIds = new HashSet<>(message.getReceiptLockReply().getAttemptIdsList());
       Set<Long> earlierIds = target.getTally().getReply(voter.getEpoch(), voter.getIndex());
@@ -114,7 +116,9 @@ final class ReceiptBarrier {
 
     @Override
     protected void handleTimeout() {
-      if (!Iterables.getOnlyElement(getTargets()).getTally().hasQuorum(reply -> true)
+      if (!requireNonNull(Iterables.getOnlyElement(getTargets()))
+              .getTally()
+              .hasQuorum(reply -> true)
           && isStalled()) {
         fail("has no quorum");
       } else if (getElapsedMillis() > SHARD_TIMEOUT_MILLIS) {
