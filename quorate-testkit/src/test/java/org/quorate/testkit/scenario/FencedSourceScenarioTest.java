@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.Write;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.ShardRoute;
@@ -29,7 +30,10 @@ import org.quorate.testkit.simulation.network.Partition;
 
 /** A survivor has only the lock of a commit, and learns its outcome after a revival's merge. */
 class FencedSourceScenarioTest extends Scenario {
-  /** The lost owners write this key after the merge. */
+  /** No raised record would replace a version that the source installed for this key. */
+  private static final String NEW_KEY = "booking";
+
+  /** The lost owners write this key after the merge, with a version above the floor. */
   private static final String LATE_KEY = "payment";
 
   @Test
@@ -39,7 +43,14 @@ class FencedSourceScenarioTest extends Scenario {
     MessageRule decisions =
         dropMessages(
             REGISTER_REQUEST.or(ANNOUNCEMENT).or(REPAIR).and(matchRecipients(nodeA, nodeB)));
-    Call call = startCommit(createCheckedPut("ada"));
+    Call call =
+        startCommit(
+            TransactionRequest.newBuilder()
+                .expect(KEY, 1)
+                .put(KEY, "ada")
+                .expect(NEW_KEY, 0)
+                .put(NEW_KEY, "ada")
+                .build());
     assertCommitted(call);
     awaitLocks(KEY, 1, nodeA, nodeB);
     MessageRule elections = dropMessages(ELECTION);
@@ -72,7 +83,10 @@ class FencedSourceScenarioTest extends Scenario {
     assertCommitted(
         startCommit(
             call.client(),
-            TransactionRequest.newBuilder().expect(LATE_KEY, 0).put(LATE_KEY, "bob").build()));
+            TransactionRequest.newBuilder()
+                .expect(LATE_KEY, 0)
+                .write(LATE_KEY, new Write.Put(new byte[1], 2 * FLOOR))
+                .build()));
     runSeconds(1);
     lostOwners.forEach(SimulatedNode::crash);
     isolation.heal();
@@ -89,6 +103,7 @@ class FencedSourceScenarioTest extends Scenario {
         .contains(source)
         .extracting(owner -> getStoredRecord(owner, KEY).getValue().toStringUtf8())
         .containsOnly("10");
+    assertThat(getStoredRecord(source, NEW_KEY).getVersion()).isZero();
     assertThat(getStoredRecord(source, LATE_KEY).getVersion()).isZero();
     assertThat(cluster.countLocks()).isZero();
   }
