@@ -90,7 +90,7 @@ final class LockCheck {
 
     @Override
     protected LockRequest.Builder createRequest() {
-      return attempt.createLockRequest(/* timestamp= */ 0);
+      return attempt.getRequests().createLockRequest(/* timestamp= */ 0);
     }
 
     @Override

@@ -37,7 +37,9 @@ abstract class LockRound extends QuorumCall<Vote> {
     super(attempt.getContext(), keys, LockRound::isFinal);
     this.attempt = attempt;
     isTentative =
-        keys.size() > 1 && keys.contains(attempt.getReceiptKey()) && !attempt.hasDecisionQuorum();
+        keys.size() > 1
+            && keys.contains(attempt.getReceiptKey())
+            && !attempt.getOwners().hasDecisionQuorum();
   }
 
   /** Returns the request without its entries. */
@@ -58,6 +60,11 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   /** Runs when {@code target} has kept the attempt's other keys locked for too long. */
   protected void handleLongWait(Target<Vote> target) {}
+
+  /** Closes the round with whatever it has started. */
+  void cancel() {
+    close();
+  }
 
   /** Returns false if the record owners get their first requests in a later round. */
   @Override
@@ -206,7 +213,7 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   /** Another call with the same ID holds the receipt, and needs the records that this one holds. */
   private boolean waitsForOtherCall() {
-    return attempt.holdsOtherRecord(attempt.getReceiptKey())
+    return attempt.getOwners().hasGrantedOtherRecord(attempt.getReceiptKey())
         && Iterables.any(
             getTargets(),
             target ->

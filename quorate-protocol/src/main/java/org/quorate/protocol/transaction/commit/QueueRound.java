@@ -43,8 +43,8 @@ final class QueueRound extends LockRound {
   protected LockRequest.Builder createRequest() {
     // Each retransmission has a new timestamp, or the lock would hold every reader of the wait.
     return hasChange()
-        ? attempt.createLockRequest(attempt.computeVoteTimestamp())
-        : attempt.createReadRequest(ImmutableSet.of(entry.getKey()));
+        ? attempt.getRequests().createLockRequest(attempt.getRequests().computeVoteTimestamp())
+        : attempt.getRequests().createReadRequest(ImmutableSet.of(entry.getKey()));
   }
 
   @Override

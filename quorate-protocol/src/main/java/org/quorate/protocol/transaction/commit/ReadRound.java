@@ -32,7 +32,7 @@ final class ReadRound extends LockRound {
 
   private final LockRequest request;
   private final ReadPlan plan;
-  private final Consumer<Map<ByteString, LockedRecord>> callback;
+  private final Consumer<ReadRound> onComplete;
   private final Map<ByteString, KeyGrants> grantsByKey = new HashMap<>();
   private final Map<ByteString, LockedRecord> records = new HashMap<>();
   private final Set<ByteString> skippedKeys = new HashSet<>();
@@ -47,15 +47,11 @@ final class ReadRound extends LockRound {
   /**
    * Creates a round for the {@code keys} that {@code plan} lacks, which may include the receipt's.
    */
-  ReadRound(
-      Attempt attempt,
-      Set<ByteString> keys,
-      ReadPlan plan,
-      Consumer<Map<ByteString, LockedRecord>> callback) {
+  ReadRound(Attempt attempt, Set<ByteString> keys, ReadPlan plan, Consumer<ReadRound> onComplete) {
     super(attempt, keys);
-    this.request = attempt.createReadRequest(keys).build();
+    this.request = attempt.getRequests().createReadRequest(keys).build();
     this.plan = plan;
-    this.callback = callback;
+    this.onComplete = onComplete;
     this.check = new LockCheck(attempt, plan.knownRecords(), this::evaluateVotes);
     this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
     this.downloads = new ValueDownloads(context, this::evaluateVotes);
@@ -69,7 +65,12 @@ final class ReadRound extends LockRound {
     return !predecessors.isEmpty() && getElapsedMillis() > context.getSlowRoundTripMillis();
   }
 
-  /** Closes the round with its subscriptions and downloads. */
+  /** Returns the records of the keys that are locked so far. */
+  Map<ByteString, LockedRecord> getRecords() {
+    return records;
+  }
+
+  @Override
   void cancel() {
     close();
     predecessors.close();
@@ -144,7 +145,7 @@ final class ReadRound extends LockRound {
     }
     if (updateCheck() && Iterables.all(getTargets(), this::isSatisfied)) {
       cancel();
-      callback.accept(records);
+      onComplete.accept(this);
     }
   }
 
@@ -160,7 +161,7 @@ final class ReadRound extends LockRound {
       return;
     }
     boolean awaitsValue = target.getTally().hasQuorum(getGrants(target.getKey())::isEffective);
-    if (awaitsValue || attempt.holdsOtherRecord(target.getKey())) {
+    if (awaitsValue || attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
       // The next attempt waits for this key alone, so it would replace only one stale route.
       lookUpUnansweredRoutes();
       attempt.abandon(
@@ -175,7 +176,7 @@ final class ReadRound extends LockRound {
 
   /** Starts the lock check if one is due, and returns whether the records so far need no more. */
   private boolean updateCheck() {
-    if (!plan.isForFunction() || !attempt.readsSeveralKeys()) {
+    if (!plan.isForFunction() || attempt.getReadKeys().size() <= 1) {
       return true;
     }
     boolean isPermitted =

@@ -190,13 +190,14 @@ final class WritePhase {
             .setExactClaims(exactClaims)
             .clearUnorderedKeyHashes()
             .addAllUnorderedKeyHashes(appends.listUnorderedKeyHashes());
+    boolean hasProposed = attempt.getState() != AttemptState.WRITING;
     // Recovery may adopt a minority's accept of the first proposal, even after empty promises.
-    if (!attempt.hasProposed()) {
+    if (!hasProposed) {
       header.setTimestamp(commitTimestamp);
     }
-    boolean replacesProposal = attempt.hasProposed() && commitTimestamp > round.timestamp;
+    boolean replacesProposal = hasProposed && commitTimestamp > round.timestamp;
     // Only recovery can abandon an attempt that has proposed.
-    if (replacesProposal || (!attempt.hasProposed() && round.isGuardInDoubt)) {
+    if (replacesProposal || (!hasProposed && round.isGuardInDoubt)) {
       header.clearBackups();
     }
     round = new Round(header.build());
@@ -269,7 +270,7 @@ final class WritePhase {
 
     @Override
     protected void handleLongWait(Target<Vote> target) {
-      if (isBlocked(target) && attempt.holdsOtherRecord(target.getKey())) {
+      if (isBlocked(target) && attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
         attempt.abandon(new AttemptFailure(Kind.BLOCKED, target.getKey()));
       }
     }
@@ -316,7 +317,7 @@ final class WritePhase {
       }
       cancelFloorRound();
       appends.resetOrder();
-      long nextTimestamp = Math.max(timestamp, attempt.computeVoteTimestamp());
+      long nextTimestamp = Math.max(timestamp, attempt.getRequests().computeVoteTimestamp());
       for (Target<Vote> target : getTargets()) {
         for (Vote grant : target.getTally().getPositiveReplies()) {
           nextTimestamp = Math.max(nextTimestamp, grant.getMinTimestamp());

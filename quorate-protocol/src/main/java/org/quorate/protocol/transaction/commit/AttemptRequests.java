@@ -1,0 +1,159 @@
+package org.quorate.protocol.transaction.commit;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.quorate.protocol.AttemptIds;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.OutcomeRequest;
+import org.quorate.protocol.wire.Progress;
+import org.quorate.protocol.wire.RegisterRequest;
+
+/**
+ * Creates the requests of one attempt, and keeps the timestamps that they have promised.
+ *
+ * <p>Invariant: neither {@code readBound} nor {@code minTimestamp} falls.
+ */
+final class AttemptRequests {
+  /** A waiter behind a larger attempt gets its outcome from the learner. */
+  private static final int MAX_POSITION_COUNT = 16;
+
+  private final PeerContext context;
+  private final AttemptPlan plan;
+  private final AttemptOwners owners;
+  private final long nonce;
+  private final long attemptId;
+
+  /** Every record for which a read lock was requested. */
+  private final Set<ByteString> readKeys = new LinkedHashSet<>();
+
+  /** The read bound of the latest request for read locks, or the newest timestamp read since. */
+  private long readBound;
+
+  /** The lowest commit timestamp that the requests sent and the grants counted permit. */
+  private long minTimestamp;
+
+  private boolean mayQueue;
+
+  AttemptRequests(PeerContext context, AttemptPlan plan, AttemptOwners owners) {
+    this.context = context;
+    this.plan = plan;
+    this.owners = owners;
+    this.nonce = context.environment().createId();
+    this.attemptId = AttemptIds.computeAttemptId(plan.transactionId(), nonce);
+  }
+
+  long getNonce() {
+    return nonce;
+  }
+
+  long getAttemptId() {
+    return attemptId;
+  }
+
+  Set<ByteString> getReadKeys() {
+    return readKeys;
+  }
+
+  long getReadBound() {
+    return readBound;
+  }
+
+  void raiseReadBound(long timestamp) {
+    readBound = Math.max(readBound, timestamp);
+  }
+
+  void raiseMinTimestamp(long timestamp) {
+    minTimestamp = Math.max(minTimestamp, timestamp);
+  }
+
+  /** Sets {@code LockRequest.may_queue} in all further requests. */
+  void permitQueueing() {
+    mayQueue = true;
+  }
+
+  /** Follows the round trip, so that owners that fall behind get fewer messages (R11). */
+  int getRecoveryDelayMillis() {
+    return (int) Math.max(plan.recoveryDelayMillis(), context.getSlowRoundTripMillis());
+  }
+
+  /** Returns a timestamp that readers who start now are unlikely to pass before a vote lands. */
+  long computeVoteTimestamp() {
+    return context.clock().getTimestamp() + getRoundTripMicros() * 2 / 3;
+  }
+
+  /**
+   * Returns a request for read locks on {@code keys}. Readers pass them until the commit is due. A
+   * higher bound would force the votes of later attempts into a confirmation.
+   */
+  LockRequest.Builder createReadRequest(Set<ByteString> keys) {
+    LockRequest.Builder request =
+        createLockRequest(context.clock().getTimestamp() + 2 * getRoundTripMicros());
+    raiseReadBound(computeVoteTimestamp());
+    readKeys.addAll(
+        Sets.difference(keys, ImmutableSet.of(Keys.getReceiptKey(plan.transactionId()))));
+    if (readKeys.size() <= MAX_POSITION_COUNT) {
+      readKeys.forEach(key -> request.addPositions(Keys.computePosition(key)));
+    }
+    return request.setReadBound(readBound).setSnapshotTimestamp(plan.snapshotTimestamp());
+  }
+
+  /** Returns a request without entries, and rules out a commit below {@code timestamp}. */
+  LockRequest.Builder createLockRequest(long timestamp) {
+    raiseMinTimestamp(timestamp);
+    return LockRequest.newBuilder()
+        .setTransactionId(plan.transactionId())
+        .setAttemptId(attemptId)
+        .setAttemptNonce(nonce)
+        .setPriority(plan.priority())
+        .setTimestamp(minTimestamp)
+        .setExpiresAtMillis(plan.expiresAtMillis())
+        .setRecoveryDelayMillis(getRecoveryDelayMillis())
+        .setAbandonedAttemptNonce(plan.abandonedAttemptNonce())
+        .setLearner(owners.getLearner())
+        .setMemberTransactionId(plan.memberTransactionId())
+        .setMayQueue(mayQueue);
+  }
+
+  /** Snapshots pass the read locks of an attempt that is still waiting, and has sent no changes. */
+  Progress createProgress(boolean hasSentChanges) {
+    Progress.Builder progress =
+        Progress.newBuilder()
+            .setTransactionId(plan.transactionId())
+            .setAttemptId(attemptId)
+            .setAttemptNonce(nonce)
+            .setRecoveryDelayMillis(getRecoveryDelayMillis())
+            .setLearner(owners.getLearner());
+    if (!hasSentChanges) {
+      raiseMinTimestamp(computeVoteTimestamp());
+      progress.setMinTimestamp(minTimestamp);
+    }
+    return progress.build();
+  }
+
+  RegisterRequest.Builder createRegisterRequest(long ballot) {
+    return RegisterRequest.newBuilder()
+        .setTransactionId(plan.transactionId())
+        .setAttemptId(attemptId)
+        .setAttemptNonce(nonce)
+        .setBallot(ballot);
+  }
+
+  OutcomeRequest createRecoveryRequest() {
+    return OutcomeRequest.newBuilder()
+        .setTransactionId(plan.transactionId())
+        .setAttemptId(attemptId)
+        .setAttemptNonce(nonce)
+        .setStartsRecovery(true)
+        .setEvidenceCopyCount(context.getCopyCount())
+        .build();
+  }
+
+  private long getRoundTripMicros() {
+    return (context.requester().getRoundTrip().getMeanMillis() + 2) * 1_000;
+  }
+}

@@ -1,0 +1,66 @@
+package org.quorate.protocol.transaction.commit;
+
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Progress;
+
+/** Shows the decision owners that the coordinator of an attempt is alive. */
+final class ProgressSender {
+  private final PeerContext context;
+  private final Attempt attempt;
+  private Timer timer = Timer.NONE;
+
+  /** True while a message waits for the attempt's first vote. */
+  private boolean isDue;
+
+  ProgressSender(PeerContext context, Attempt attempt) {
+    this.context = context;
+    this.attempt = attempt;
+  }
+
+  /** Two messages fit in a recovery delay, so one loss or a stalled link starts no recovery. */
+  void restartTimer() {
+    timer.cancel();
+    timer =
+        context.schedule(
+            attempt.getRequests().getRecoveryDelayMillis() * 2L / 5, this::sendProgress);
+  }
+
+  void cancelTimer() {
+    timer.cancel();
+  }
+
+  void observeVote() {
+    if (isDue) {
+      sendProgress();
+    }
+  }
+
+  private void sendProgress() {
+    LockRound round = attempt.getRound();
+    WritePhase writes = attempt.getWrites();
+    // If a loss burst has taken all of round 2, progress lasts until its first retransmission.
+    if ((attempt.hasUnconditionalProposal() && (round.hasVote() || round.getSendCount() > 1))
+        || (writes != null && writes.getRequest().getAbortsTransaction())) {
+      return;
+    }
+    AttemptOwners owners = attempt.getOwners();
+    // R11: owners that have granted nothing may be too far behind even to reject the attempt.
+    isDue = !owners.hasVoter();
+    if (isDue) {
+      return;
+    }
+    Progress progress = attempt.getRequests().createProgress(/* hasSentChanges= */ writes != null);
+    for (Peer owner : owners.findLockOwners(attempt.getReceiptKey(), round)) {
+      // R11: an owner whose grant is late may be behind.
+      if (owners.hasDecisionQuorum()
+          || owners.hasVoted(owner)
+          || !context.requester().hasRecentOverload()) {
+        context.send(owner, Message.newBuilder().setProgress(progress));
+      }
+    }
+    restartTimer();
+  }
+}
