@@ -16,4 +16,8 @@ The evidence is the first chunk of a transfer, which always fills its datagram. 
 a large write. The time of the first unacknowledged chunk outlasts the transfer; otherwise each abort after 15 s would end the padding.
 A silent peer gets no padding, so a restarted one is greeted with a small datagram.
 
-**Test.** `PathMtuScenarioTest` failed before the change.
+**The first fix was half of one.** It padded only heartbeats, passed three simulated cases, and failed on real nodes. The owner was
+suspected, but its substitute had asked that owner for the first page. A page may take 120 s while small probes are answered, and the short last chunk of
+each attempt extended that by 120 s more. Probe replies are now padded too, and a last chunk alone is no progress.
+
+**Test.** `PathMtuScenarioTest` failed before the first change. Only the run on real nodes showed the second cause, which `BulkTransferTest` covers in the transport.

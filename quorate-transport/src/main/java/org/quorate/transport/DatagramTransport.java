@@ -34,8 +34,7 @@ public final class DatagramTransport implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatagramTransport.class);
   private static final int MAX_LOCAL_MESSAGES = 65_536;
   private static final Frame CHALLENGE_RESPONSE = new Frame.Ping(/* isChallenge= */ false);
-  private static final ByteString HEARTBEAT_PADDING =
-      ByteString.copyFrom(new byte[MAX_DATAGRAM_BYTES]);
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[MAX_DATAGRAM_BYTES]);
 
   private record LocalMessage(Peer sender, Message message) {}
 
@@ -89,7 +88,7 @@ public final class DatagramTransport implements Network {
       return;
     }
     credentials.prepareSend(connection, connection.lastUsedMillis);
-    byte[] encoded = encodeMessage(padHeartbeat(connection, message));
+    byte[] encoded = encodeMessage(padLivenessMessage(connection, message));
     if (peer.publicKey().equals(Peer.UNKNOWN_KEY)) {
       encoded = credentials.signAnyNodeMessage(encoded);
     }
@@ -104,17 +103,18 @@ public final class DatagramTransport implements Network {
   }
 
   /**
-   * Makes a heartbeat a transfer while the path passes only small datagrams. The failure detector
-   * then misses it, and its acknowledgement ends the padding.
+   * Makes a liveness message a transfer while the path passes only small datagrams. The failure
+   * detector or the copy then gives this peer up, and the first acknowledgement ends the padding.
    */
-  private Message padHeartbeat(Connection connection, Message message) {
-    if (!message.hasHeartbeat() || !connection.passesOnlySmallDatagrams(context.getNowMillis())) {
+  private Message padLivenessMessage(Connection connection, Message message) {
+    // An empty page answers the probe of a copy or an export.
+    if (!(message.hasHeartbeat() || isBackground(message))
+        || !connection.passesOnlySmallDatagrams(context.getNowMillis())
+        || message.getSerializedSize() > Frame.Whole.MAX_MESSAGE_BYTES) {
       return message;
     }
-    context.counters().increment(TransportCounters.HEARTBEATS_PADDED);
-    return message.toBuilder()
-        .setHeartbeat(message.getHeartbeat().toBuilder().setPadding(HEARTBEAT_PADDING))
-        .build();
+    context.counters().increment(TransportCounters.MESSAGES_PADDED);
+    return message.toBuilder().setPadding(PADDING).build();
   }
 
   /** Returns the ID of the request that a page of a shard copy answers; 0 for other messages. */

@@ -38,6 +38,9 @@ final class Reassembler {
     long receivedMillis;
     boolean ackPending;
 
+    /** The short last chunk alone also crosses a path that can never complete the transfer. */
+    boolean hasFullChunk;
+
     Transfer(TransferKey key, Connection connection) {
       this.key = key;
       this.connection = connection;
@@ -86,6 +89,7 @@ final class Reassembler {
     if (!transfer.received.get(chunk.index())) {
       transfer.received.set(chunk.index());
       transfer.missingCount--;
+      transfer.hasFullChunk |= chunk.data().length == Frame.Chunk.DATA_BYTES;
       receivedBytesBySender.merge(key.senderKey(), (long) chunk.data().length, Long::sum);
       int offset = chunk.index() * Frame.Chunk.DATA_BYTES;
       System.arraycopy(chunk.data(), 0, message, offset, chunk.data().length);
@@ -112,6 +116,7 @@ final class Reassembler {
             transfers.values(),
             transfer ->
                 transfer.receivedMillis > cutoffMillis
+                    && transfer.hasFullChunk
                     && transfer.key.senderKey().equals(senderKey));
   }
 

@@ -10,7 +10,7 @@ public final class TransportCounters {
   public static final String CREDENTIAL_CHECKS = "credential_checks";
   public static final String CHALLENGES_SENT = "address_challenges_sent";
   public static final String CHUNKS_LOST = "chunks_lost";
-  public static final String HEARTBEATS_PADDED = "heartbeats_padded";
+  public static final String MESSAGES_PADDED = "messages_padded";
   public static final String SOCKET_ERRORS = "socket_errors";
   public static final String DROPPED_MALFORMED = "datagrams_dropped_malformed";
   public static final String DROPPED_VERSION = "datagrams_dropped_version";

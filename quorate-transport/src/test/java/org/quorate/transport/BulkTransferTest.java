@@ -80,6 +80,31 @@ class BulkTransferTest {
         .containsExactly(tuple(1L, 1L), tuple(2L, 2L), tuple(1L, 3L));
   }
 
+  @Test
+  void pathThatDropsFullDatagramsPassesNoProbeReplyAndShowsNoProgress() {
+    Message probeReply =
+        Message.newBuilder().setRangeReply(RangeReply.getDefaultInstance()).build();
+    Message smallMessage = createMessage(2, 100);
+    network.maxDatagramBytes = 1_000;
+    sender.sendMessage(receiver, createMessage(1, 2_500));
+    network.runFor(1_000);
+    assertThat(receiver.transport.isReceivingFrom(sender.getPeer())).isFalse();
+    network.runFor(15_000);
+    receiver.sendMessage(sender, smallMessage);
+    network.runFor(1_000);
+
+    sender.sendMessage(receiver, probeReply);
+    sender.sendMessage(receiver, smallMessage);
+    network.runFor(1_000);
+    assertThat(receiver.getMessages()).containsExactly(smallMessage);
+
+    network.maxDatagramBytes = Integer.MAX_VALUE;
+    network.runFor(5_000);
+    sender.sendMessage(receiver, probeReply);
+    network.runFor(1_000);
+    assertThat(receiver.getMessages()).endsWith(probeReply);
+  }
+
   private static Message createPage(long requestId, long cursorSequence) {
     return createMessage(requestId, 100_000).toBuilder()
         .setRangeReply(

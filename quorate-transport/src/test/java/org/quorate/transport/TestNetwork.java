@@ -26,6 +26,7 @@ final class TestNetwork implements Scheduler {
   int delayMillis = 50;
   int jitterMillis;
   double lossRate;
+  int maxDatagramBytes = Integer.MAX_VALUE;
   double duplicationRate;
 
   /** Sees each datagram before the link may lose it. */
@@ -111,7 +112,7 @@ final class TestNetwork implements Scheduler {
       queueMillis += (length + IP_AND_UDP_HEADER_BYTES) / uplinkBytesPerMilli;
       uplinkIdleMillis = nowMillis + queueMillis;
       for (int copy = random.nextDouble() < duplicationRate ? 2 : 1; copy > 0; copy--) {
-        if (random.nextDouble() >= lossRate) {
+        if (random.nextDouble() >= lossRate && length <= maxDatagramBytes) {
           long totalMillis = (long) queueMillis + delayMillis + random.nextInt(jitterMillis + 1);
           schedule(totalMillis, () -> deliverDatagram(datagram));
         }

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionRequest;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.DatagramSettings;
@@ -18,11 +19,11 @@ class PathMtuScenarioTest extends Scenario {
   private int writeCount;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void replacesOwnerThatReceivesNoFullDatagram(int ownerIndex) {
-    startDatagramCluster(4);
+  @ValueSource(ints = {1, 2, 3})
+  void replacesOwnerThatReceivesNoFullDatagram(int seed) {
+    startDatagramCluster(4, seed);
     SimulatedClient client = addClient();
-    SimulatedNode affected = cluster.getOwners(KEY).get(ownerIndex);
+    SimulatedNode affected = cluster.getOwners(KEY).get(seed % 3);
 
     affected.getHost().limitPathMtu(PATH_MTU_BYTES);
     writeLargeValues(client, /* seconds= */ 60);
@@ -37,7 +38,7 @@ class PathMtuScenarioTest extends Scenario {
 
   @Test
   void ownerVotesAgainOnceItsPathPassesFullDatagrams() {
-    startDatagramCluster(3);
+    startDatagramCluster(3, /* seed= */ 1);
     SimulatedClient client = addClient();
     SimulatedNode affected = cluster.getOwners(KEY).get(0);
     affected.getHost().limitPathMtu(PATH_MTU_BYTES);
@@ -55,9 +56,10 @@ class PathMtuScenarioTest extends Scenario {
     writeLargeValues(client, /* seconds= */ 10);
   }
 
-  private void startDatagramCluster(int nodeCount) {
+  private void startDatagramCluster(int nodeCount, int seed) {
     startCluster(
-        nodeCount, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
+        nodeCount,
+        ClusterSettings.createDefault(seed).withDatagrams(new DatagramSettings(1_280, 12_500_000)));
   }
 
   private void writeLargeValues(SimulatedClient client, int seconds) {
