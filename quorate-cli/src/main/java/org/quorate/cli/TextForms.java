@@ -84,13 +84,14 @@ final class TextForms {
     for (ShardStatus shard : status.shards()) {
       if (!shard.isAtTarget()) {
         lines.add(
-            "shard %s: %s; %s of %s owners active in epoch %s"
+            "shard %s: %s; %s of %s owners active in epoch %s; %s"
                 .formatted(
                     formatShard(shard.route().getShard()),
                     shard.hasQuorum() ? "not at target" : "no quorum",
                     shard.activeOwnerCount(),
                     shard.route().owners().size(),
-                    shard.route().toKeyLocation().epoch()));
+                    shard.route().toKeyLocation().epoch(),
+                    escapeText(String.join("; ", shard.waitReasons()))));
       }
     }
     for (NodeStatus node : status.nodes()) {

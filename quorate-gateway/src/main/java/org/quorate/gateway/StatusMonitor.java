@@ -80,9 +80,6 @@ final class StatusMonitor implements AutoCloseable {
     Stopwatch age = Stopwatch.createStarted();
     Instant time = Instant.now();
     NetworkStatus status = client.getNetworkStatus();
-    return new Report(
-        status,
-        age,
-        history.recordStatus(status, time, client.getOperatorCalls()::getNetworkStatus));
+    return new Report(status, age, history.recordStatus(status, time));
   }
 }

@@ -230,8 +230,9 @@ public final class NodeStateMachine implements MessageHandler {
             .setActivity(owner.getActivity())
             .setUptimeMillis(environment.getMonotonicMillis() - startMillis)
             .putAllCounters(environment.counters().getCounts())
-            .addAllUnreachableNodes(dht.listUnreachableNodes())
-            .addAllWarnings(dht.getWarnings());
+            .addAllWarnings(dht.getWarnings())
+            .addAllWarnings(credentialGate.getWarnings());
+    dht.describeNodes(status);
     shards.describeRoles(status);
     return status.build();
   }

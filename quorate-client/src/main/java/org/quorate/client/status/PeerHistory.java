@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.protocol.Peer;
@@ -26,21 +25,11 @@ public final class PeerHistory {
   /**
    * Adds {@code status}, and returns the nodes that answered in the past day but no longer do, the
    * latest 1,000 at most.
-   *
-   * @param askPeers collects a status that includes some nodes, which may merely own nothing now
    */
-  public synchronized List<Sighting> recordStatus(
-      NetworkStatus status, Instant time, Function<List<Peer>, NetworkStatus> askPeers) {
+  public synchronized List<Sighting> recordStatus(NetworkStatus status, Instant time) {
     Map<ByteString, Sighting> missing = reachableNodes;
     reachableNodes = indexReachableNodes(status, time);
     missing.keySet().removeAll(reachableNodes.keySet());
-    Map<ByteString, Sighting> unlisted = new HashMap<>(missing);
-    status.nodes().forEach(node -> unlisted.remove(node.peer().publicKey()));
-    if (!unlisted.isEmpty()) {
-      List<Peer> peers =
-          unlisted.values().stream().map(Sighting::peer).collect(Collectors.toList());
-      missing.keySet().removeAll(indexReachableNodes(askPeers.apply(peers), time).keySet());
-    }
     silentNodes =
         Stream.concat(missing.values().stream(), silentNodes.stream())
             .filter(node -> !reachableNodes.containsKey(node.peer().publicKey()))

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,22 +79,47 @@ final class ShardMap {
     int activeCount = 0;
     int writableCount = 0;
     int joiningCount = 0;
-    int atTargetCount = 0;
     long recordCount = 0;
     long recordBytes = 0;
     for (StatusReply.Role role : roles) {
       if (role.getPhase() == RolePhase.ROLE_ACTIVE) {
         activeCount++;
         writableCount += role.getUnwritable() ? 0 : 1;
-        atTargetCount += role.getAtTarget() && !role.getLacksOutcomes() ? 1 : 0;
         recordCount = Math.max(recordCount, role.getRecordCount());
         recordBytes = Math.max(recordBytes, role.getRecordBytes());
       } else if (role.getPhase() == RolePhase.ROLE_JOINING) {
         joiningCount++;
       }
     }
-    boolean isAtTarget = atTargetCount == route.owners().size();
     return new ShardStatus(
-        route, activeCount, writableCount, joiningCount, isAtTarget, recordCount, recordBytes);
+        route,
+        activeCount,
+        writableCount,
+        joiningCount,
+        listWaitReasons(route, roles),
+        recordCount,
+        recordBytes);
+  }
+
+  private static List<String> listWaitReasons(ShardRoute route, List<StatusReply.Role> roles) {
+    Set<String> reasons = new LinkedHashSet<>();
+    if (roles.size() < route.owners().size()) {
+      reasons.add("an owner does not answer, or does not know this epoch");
+    }
+    for (StatusReply.Role role : roles) {
+      if (role.getPhase() == RolePhase.ROLE_JOINING) {
+        reasons.add("an owner is copying the shard");
+      } else if (role.getPhase() == RolePhase.ROLE_SUSPENDED) {
+        reasons.add("an owner has stopped voting, and has yet to rejoin");
+      } else if (role.getPhase() != RolePhase.ROLE_ACTIVE) {
+        reasons.add("a handoff is in progress");
+      } else if (!role.getAtTarget()) {
+        reasons.add(role.getWaitReason());
+      }
+      if (role.getLacksOutcomes()) {
+        reasons.add("an owner has yet to copy the outcomes of old transactions");
+      }
+    }
+    return new ArrayList<>(reasons);
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.client.status;
 
+import com.google.common.collect.ImmutableList;
+import java.util.List;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 
@@ -10,8 +12,7 @@ import org.quorate.protocol.routing.ShardRoute;
  * @param writableOwnerCount how many of the active owners have a disk that is neither full nor
  *     stalled
  * @param joiningOwnerCount how many owners answered that they are still copying the shard
- * @param isAtTarget whether every owner is active, healthy and has the old outcomes, and no change
- *     of owners is due
+ * @param waitReasons why the shard is not at its target, each as a clause
  * @param recordCount the highest of the active owners' estimates
  * @param recordBytes the highest of the active owners' estimates
  */
@@ -20,9 +21,22 @@ public record ShardStatus(
     int activeOwnerCount,
     int writableOwnerCount,
     int joiningOwnerCount,
-    boolean isAtTarget,
+    List<String> waitReasons,
     long recordCount,
     long recordBytes) {
+  /** Copies the list. */
+  public ShardStatus {
+    waitReasons = ImmutableList.copyOf(waitReasons);
+  }
+
+  /**
+   * Returns whether every owner is active, healthy and has the old outcomes, and no change of
+   * owners is due.
+   */
+  public boolean isAtTarget() {
+    return waitReasons.isEmpty();
+  }
+
   /**
    * Returns whether a majority of the owners is active and can write, so that the shard commits.
    */

@@ -1,6 +1,7 @@
 package org.quorate.client.status;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
@@ -27,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads the shard map and asks every owner for its status. A reply can name a later epoch than
- * the map, so the collector repeats until it has asked every owner of the latest known epochs. Runs
- * on the session's event loop.
+ * Downloads the shard map and asks every owner and its neighbors for their status. A reply can name
+ * a later epoch than the map, so the collector repeats until it has asked every owner of the latest
+ * known epochs. Runs on the session's event loop.
  */
 public final class StatusCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusCollector.class);
@@ -43,7 +44,6 @@ public final class StatusCollector {
   private final Set<InetSocketAddress> answeredAddresses = new HashSet<>();
   private final Queue<Peer> queuedPeers = new ArrayDeque<>();
   private final Map<ByteString, NodeStatus> reachableNodes = new LinkedHashMap<>();
-  private final Set<Peer> neighbors = new LinkedHashSet<>();
   private final List<NodeStatus> unreachableNodes = new ArrayList<>();
   private final Set<ShardRoute> recheckedRoutes = new HashSet<>();
   private int pendingRequestCount;
@@ -87,8 +87,6 @@ public final class StatusCollector {
     additionalPeers.forEach(this::enqueuePeer);
     if (queuedPeers.isEmpty()
         && !shardMap.computeStatus(reachableNodes, unreachableNodes).isAvailable()) {
-      // Without a quorum no handoff records new addresses, so only the DHT knows who has moved.
-      neighbors.forEach(this::enqueuePeer);
       shardMap.computeStatus(reachableNodes, unreachableNodes).shards().forEach(this::recheckShard);
     }
     sendRequests();
@@ -184,7 +182,9 @@ public final class StatusCollector {
           ShardRoute.decode(adjacent).owners().forEach(this::enqueuePeer);
         }
       }
-      reply.getNeighborsList().forEach(neighbor -> neighbors.add(Peer.decode(neighbor)));
+      // Only the DHT knows the nodes that own nothing, and the owners that have moved.
+      Iterables.concat(reply.getNeighborsList(), reply.getIneligibleNeighborsList())
+          .forEach(neighbor -> enqueuePeer(Peer.decode(neighbor)));
       for (StatusReply.UnreachableNode node : reply.getUnreachableNodesList()) {
         unreachableNodes.add(new NodeStatus(Peer.decode(node.getPeer()), null, node.getProblem()));
       }

@@ -280,6 +280,7 @@ public final class JsonForms {
     json.writeBooleanField("has_quorum", shard.hasQuorum());
     json.writeBooleanField("paused_for_handoff", status.isPausedForHandoff(shard));
     json.writeBooleanField("at_target", shard.isAtTarget());
+    writeStrings(json, "wait_reasons", shard.waitReasons());
     json.writeNumberField("record_count", shard.recordCount());
     json.writeNumberField("record_bytes", shard.recordBytes());
     for (Configuration configuration : closed) {
@@ -299,6 +300,9 @@ public final class JsonForms {
       return;
     }
     json.writeBooleanField("eligible", node.isEligible());
+    json.writeNumberField("eligibility_wait_ms", reply.getEligibilityWaitMillis());
+    json.writeNumberField("row_bytes", reply.getRowBytes());
+    json.writeNumberField("tombstone_bytes", reply.getTombstoneBytes());
     json.writeStringField("subject", reply.getSubject());
     json.writeNumberField("secret_number", reply.getSecretNumber());
     json.writeNumberField("uptime_ms", reply.getUptimeMillis());

@@ -109,6 +109,7 @@ function renderShards(status) {
         ? `${formatNumber(shard.record_count)} live or deleted`
         : "records unknown",
       `epoch ${shard.epoch}, ${state}`,
+      ...shard.wait_reasons,
     );
     tile.title = shard.owners.map((owner) => `${owner.id.slice(0, 8)} ${owner.address}`).join("\n");
     return tile;
@@ -131,6 +132,9 @@ function describePeer(node) {
   }
   if (node.warnings.length > 0) {
     return ["warning", node.warnings.join(" ")];
+  }
+  if (!node.eligible && node.eligibility_wait_ms > 0) {
+    return ["warning", `may take shards in ${formatDuration(node.eligibility_wait_ms)}`];
   }
   return node.eligible ? ["good", "up"] : ["warning", "not eligible"];
 }

@@ -238,8 +238,19 @@ public final class Dht implements PeerDirectory {
         entry -> entry.contact().peer());
   }
 
+  /** Adds the rest of the eligibility delay, and the neighbors that may own no shard. */
+  public void describeNodes(StatusReply.Builder status) {
+    status
+        .setEligibilityWaitMillis(getSelf().getEligible() ? 0 : uptime.getRemainingDelayMillis())
+        .addAllUnreachableNodes(listUnreachableNodes());
+    long position = reachability.getSelf().computePosition();
+    for (Entry entry : table.findClosest(position, LOOKUP_SIZE, other -> !other.isEligible())) {
+      status.addIneligibleNeighbors(entry.contact().peer().encode());
+    }
+  }
+
   /** Returns the neighbors that have recently reported that peers cannot reach them. */
-  public List<StatusReply.UnreachableNode> listUnreachableNodes() {
+  List<StatusReply.UnreachableNode> listUnreachableNodes() {
     return probes.listUnreachableNodes();
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import com.google.common.math.LongMath;
 import org.quorate.protocol.runtime.Scheduler;
 
 /**
@@ -84,8 +85,13 @@ final class Uptime {
 
   /** Returns whether the eligibility delay has passed. */
   boolean isSufficient() {
+    return getRemainingDelayMillis() == 0;
+  }
+
+  long getRemainingDelayMillis() {
     int factor = isBackoffSkipped ? 1 : delayFactor;
-    return getMillis() / factor >= (factor > 2 ? getBackoffMillis() : eligibilityMillis);
+    long delayMillis = factor > 2 ? getBackoffMillis() : eligibilityMillis;
+    return Math.max(0, LongMath.saturatedMultiply(delayMillis, factor) - getMillis());
   }
 
   private long getBackoffMillis() {

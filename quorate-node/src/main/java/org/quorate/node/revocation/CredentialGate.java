@@ -2,6 +2,10 @@ package org.quorate.node.revocation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
@@ -29,6 +33,8 @@ import org.quorate.protocol.wire.Message;
 public final class CredentialGate extends ForwardingNetwork {
   /** Lets a revoked node acknowledge and forward its revocation, which no other node may have. */
   private static final long REVOCATION_STOP_DELAY_MILLIS = 10_000;
+
+  private static final long EXPIRY_NOTICE_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   private final Scheduler scheduler;
   private final Counters counters;
@@ -90,6 +96,17 @@ public final class CredentialGate extends ForwardingNetwork {
   /** Returns the highest secret number of this node and of its co-owners since its start. */
   public int getNewestSecretNumber() {
     return Math.max(coOwnerSecretNumber, getLocalPrincipal().secretNumber());
+  }
+
+  /** Returns a warning if this node's own credential expires soon. */
+  public List<String> getWarnings() {
+    long expiryMillis = getLocalPrincipal().expiryMillis();
+    return expiryMillis - EXPIRY_NOTICE_MILLIS > clock.getMillis()
+        ? ImmutableList.of()
+        : ImmutableList.of(
+            "This node's credential expires at "
+                + Instant.ofEpochSecond(expiryMillis / 1_000)
+                + ", and the node then stops. Restart it with a new invite.");
   }
 
   /** Returns why this node's own credential has ended, or null. */

@@ -109,6 +109,12 @@ public final class Availability {
         || nowMillis < cooldownEndMillis;
   }
 
+  /** Returns the rest of the cooldown that follows an exceeded disk limit, or 0. */
+  long getRemainingCooldownMillis() {
+    long nowMillis = scheduler.getMonotonicMillis();
+    return nowMillis < cooldownEndMillis ? cooldownEndMillis - nowMillis : 0;
+  }
+
   public boolean isLeaving() {
     return drainModes.contains(DrainMode.LEAVE);
   }

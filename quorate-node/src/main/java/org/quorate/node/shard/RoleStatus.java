@@ -68,6 +68,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
         SplitRule.Size size = driver.estimateSize();
         description
             .setAtTarget(driver.isAtTarget())
+            .setWaitReason(driver.describeWait())
             .setRecordCount(size.recordCount())
             .setRecordBytes(size.byteCount());
       }
@@ -80,14 +81,6 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " moved or restored, stop every node and run \"quorate recover --data-directory DIR"
               + " --generation N\" on each, with one new random N. If other nodes keep running, or the"
               + " invites must stay valid, run \"quorate recover --invite FILE\" instead.");
-    }
-
-    if (context.availability().hasDeclinedShard()) {
-      status.addWarnings(
-          "A shard did not fit this node's --disk-limit, so it takes no new shard for 10 minutes.");
-    }
-    if (context.availability().isDiskStalled()) {
-      status.addWarnings("The disk is full or failing, so this node does not vote.");
     }
   }
 
@@ -122,8 +115,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " shard with \"quorate recover --invite FILE\".");
     } else if (role.getConfiguration().getAwaitsOwners() && !role.state.hasSuccessors()) {
       status.addWarnings(
-          "This network serves no request until it has three owners. Start two more nodes, or create"
-              + " a network with \"quorate init --single-node\".");
+          "This network serves no request until it has three owners. " + describeMissingOwners());
     } else if (role.getConfiguration().hasPendingRevival() && !role.state.hasSuccessors()) {
       status.addWarnings(
           "The revival of "
@@ -137,7 +129,22 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     }
   }
 
+<<<<<<< HEAD
   private boolean awaitsEveryOwner(Role role) {
+=======
+  private String describeMissingOwners() {
+    int peerCount = context.directory().countRoutingEntries();
+    if (peerCount >= 2) {
+      return "Enough nodes are running, and each may become an owner once it has been reachable for "
+          + context.genesis().getEligibilityMillis() / 1_000
+          + " s.";
+    }
+    return (peerCount == 0 ? "Start two more nodes" : "Start one more node")
+        + ", or create a network with \"quorate init --single-node\".";
+  }
+
+  private boolean isAdoptionBlocked(Role role) {
+>>>>>>> cc9a5c37 (Say in the status what each shard and node waits for, and end two waits early)
     return !role.isActing
         && !role.isFenced()
         && context.lineage().isTrusted(role.getNamedIncarnation())

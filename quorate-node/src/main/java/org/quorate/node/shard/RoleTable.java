@@ -334,8 +334,9 @@ public final class RoleTable {
   }
 
   /** Makes a joining role active, once what it has merged is durable. */
-  public void activateRole(Role role, @Nullable Region deferredOutcomes) {
-    RoleState.Builder state = role.state.toBuilder().setActivated(true);
+  public void activateRole(Role role, @Nullable Region deferredOutcomes, long deferredBytes) {
+    RoleState.Builder state =
+        role.state.toBuilder().setActivated(true).setDeferredOutcomeBytes(deferredBytes);
     role.missingOutcomes = deferredOutcomes;
     updateState(
         role,

@@ -144,6 +144,7 @@ public final class ShardManager {
   public void describeRoles(StatusReply.Builder status) {
     new RoleStatus(context, resumer, Maps.transformValues(activeRoles, ActiveRole::driver))
         .describeRoles(status);
+    new DiskStatus(context).describeDisk(status);
     for (Configuration copy : collector.listFormerCopies()) {
       status.addFormerRoles(
           StatusReply.Role.newBuilder().setConfiguration(copy).setPhase(RolePhase.ROLE_RETIRED));

@@ -4,6 +4,7 @@ package org.quorate.node.state;
 public class RowTotals {
   long digest;
   long byteCount;
+  long tombstoneBytes;
   int rowCount;
 
   RowTotals() {}
@@ -16,6 +17,10 @@ public class RowTotals {
     return byteCount;
   }
 
+  public long getTombstoneBytes() {
+    return tombstoneBytes;
+  }
+
   public int getRowCount() {
     return rowCount;
   }
@@ -24,12 +29,14 @@ public class RowTotals {
   final void addRow(StoredRecord row, int sign) {
     digest += sign * row.computeDigest();
     byteCount += (long) sign * row.getByteCount();
+    tombstoneBytes += row.isTombstone() ? (long) sign * row.getByteCount() : 0;
     rowCount += sign;
   }
 
   final void addTotals(RowTotals other) {
     digest += other.digest;
     byteCount += other.byteCount;
+    tombstoneBytes += other.tombstoneBytes;
     rowCount += other.rowCount;
   }
 }

@@ -7,6 +7,9 @@ import org.quorate.protocol.wire.Record;
 
 /** A committed record or outcome as a scan finds it, parsed on demand. */
 public record StoredRecord(ByteString storageKey, ByteString storageValue) {
+  /** The largest encoding of a version, a timestamp and a writer. */
+  private static final int MAX_TOMBSTONE_BYTES = 31;
+
   /** Returns the position that orders the record in the store. */
   public long getPosition() {
     return RecordCodec.decodePosition(storageKey);
@@ -18,6 +21,12 @@ public record StoredRecord(ByteString storageKey, ByteString storageValue) {
 
   public int getByteCount() {
     return storageKey.size() + storageValue.size();
+  }
+
+  boolean isTombstone() {
+    return storageValue.size() <= MAX_TOMBSTONE_BYTES
+        && getPeriod() == Region.RECORD_PERIOD
+        && !NodeStore.parseValue(Record.parser(), storageValue).hasValue();
   }
 
   /** Returns a hash that is equal on all owners that hold the same version. */

@@ -103,6 +103,22 @@ final class CredentialExpiryScenarioTest extends Scenario {
     assertThat(List.of(nodeA, nodeB)).allMatch(node -> node.getOwnRejection() == null);
   }
 
+  @Test
+  void nodeWarnsInLastWeekOfItsCredential() {
+    startCluster(3);
+    nodeB.getHost().setPrincipal(createPrincipal(Principal.Kind.NODE, Duration.ofDays(8), 0));
+    nodeC.getHost().setPrincipal(createPrincipal(Principal.Kind.NODE, Duration.ofDays(6), 0));
+
+    restartThroughHandoff(nodeB);
+    restartThroughHandoff(nodeC);
+
+    assertThat(nodeB.getStatus().getWarningsList()).isEmpty();
+    assertThat(nodeC.getStatus().getWarningsList())
+        .singleElement()
+        .asString()
+        .contains("credential expires at");
+  }
+
   private static Principal createPrincipal(
       Principal.Kind kind, Duration lifetime, int secretNumber) {
     return new Principal(

@@ -254,7 +254,8 @@ class RepairScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void substituteCopiesOldOutcomesOnlyIfOutageLasts(boolean isPermanent) {
-    startAgedCluster(7);
+    startCluster(7);
+    oldId = installOldOutcomes(80_000);
     SimulatedNode substitute = replaceCrashedNodeA();
     runSeconds(45);
     assertThat(getCount(substitute, "records_copied")).isLessThan(10);

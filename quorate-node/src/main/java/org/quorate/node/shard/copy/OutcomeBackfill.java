@@ -33,6 +33,11 @@ public final class OutcomeBackfill {
    */
   private static final long DELAY_MILLIS = 100_000;
 
+  /** After the failure of one owner, a small copy waits only for that node's restart. */
+  private static final long SMALL_COPY_DELAY_MILLIS = 36_000;
+
+  private static final long SMALL_COPY_BYTES = 2 << 20;
+
   /** The time for the owners of a new epoch to become active and report it. */
   private static final long ACTIVATION_TIMEOUT_MILLIS = 5_000;
 
@@ -104,8 +109,14 @@ public final class OutcomeBackfill {
         servingCount++;
       }
     }
+    long missingBytes = role.state.getDeferredOutcomeBytes();
+    boolean isSmallCopy =
+        servingCount == Shards.OWNER_COUNT - 1
+            && missingBytes > 0
+            && missingBytes <= SMALL_COPY_BYTES;
+    long delayMillis = isSmallCopy ? SMALL_COPY_DELAY_MILLIS : DELAY_MILLIS;
     return servingCount >= Shards.getQuorumSize(Shards.OWNER_COUNT)
-        && nowMillis - requireNonNull(startMillisByShard.get(role.getShard())) < DELAY_MILLIS;
+        && nowMillis - requireNonNull(startMillisByShard.get(role.getShard())) < delayMillis;
   }
 
   /** If {@code isRoleNew}, an owner that has yet to report its activation counts too. */

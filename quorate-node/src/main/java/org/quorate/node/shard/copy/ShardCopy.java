@@ -72,6 +72,7 @@ final class ShardCopy {
   private int tickCount;
   private @Nullable Role joiningRole;
   private @Nullable Handoff handoff;
+  private long missingOutcomeBytes;
   private boolean isClosed;
 
   private ShardCopy(
@@ -294,7 +295,9 @@ final class ShardCopy {
     if (isBackfill) {
       context.roles().finishBackfill(joiningRole);
     } else {
-      context.roles().activateRole(joiningRole, isWhole ? null : findMissingOutcomes());
+      context
+          .roles()
+          .activateRole(joiningRole, isWhole ? null : findMissingOutcomes(), missingOutcomeBytes);
     }
   }
 
@@ -323,11 +326,13 @@ final class ShardCopy {
   }
 
   private void handleRangeChange(PendingRanges ranges) {
+    long missingBytes = ranges.countMissingBytes(oldOutcomes);
+    missingOutcomeBytes = Math.max(missingOutcomeBytes, missingBytes);
     defersOutcomes |=
         !isBackfill
             && (!requiresOutcomes || isJoining())
             && !holdsSourceState(Role::holdsWholeState)
-            && ranges.countMissingBytes(oldOutcomes) > CopyServer.PAGE_BYTES;
+            && missingBytes > CopyServer.PAGE_BYTES;
     if (defersOutcomes) {
       ranges.removeRanges(oldOutcomes);
     }

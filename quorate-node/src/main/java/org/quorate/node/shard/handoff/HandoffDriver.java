@@ -108,6 +108,11 @@ public final class HandoffDriver implements StagingRound.Listener {
     return isAtTarget;
   }
 
+  /** Returns what the shard waits for; empty if it is at its target. */
+  public String describeWait() {
+    return isAtTarget ? "" : planner.describeWait();
+  }
+
   public SplitRule.Size estimateSize() {
     return planner.estimateSize();
   }

@@ -144,10 +144,9 @@ public final class HandoffPlanner {
             // A slow substitute is a replacement, so it is no reason to shrink (R4).
             .selectOwners(isSlow == null ? failedMillis : 0);
     boolean isRenamed = Iterables.any(owners, this::isRenamed);
-    boolean isSame =
-        selected.size() == owners.size() && Iterables.all(selected, Candidate::isOwner);
+    boolean isSame = keepsOwners(selected);
     isMovePostponed =
-        isSame && !selected.equals(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
+        isSame && !keepsOwners(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
     // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
     boolean maySplit =
         isHealthy
@@ -160,6 +159,10 @@ public final class HandoffPlanner {
     return isForced || isHandoffRequested() || !isSame || isRenamed
         ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
         : null;
+  }
+
+  private boolean keepsOwners(List<Candidate> selected) {
+    return selected.size() == role.views.size() && Iterables.all(selected, Candidate::isOwner);
   }
 
   /**
@@ -207,6 +210,29 @@ public final class HandoffPlanner {
       }
     }
     return !isMovePostponed && !isHandoffRequested();
+  }
+
+  /** Returns what a shard that is not at its target waits for. */
+  String describeWait() {
+    for (int index = 0; index < role.views.size(); index++) {
+      String owner = "owner " + role.getOwners().get(index).formatAddress();
+      if (classifyOwner(index) == Health.FAILED) {
+        return owner + " has a failing disk, or its co-owners cannot reach it";
+      } else if (isRenamed(index)) {
+        return owner + " has restarted or moved, and has yet to rejoin";
+      } else if (classifyOwner(index) != Health.LIVE) {
+        return owner + " has asked to be replaced";
+      }
+    }
+    if (FailureDetector.countSpareOwners(role) < 0) {
+      return "owner " + context.roles().getSelf().formatAddress() + " reaches no quorum";
+    }
+    if (!isMovePostponed) {
+      return "a handoff is due";
+    }
+    return window.isOpen()
+        ? "a move to closer nodes waits for failed nodes to return"
+        : "a move to closer nodes waits for them to have more uptime";
   }
 
   /** See {@link ImportMarkCheck}. */
