@@ -129,9 +129,6 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     }
   }
 
-<<<<<<< HEAD
-  private boolean awaitsEveryOwner(Role role) {
-=======
   private String describeMissingOwners() {
     int peerCount = context.directory().countRoutingEntries();
     if (peerCount >= 2) {
@@ -143,8 +140,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
         + ", or create a network with \"quorate init --single-node\".";
   }
 
-  private boolean isAdoptionBlocked(Role role) {
->>>>>>> cc9a5c37 (Say in the status what each shard and node waits for, and end two waits early)
+  private boolean awaitsEveryOwner(Role role) {
     return !role.isActing
         && !role.isFenced()
         && context.lineage().isTrusted(role.getNamedIncarnation())
