@@ -41,7 +41,7 @@ class OvertakenRevivalScenarioTest extends Scenario {
   void refusesActivationIfOnlySourceReachesReturnedMajority() {
     MessageRule activation = startRevival(Step.ACTIVATE);
     // The source keeps its valid fence, so only its loss check finds the majority.
-    dropMessages(STAGE_REQUEST);
+    dropMessages(STAGE_REQUEST.or(ELECTION));
     healPartitionExceptForNewOwner();
     assertCommitted(startCommit(client, createCheckedPut("ada")));
 
@@ -136,7 +136,8 @@ class OvertakenRevivalScenarioTest extends Scenario {
         holdMessages(matchMessage(Message::hasRepair).and(matchRecipients(source)));
     assertCommitted(startCommit(client, createCheckedPut("20")));
     // Owners fold only updates that overlap.
-    TransactionRequest credit = TransactionRequest.newBuilder().add(KEY, 1, 0, 100).build();
+    TransactionRequest credit =
+        TransactionRequest.newBuilder().add(KEY, 1, 0, 100).add("new", 1, 0, 100).build();
     List.of(startCommit(client, credit), startCommit(client, credit), startCommit(client, credit))
         .forEach(call -> assertCommitted(call));
     awaitMatches(repairs, 1);
@@ -156,6 +157,7 @@ class OvertakenRevivalScenarioTest extends Scenario {
         .contains(source)
         .extracting(owner -> getStoredRecord(owner, KEY).getValue().toStringUtf8())
         .containsOnly("revived");
+    assertThat(getStoredRecord(source, "new").getVersion()).isZero();
   }
 
   @ParameterizedTest
