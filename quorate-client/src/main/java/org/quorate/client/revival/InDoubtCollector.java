@@ -77,6 +77,7 @@ final class InDoubtCollector {
       requestPage(waitingNodes.remove(), firstRequest);
     }
     if (runningCount == 0) {
+      commitsById.values().forEach(this::mergeLockHolders);
       commitsById.keySet().removeIf(id -> id.attemptId() == 0 && assignUpdatedKeys(id));
       callback.accept(
           new InDoubtList(
@@ -84,6 +85,17 @@ final class InDoubtCollector {
               ImmutableList.copyOf(
                   Iterables.concat(lockHoldersById.values(), commitsById.values())),
               omissions));
+    }
+  }
+
+  /** An owner may still hold a lock of {@code commit}. */
+  private void mergeLockHolders(InDoubtList.Transaction commit) {
+    for (TransactionId id : commit.ids()) {
+      InDoubtList.Transaction holder =
+          lockHoldersById.remove(ByteString.copyFrom(id.toByteArray()));
+      if (holder != null) {
+        commit.keys().addAll(holder.keys());
+      }
     }
   }
 

@@ -99,7 +99,10 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
     runSeconds(60);
 
     assertThat(inDoubt.transactions())
-        .anyMatch(listed -> !listed.isCommitted() && listed.ids().contains(call.id()));
+        .filteredOn(listed -> listed.ids().contains(call.id()))
+        .containsExactly(
+            new InDoubtList.Transaction(
+                true, Set.of(call.id()), Set.of(Keys.encodeKey(key), Keys.encodeKey(otherKey))));
     assertThat(cluster.getOwners(key)).containsAll(keyOwners.subList(4, 7));
     outcomes.remove();
     long version = FLOOR + (hasRow ? 2 : 1);
