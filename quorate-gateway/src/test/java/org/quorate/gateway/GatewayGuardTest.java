@@ -143,6 +143,24 @@ class GatewayGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 1", "200, 0"})
+  void countsTrailersAsFieldsButNotLinesOfBody(int trailerCount, long expectedVersion)
+      throws Exception {
+    try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {
+      String key = "trailers/" + trailerCount;
+      String body = "\r\n ".repeat(200) + "{\"put\": {\"" + key + "\": \"x\"}}";
+
+      gateway.exchangeRaw(
+          POST_HEADERS
+              + "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+              + "%x\r\n%s\r\n0\r\n%s\r\n"
+                  .formatted(body.length(), body, "x:y\r\n".repeat(trailerCount)));
+
+      assertThat(gateway.client.getRecord(key).getVersion()).isEqualTo(expectedVersion);
+    }
+  }
+
   @Test
   void limitsTheMemoryOfLongHeadersOverAllConnections() throws Exception {
     try (TestGateway gateway = startGateway(LONG_TIMEOUT)) {

@@ -1,5 +1,7 @@
 package org.quorate.gateway.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -47,6 +49,7 @@ public final class WebServer implements AutoCloseable {
   private final Server server;
   private final ServerConnector connector;
   private final InetSocketAddress address;
+  private final int headerBudgetBytes;
   private final ConnectionDeadlines deadlines;
   private final RateLimiter overloadLogLimit = RateLimiter.create(/* permitsPerSecond= */ 0.1);
   private final Semaphore bodyBudget = new Semaphore(Exchange.MAX_BUFFERED_BODY_BYTES);
@@ -77,14 +80,12 @@ public final class WebServer implements AutoCloseable {
     configuration.setRequestHeaderSize(MAX_HEADER_BYTES);
     // Jetty's cache would replace a token with an earlier one that differs only in case.
     configuration.setHeaderCacheSize(0);
-    // A header takes about 4 times its size while it is parsed.
-    int headerBudgetBytes =
+    // A header takes about 6 times its size while it is parsed.
+    headerBudgetBytes =
         (int)
             Math.min(
-                Runtime.getRuntime().maxMemory() / 32, (long) maxRequestCount * MAX_HEADER_BYTES);
-    connector =
-        new ServerConnector(
-            server, 1, 1, new BoundedConnectionFactory(configuration, headerBudgetBytes));
+                Runtime.getRuntime().maxMemory() / 48, (long) maxRequestCount * MAX_HEADER_BYTES);
+    connector = new BoundedConnector(server, configuration, headerBudgetBytes);
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setAcceptQueueSize(SPARE_CONNECTION_COUNT);
@@ -126,6 +127,8 @@ public final class WebServer implements AutoCloseable {
 
   /** Reports a request that Jetty itself rejects, such as one with oversized headers. */
   private boolean handleProtocolError(Request request, Response response, Callback callback) {
+    response.setStatus(
+        requireNonNullElse(BoundedConnector.findRejectionStatus(request), response.getStatus()));
     Code code =
         switch (response.getStatus()) {
           case 429 -> Code.OVERLOADED;
@@ -136,7 +139,10 @@ public final class WebServer implements AutoCloseable {
         switch (response.getStatus()) {
           case 414, 431 ->
               "the URL and headers exceed the limit of %s bytes or %s fields"
-                  .formatted(MAX_HEADER_BYTES, BoundedConnectionFactory.MAX_FIELD_COUNT);
+                  .formatted(MAX_HEADER_BYTES, BoundedConnector.MAX_FIELD_COUNT);
+          case 429 ->
+              "long URLs and headers have reached the limit of %s bytes"
+                  .formatted(headerBudgetBytes);
           default -> String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
         };
     if (code == Code.OVERLOADED) {
