@@ -11,6 +11,8 @@
   <description>The quorate command.</description>
 
   <properties>
+    <!-- release/build sets it. -->
+    <quorate.commit>unknown</quorate.commit>
     <!-- What only the simulator, the benchmarks and the fault test need. -->
     <testkit.artifacts>org.quorate:quorate-testkit,*:jackson-databind,*:jackson-annotations,*:jackson-dataformat-toml,*:commons-rng-*</testkit.artifacts>
   </properties>
@@ -91,7 +93,8 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>org.quorate.cli.QuorateCommand</mainClass>
                   <manifestEntries>
-                    <Implementation-Version>${project.version}</Implementation-Version>
+                    <Specification-Version>${project.version}</Specification-Version>
+                    <Implementation-Version>${quorate.commit}</Implementation-Version>
                   </manifestEntries>
                 </transformer>
               </transformers>

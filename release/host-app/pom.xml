@@ -23,6 +23,11 @@
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
+      <artifactId>quorate-http-client</artifactId>
+      <version>${quorate.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
       <artifactId>quorate-test-cluster</artifactId>
       <version>${quorate.version}</version>
     </dependency>

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.TransactionId;
 import org.quorate.client.IncompatibleVersionException;
+import org.quorate.protocol.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -220,8 +222,16 @@ public final class QuorateCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override
     public String[] getVersion() {
+      // A source tree's launcher passes its commit, because several commits share one build.
+      String commit =
+          System.getProperty(
+              "quorate.commit", QuorateCommand.class.getPackage().getImplementationVersion());
       return new String[] {
-        "quorate " + QuorateCommand.class.getPackage().getImplementationVersion()
+        "quorate %s (commit %s, wire %s)"
+            .formatted(
+                Release.VERSION,
+                Strings.isNullOrEmpty(commit) ? "unknown" : commit,
+                Release.WIRE_VERSION)
       };
     }
   }

@@ -38,6 +38,7 @@ import org.quorate.node.state.StoreDamage;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.QuorumOrigins;
@@ -220,6 +221,8 @@ public final class NodeStateMachine implements MessageHandler {
   public StatusReply getStatus() {
     StatusReply.Builder status =
         StatusReply.newBuilder()
+            .setRelease(Release.VERSION)
+            .setWireVersion(Release.WIRE_VERSION)
             .setNode(dht.getSelf())
             .setSubject(credentialGate.getLocalPrincipal().subject())
             .setSecretNumber(credentialGate.getLocalPrincipal().secretNumber())

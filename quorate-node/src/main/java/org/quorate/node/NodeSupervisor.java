@@ -30,6 +30,7 @@ import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
 import org.quorate.protocol.files.DirectoryLock.LostLockException;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.PeerInfo;
@@ -120,6 +121,8 @@ final class NodeSupervisor {
     }
     StatusReply.Builder status =
         StatusReply.newBuilder()
+            .setRelease(Release.VERSION)
+            .setWireVersion(Release.WIRE_VERSION)
             .setNode(PeerInfo.newBuilder().setPeer(getPeer().encode()))
             .addWarnings(pause.get() == null ? "The node is not running." : "The node is paused.");
     describeRestarts(status);

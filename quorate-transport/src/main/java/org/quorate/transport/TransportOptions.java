@@ -3,6 +3,7 @@ package org.quorate.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import org.quorate.protocol.HeapLimits;
+import org.quorate.protocol.Release;
 
 /**
  * The resource limits of one endpoint. Memory is allocated on use.
@@ -31,12 +32,7 @@ public record TransportOptions(
   /** Limits that suit a node and a client. */
   public static final TransportOptions DEFAULT =
       new TransportOptions(
-          16_384,
-          HeapLimits.scaleBytes(12 << 20),
-          200_000,
-          4_000,
-          UNLIMITED,
-          WireVersions.CURRENT_VERSION);
+          16_384, HeapLimits.scaleBytes(12 << 20), 200_000, 4_000, UNLIMITED, Release.WIRE_VERSION);
 
   /** Rejects limits that are not positive. */
   public TransportOptions {

@@ -13,9 +13,6 @@ import org.slf4j.LoggerFactory;
  * such mismatch. The layout of the notice is the same in every version.
  */
 final class WireVersions {
-  /** Release 0.1.0 had version 1, and sends no notices. */
-  static final int CURRENT_VERSION = 4;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(WireVersions.class);
 
   /** A zero byte and the version, which a membership tag follows. */

@@ -14,6 +14,7 @@ import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Credential;
 import org.quorate.protocol.wire.InviteData;
@@ -254,7 +255,7 @@ class CredentialExchangeTest {
     byte[] datagram = new byte[DatagramTransport.MAX_DATAGRAM_BYTES];
     ByteBuffer output = ByteBuffer.wrap(datagram);
     new Header(
-            WireVersions.CURRENT_VERSION,
+            Release.WIRE_VERSION,
             Header.LONG | Header.ANY_NODE,
             network.random.nextLong(),
             0,

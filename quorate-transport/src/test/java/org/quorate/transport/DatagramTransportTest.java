@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Message;
 import org.quorate.transport.TestNetwork.Datagram;
@@ -131,7 +132,7 @@ class DatagramTransportTest {
 
     assertThat(receiver.getCount(TransportCounters.DROPPED_VERSION)).isEqualTo(1);
     assertThat(datagrams).hasSize(1);
-    assertThat(datagrams.get(0).bytes()).hasSize(6).startsWith(0, WireVersions.CURRENT_VERSION);
+    assertThat(datagrams.get(0).bytes()).hasSize(6).startsWith(0, Release.WIRE_VERSION);
   }
 
   @Test
@@ -246,7 +247,7 @@ class DatagramTransportTest {
   void evictsKeysAndConnectionsAndThenHasNoTimer() {
     Host smallNode =
         network.addHost(
-            new TransportOptions(2, 1 << 20, 1_000, 1_000, 1_000, WireVersions.CURRENT_VERSION));
+            new TransportOptions(2, 1 << 20, 1_000, 1_000, 1_000, Release.WIRE_VERSION));
     for (Host sender : List.of(client, network.addHost(), node, node, client)) {
       sender.sendMessage(smallNode, MESSAGE);
       network.runFor(60_000);
@@ -260,8 +261,7 @@ class DatagramTransportTest {
   @Test
   void limitsFloodingSenderOnlyAndRecovers() {
     Host limited =
-        network.addHost(
-            new TransportOptions(100, 1 << 20, 100, 100, 100, WireVersions.CURRENT_VERSION));
+        network.addHost(new TransportOptions(100, 1 << 20, 100, 100, 100, Release.WIRE_VERSION));
 
     for (int id = 1; id <= 1_000; id++) {
       client.sendMessage(limited, createMessage(id, 1_000));
@@ -278,8 +278,7 @@ class DatagramTransportTest {
   @Test
   void limitsKeyAgreementsButServesKnownSenders() {
     Host limited =
-        network.addHost(
-            new TransportOptions(100, 1 << 20, 100, 10, 100, WireVersions.CURRENT_VERSION));
+        network.addHost(new TransportOptions(100, 1 << 20, 100, 10, 100, Release.WIRE_VERSION));
     client.sendMessage(limited, MESSAGE);
     network.runFor(1_000);
 

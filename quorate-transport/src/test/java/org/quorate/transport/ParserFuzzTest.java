@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.api.Invite;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Release;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.InviteData;
 import org.quorate.protocol.wire.Message;
@@ -190,7 +191,7 @@ class ParserFuzzTest {
     ByteString receiverKey = RECEIVER.getPublicKey();
     byte[] datagram = new byte[Header.LONG_BYTES + payload.length + DatagramCipher.TAG_BYTES];
     ByteBuffer output = ByteBuffer.wrap(datagram);
-    new Header(WireVersions.CURRENT_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0, 0)
+    new Header(Release.WIRE_VERSION, Header.LONG, 9, sequence, MEMBER.getPublicKey(), 0, 0)
         .writeTo(output);
     output.putInt(
         Header.TAGGED_BYTES,

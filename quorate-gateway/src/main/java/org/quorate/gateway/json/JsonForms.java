@@ -305,6 +305,8 @@ public final class JsonForms {
     json.writeNumberField("tombstone_bytes", reply.getTombstoneBytes());
     json.writeStringField("subject", reply.getSubject());
     json.writeNumberField("secret_number", reply.getSecretNumber());
+    json.writeStringField("release", reply.getRelease());
+    json.writeNumberField("wire_version", reply.getWireVersion());
     json.writeNumberField("uptime_ms", reply.getUptimeMillis());
     json.writeNumberField("lock_count", reply.getLockCount());
   }
