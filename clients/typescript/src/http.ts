@@ -3,8 +3,8 @@
 import { type HttpRequest, parseJson } from "./wire.js";
 
 export interface ClientOptions {
-  /** The gateway's root URL, such as `http://127.0.0.1:8080`. */
-  readonly url: string | URL;
+  /** A gateway's root URL, such as `http://127.0.0.1:8080`, or several to fail over between. */
+  readonly url: string | URL | readonly (string | URL)[];
   /** A member's invite. The gateway then acts with that member's rights. */
   readonly invite?: string;
   /** The gateway's token, which gives the gateway's own access. */
@@ -70,15 +70,24 @@ export function addParameter(request: HttpRequest, parameter: string): HttpReque
   return { ...request, target: request.target + separator + parameter };
 }
 
+function parseBaseUrl(url: string | URL): URL {
+  const baseUrl = new URL(String(url).replace(/\/?$/, "/v1/"));
+  if (!/^https?:$/.test(baseUrl.protocol)) {
+    throw new TypeError(`url must start with http:// or https://, got ${url}`);
+  }
+  return baseUrl;
+}
+
 export class Http {
-  readonly #baseUrl: URL;
+  readonly #baseUrls: URL[];
   readonly #headers: Headers;
   readonly #fetch: typeof fetch;
+  #gatewayIndex = 0;
 
   constructor(options: ClientOptions) {
-    this.#baseUrl = new URL(String(options.url).replace(/\/?$/, "/v1/"));
-    if (!/^https?:$/.test(this.#baseUrl.protocol)) {
-      throw new TypeError(`url must start with http:// or https://, got ${options.url}`);
+    this.#baseUrls = [options.url].flat().map(parseBaseUrl);
+    if (this.#baseUrls.length === 0) {
+      throw new TypeError("url is an empty list; expected at least 1 URL");
     }
     this.#headers = new Headers({ "Content-Type": "application/json" });
     if (options.invite !== undefined && (options.token || !options.invite.includes("quorate:"))) {
@@ -95,18 +104,31 @@ export class Http {
   async fetchJson<T>(request: HttpRequest, deadline: number): Promise<T> {
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
-    const response = await this.#send(request, signal);
-    return response.ok ? parseJson(await response.text()) : readFailure(response);
+    return this.#sendRequest(request, signal, async (response) => parseJson(await response.text()));
   }
 
-  async openStream(request: HttpRequest, signal: AbortSignal): Promise<Response> {
-    const response = await this.#send(request, signal);
-    return response.ok ? response : readFailure(response);
+  openStream(request: HttpRequest, signal: AbortSignal): Promise<Response> {
+    return this.#sendRequest(request, signal, async (response) => response);
   }
 
-  #send({ target, ...init }: HttpRequest, signal: AbortSignal): Promise<Response> {
+  /** After a transient failure, later requests go to the next gateway. */
+  async #sendRequest<T>(
+    { target, ...init }: HttpRequest,
+    signal: AbortSignal,
+    readSuccess: (response: Response) => Promise<T>,
+  ): Promise<T> {
     const send = this.#fetch;
-    return send(new URL(target, this.#baseUrl), { ...init, signal, headers: this.#headers });
+    const index = this.#gatewayIndex;
+    try {
+      const url = new URL(target, this.#baseUrls[index]);
+      const response = await send(url, { ...init, signal, headers: this.#headers });
+      return await (response.ok ? readSuccess(response) : readFailure<T>(response));
+    } catch (error) {
+      if (!isPermanent(error) && index === this.#gatewayIndex) {
+        this.#gatewayIndex = (index + 1) % this.#baseUrls.length;
+      }
+      throw error;
+    }
   }
 }
 

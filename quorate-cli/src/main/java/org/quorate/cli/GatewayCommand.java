@@ -62,6 +62,13 @@ final class GatewayCommand implements Callable<Integer> {
   private Set<String> allowedHosts = new HashSet<>();
 
   @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      description =
+          "A web app, such as https://app.example.org, that may call with invites. Repeatable.")
+  private Set<String> allowedOrigins = new HashSet<>();
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "20s",
@@ -100,6 +107,7 @@ final class GatewayCommand implements Callable<Integer> {
             NodeConfig.resolveAddress("listen", listenAddress),
             findToken(),
             allowedHosts,
+            allowedOrigins,
             maxRequestCount,
             maxWatchCount,
             clientTimeout);

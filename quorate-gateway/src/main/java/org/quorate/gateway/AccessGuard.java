@@ -3,6 +3,7 @@ package org.quorate.gateway;
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,30 +13,68 @@ import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
 
-/** Refuses requests that another site makes through a browser, and those without the token. */
+/**
+ * Refuses requests that an unlisted origin makes through a browser, and those without the token.
+ */
 final class AccessGuard {
   private static final String SCHEME = "Bearer ";
 
   private final @Nullable AccessToken token;
   private final Set<String> allowedHosts = new HashSet<>();
+  private final Set<String> allowedOrigins;
 
   AccessGuard(GatewayConfig config) {
     token = config.token();
+    allowedOrigins = config.allowedOrigins();
     allowedHosts.add("localhost");
     allowedHosts.add(Ascii.toLowerCase(config.listenAddress().getHostString()));
     config.allowedHosts().forEach(host -> allowedHosts.add(Ascii.toLowerCase(host)));
   }
 
   /** Returns {@code endpoint} behind the checks of Host, Origin and Sec-Fetch-Site. */
-  Endpoint requireSameSite(Endpoint endpoint) {
+  Endpoint requireAllowedOrigin(Endpoint endpoint) {
     return exchange -> {
       String host = exchange.getHeader("Host");
       if (host != null) {
         checkHost(HostAndPort.fromString(host).getHost());
       }
-      checkOrigin(exchange, host);
-      endpoint.handleRequest(exchange);
+      String origin = exchange.getHeader("Origin");
+      if (origin == null
+          || Ascii.equalsIgnoreCase(origin, "http://" + host)
+          || Ascii.equalsIgnoreCase(origin, "https://" + host)) {
+        checkFetchSite(exchange);
+        endpoint.handleRequest(exchange);
+      } else {
+        serveCrossOrigin(exchange, origin, endpoint);
+      }
     };
+  }
+
+  /** Another origin never gets the gateway's own access, so no page needs to contain the token. */
+  private void serveCrossOrigin(Exchange exchange, String origin, Endpoint endpoint)
+      throws IOException {
+    if (!allowedOrigins.contains(origin)) {
+      throw new HttpError(
+          Code.FORBIDDEN,
+          "refused a cross-site request with Origin %s; the gateway's --allow-origin option permits an origin"
+              .formatted(origin));
+    }
+    exchange.setHeader("Access-Control-Allow-Origin", origin);
+    exchange.setHeader("Access-Control-Expose-Headers", "*");
+    exchange.setHeader("Vary", "Origin");
+    if (exchange.getMethod().equals("OPTIONS")) {
+      exchange.setHeader("Access-Control-Allow-Methods", "GET, POST, PUT");
+      // The wildcard does not cover Authorization.
+      exchange.setHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, *");
+      exchange.setHeader("Access-Control-Max-Age", "7200");
+      exchange.sendResponse(204, Exchange.JSON_TYPE, new byte[0]);
+    } else if (hasInvite(exchange)) {
+      endpoint.handleRequest(exchange);
+    } else {
+      throw new HttpError(
+          Code.UNAUTHORIZED,
+          "a cross-origin request needs the header \"Authorization: Bearer INVITE\"");
+    }
   }
 
   /** Returns {@code endpoint} behind the check of the token, if there is one. */
@@ -99,13 +138,7 @@ final class AccessGuard {
     }
   }
 
-  private static void checkOrigin(Exchange exchange, @Nullable String host) {
-    String origin = exchange.getHeader("Origin");
-    if (origin != null
-        && !Ascii.equalsIgnoreCase(origin, "http://" + host)
-        && !Ascii.equalsIgnoreCase(origin, "https://" + host)) {
-      throw new HttpError(Code.FORBIDDEN, "refused a cross-site request with Origin " + origin);
-    }
+  private static void checkFetchSite(Exchange exchange) {
     String site = exchange.getHeader("Sec-Fetch-Site");
     // A link from another site may open the status page, which takes no input from its URL.
     boolean opensPage =

@@ -103,7 +103,7 @@ public final class Gateway implements AutoCloseable {
             config.listenAddress(),
             config.maxRequestCount() + config.maxWatchCount(),
             config.clientTimeout(),
-            guard.requireSameSite(this::routeRequest),
+            guard.requireAllowedOrigin(this::routeRequest),
             metrics);
     statusMonitor.startPolling();
   }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Limits;
 import org.quorate.node.QuorateNode;
 
@@ -102,6 +103,35 @@ class GatewayGuardTest {
       assertThat(gateway.exchangeRaw(request.formatted(path, host, header)))
           .startsWith("HTTP/1.1 " + status);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTPS://App.test:443/, https://app.test",
+    "http://[::1]:443, http://[::1]:443",
+    "capacitor://localhost, capacitor://localhost"
+  })
+  void allowsOriginInTheFormThatBrowsersSend(String setting, String origin) throws IOException {
+    try (TestGateway gateway = new TestGateway(node.getInvite(), createCorsConfig(setting))) {
+      String request = "%s /v1/time HTTP/1.0\r\nOrigin: %s\r\n\r\n";
+      String permission = "Access-Control-Allow-Origin: " + origin + "\r\n";
+
+      assertThat(gateway.exchangeRaw(request.formatted("OPTIONS", origin)))
+          .contains(" 204 ", permission);
+      assertThat(gateway.exchangeRaw(request.formatted("GET", origin)))
+          .contains(" 401 ", permission);
+      assertThat(gateway.exchangeRaw(request.formatted("OPTIONS", origin + "0")))
+          .contains(" 403 ")
+          .doesNotContain("Access-Control");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "*", "null", "app.test", "https://*.test", "https://app.test/path"})
+  void rejectsMalformedOrigin(String origin) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createCorsConfig(origin))
+        .withMessageContainingAll("SCHEME://HOST[:PORT]", "\"" + origin + "\"");
   }
 
   @Test
@@ -285,6 +315,10 @@ class GatewayGuardTest {
   private static boolean sendSpace(Socket socket) throws IOException {
     socket.getOutputStream().write(' ');
     return false;
+  }
+
+  private static GatewayConfig createCorsConfig(String origin) {
+    return new GatewayConfig(LOOPBACK, null, Set.of(), Set.of(origin), 1, 1, LONG_TIMEOUT);
   }
 
   private static TestGateway startGateway(Duration clientTimeout) throws IOException {

@@ -1,0 +1,96 @@
+// A web app on another origin, in Chromium, against a real cluster and two gateways.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { basename } from "node:path";
+import { after, before, describe, test } from "node:test";
+import type { Browser, JSHandle } from "playwright-core";
+import type { ClientOptions, QuorateClient } from "../src/index.js";
+import { launchBrowser } from "./browser.js";
+import { allocatePort, type Service, stopService, TestNetwork } from "./network.js";
+
+describe("a web app on another origin", { timeout: 300_000 }, () => {
+  const network = new TestNetwork();
+  const appPort = allocatePort();
+  const allowedOrigin = `http://localhost:${appPort}`;
+  const appServer = createServer(async (request, response) => {
+    const name = basename(request.url ?? "");
+    const isScript = name.endsWith(".js");
+    response.setHeader("Content-Type", isScript ? "text/javascript" : "text/html");
+    response.end(isScript ? await readFile(new URL(`../src/${name}`, import.meta.url)) : "");
+  });
+  let gateways: Service[];
+  let url: string[];
+  let invite: string;
+  let browser: Browser;
+
+  before(async () => {
+    await network.startCluster(1);
+    const inviteOption = `--invite=${network.invitePath}`;
+    gateways = [allocatePort(), allocatePort()].map((port) =>
+      network.startService(
+        "gateway",
+        inviteOption,
+        `--listen=127.0.0.1:${port}`,
+        `--allow-origin=${allowedOrigin}`,
+        "--allow-origin=capacitor://localhost",
+      ),
+    );
+    url = await Promise.all(gateways.map((gateway) => gateway.firstLine));
+    const rights = ["--subject=ada", "--allow=read,write:calendar/*"];
+    invite = await network.startService("credential", "create", inviteOption, ...rights).firstLine;
+    appServer.listen(appPort, "127.0.0.1");
+    browser = await launchBrowser();
+  });
+
+  after(async () => {
+    await browser?.close();
+    appServer.close();
+    await network.stopAll();
+  });
+
+  async function openApp(origin: string, options: ClientOptions): Promise<JSHandle<QuorateClient>> {
+    const page = await browser.newPage();
+    await page.goto(origin);
+    return page.evaluateHandle(
+      `import("/index.js").then((module) => new module.QuorateClient(${JSON.stringify(options)}))`,
+    );
+  }
+
+  const readError = (client: QuorateClient) =>
+    client.getSnapshot(["calendar/drill"]).then(String, (error) => error.status ?? error.name);
+
+  test("gets 401 with the token or without a credential", async () => {
+    for (const options of [{ url, token: network.token }, { url }]) {
+      assert.equal(await (await openApp(allowedOrigin, options)).evaluate(readError), 401);
+    }
+  });
+
+  test("is blocked if its origin is not listed", async () => {
+    const app = await openApp(`http://127.0.0.1:${appPort}`, { url, invite, timeoutMs: 3_000 });
+
+    assert.equal(await app.evaluate(readError), "TypeError");
+  });
+
+  test("books and watches with its invite, also after its gateway is killed", async () => {
+    const app = await openApp(allowedOrigin, { url, invite });
+    const watch = await app.evaluateHandle((client) => client.watch(["calendar/drill"]));
+    const readEvent = () =>
+      watch.evaluate(async (events) => (await events.next()).value?.get("calendar/drill")?.value);
+    const bookDrill = () =>
+      app.evaluate((client) =>
+        client.runTransaction(async (transaction) => {
+          const calendar = await transaction.get("calendar/drill");
+          transaction.put("calendar/drill", `${calendar.value ?? ""}é`);
+        }),
+      );
+
+    assert.equal(await readEvent(), null);
+    assert.equal((await bookDrill()).outcome, "committed");
+    assert.equal(await readEvent(), "é");
+    await stopService(gateways[0], "SIGKILL");
+    assert.equal((await bookDrill()).outcome, "committed");
+    assert.equal(await readEvent(), "éé");
+  });
+});
