@@ -67,7 +67,7 @@ abstract class ClientCommand implements Callable<Integer> {
       int exitCode = runAction(client, action);
       if (!client.hasReachedNetwork() && !hasReportedCause) {
         printError(
-            "no node answered at %s: the nodes are down or unreachable, UDP is blocked, the invite is for another network, or the nodes run release 0.1.0"
+            "no node answered at %s: the nodes are down or unreachable, UDP is blocked, the invite is for another network, or the nodes run release 0.1.0. Where UDP is blocked, read and write with --gateway URL"
                 .formatted(String.join(", ", invite.getBootstrapAddresses())));
       }
       return exitCode;

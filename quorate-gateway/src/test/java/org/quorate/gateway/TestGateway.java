@@ -78,7 +78,7 @@ final class TestGateway implements AutoCloseable {
     }
   }
 
-  private URI getUri(String target) {
+  URI getUri(String target) {
     return gateway.getUri().resolve(target);
   }
 
