@@ -92,8 +92,8 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--max-watches",
       paramLabel = "N",
-      defaultValue = "256",
-      description = "Open watches. Default: ${DEFAULT-VALUE}.")
+      defaultValue = "10000",
+      description = "Open watches, of up to 2 file descriptors each. Default: ${DEFAULT-VALUE}.")
   private int maxWatchCount;
 
   @Mixin private LogOption logOption;

@@ -31,6 +31,7 @@ class LogsTest {
             new WebServer(
                 new InetSocketAddress(loopback, 0),
                 1,
+                0,
                 Duration.ofSeconds(30),
                 new Router(),
                 (exchange, status, durationNanos) -> {});

@@ -76,6 +76,11 @@ public final class CallerClients implements AutoCloseable {
     return new QuorateClient(new UdpTransport(connection), options);
   }
 
+  /** Returns whether nodes have rejected the credential of {@code client}, which ends it. */
+  public static boolean isRejected(QuorateClient client) {
+    return client.getConnection().isRejected();
+  }
+
   /**
    * Like {@link RecordClient#commit}, but the expected versions are the reads of a function. A null
    * {@code request} means that the function has ended without one.

@@ -220,7 +220,7 @@ public interface RecordClient extends AutoCloseable {
    * reports outages.
    *
    * @throws IllegalArgumentException if {@code keys} is empty or breaks one of the {@link Limits}
-   * @throws IllegalStateException if the client has 4,096 open watches
+   * @throws IllegalStateException if the client has 20,000 open watches
    */
   Watch watch(Collection<String> keys, Consumer<Map<String, VersionedValue>> listener);
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
@@ -57,17 +56,16 @@ final class CallerPool implements AutoCloseable {
       // Connecting verifies a signature, so it must not hold the lock.
       client = addClient(key, connectCaller(invite));
     }
-    boolean isReusable = true;
     try {
       endpoint.handleRequest(exchange, client);
-    } catch (CredentialException exception) {
-      isReusable = false;
-      throw exception;
     } finally {
-      QuorateClient surplus = releaseClient(key, isReusable);
-      if (surplus != null) {
-        surplus.close();
-      }
+      exchange.runAfterStream(
+          () -> {
+            QuorateClient surplus = releaseClient(key);
+            if (surplus != null) {
+              surplus.close();
+            }
+          });
     }
   }
 
@@ -113,13 +111,13 @@ final class CallerPool implements AutoCloseable {
   }
 
   /** Returns a client that is to be closed, or null. */
-  private synchronized @Nullable QuorateClient releaseClient(String key, boolean isReusable) {
+  private synchronized @Nullable QuorateClient releaseClient(String key) {
     SharedClient shared = requireNonNull(clientsInUse.get(key));
     if (--shared.userCount > 0) {
       return null;
     }
     clientsInUse.remove(key);
-    if (isClosed || !isReusable) {
+    if (isClosed || CallerClients.isRejected(shared.client)) {
       return shared.client;
     }
     idleClients.put(key, shared.client);

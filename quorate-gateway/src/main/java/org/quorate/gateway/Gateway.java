@@ -42,6 +42,7 @@ public final class Gateway implements AutoCloseable {
   private final ConcurrencyLimit requestLimit;
   private final ConcurrencyLimit watchLimit;
   private final StatusMonitor statusMonitor;
+  private final WatchEndpoint watches;
   private final WebServer server;
 
   /**
@@ -65,11 +66,11 @@ public final class Gateway implements AutoCloseable {
     SnapshotReader snapshots =
         new SnapshotReader(new MemoryBudget(/* heapDivisor= */ 10, "snapshots"));
     ApiEndpoints api = new ApiEndpoints(snapshots, metrics::countResult);
-    Endpoint watches = selectClient(watchLimit, new WatchEndpoint(guard));
+    watches = new WatchEndpoint(guard);
     // Proxies limit a URL to about 8 kB, so longer key lists come in the body of a POST.
     for (String method : List.of("GET", "POST")) {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
-      router.addRoute(method, "/v1/watch", watches);
+      router.addRoute(method, "/v1/watch", selectClient(watchLimit, watches));
     }
     addApiRoute("GET", "/v1/time", api::readTime);
     addApiRoute("GET", "/v1/network", api::describeNetwork);
@@ -101,7 +102,8 @@ public final class Gateway implements AutoCloseable {
     server =
         new WebServer(
             config.listenAddress(),
-            config.maxRequestCount() + config.maxWatchCount(),
+            config.maxRequestCount(),
+            config.maxWatchCount(),
             config.clientTimeout(),
             guard.requireAllowedOrigin(this::routeRequest),
             metrics);
@@ -120,6 +122,7 @@ public final class Gateway implements AutoCloseable {
     watchLimit.refuseRequests();
     requestLimit.drainRequests();
     server.close();
+    watches.close();
     callers.close();
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 
 /**
  * Settings of a {@link Gateway}.
@@ -29,8 +30,8 @@ public record GatewayConfig(
     int maxRequestCount,
     int maxWatchCount,
     Duration clientTimeout) {
-  /** The client supports 4,096 watches, and each request in flight takes a thread. */
-  private static final int MAX_LIMIT = 4_000;
+  /** Each request in flight takes a thread. */
+  private static final int MAX_REQUEST_COUNT = 4_000;
 
   private static final Pattern ORIGIN =
       Pattern.compile("([a-z][a-z0-9+.-]*)://([a-z0-9_.-]+|\\[[0-9a-f:]+])(:[1-9][0-9]{0,4})?/?");
@@ -51,8 +52,8 @@ public record GatewayConfig(
         "listen address %s is not loopback, so the gateway needs a token: pass --token-file FILE,"
             + " or set QUORATE_GATEWAY_TOKEN",
         listenAddress.getHostString());
-    checkLimit("requests", maxRequestCount);
-    checkLimit("watches", maxWatchCount);
+    checkLimit("requests", maxRequestCount, MAX_REQUEST_COUNT);
+    checkLimit("watches", maxWatchCount, Limits.MAX_WATCH_COUNT);
     checkArgument(
         clientTimeout.toMillis() >= 100,
         "the client timeout must be at least 100 ms, got %s ms",
@@ -91,12 +92,12 @@ public record GatewayConfig(
         + (DEFAULT_PORTS.contains(match.group(1) + port) ? "" : port);
   }
 
-  private static void checkLimit(String name, int limit) {
+  private static void checkLimit(String name, int limit, int maxLimit) {
     checkArgument(
-        limit >= 1 && limit <= MAX_LIMIT,
+        limit >= 1 && limit <= maxLimit,
         "the limit on %s must be from 1 to %s, got %s",
         name,
-        MAX_LIMIT,
+        maxLimit,
         limit);
   }
 }

@@ -15,7 +15,7 @@ final class SnapshotReader {
     void acceptSnapshot(Map<String, VersionedValue> records) throws IOException;
   }
 
-  /** The limits on requests and watches bound the snapshots of up to this size. */
+  /** The limits on threads bound the snapshots of up to this size. */
   static final int MAX_UNRESERVED_BYTES = 64 * 1024;
 
   /** A snapshot's size is unknown beforehand, so a larger one first tries with this reservation. */
@@ -28,32 +28,38 @@ final class SnapshotReader {
     this.budget = budget;
   }
 
-  private static long sumValueBytes(Map<String, VersionedValue> records) {
+  static long sumValueBytes(Map<String, VersionedValue> records) {
     return records.values().stream().mapToLong(VersionedValue::getSize).sum();
   }
 
   void readSnapshot(QuorateClient client, List<String> keys, SnapshotConsumer consumer)
       throws IOException {
+    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
+      consumer.acceptSnapshot(readSnapshot(client, keys, reservation));
+    }
+  }
+
+  /** Returns a snapshot, and leaves its size in {@code reservation} if it has large values. */
+  static Map<String, VersionedValue> readSnapshot(
+      QuorateClient client, List<String> keys, MemoryBudget.Reservation reservation) {
     long startNanos = System.nanoTime();
     Map<String, VersionedValue> records = client.findSmallSnapshot(keys, MAX_UNRESERVED_BYTES);
-    try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      int maxBytes = keys.size() * Limits.MAX_VALUE_BYTES;
-      for (int limit = Math.min(FIRST_RESERVATION_BYTES, maxBytes);
-          records == null;
-          limit = maxBytes) {
-        // Half of the timeout is left for the read, whose failure would count as an outage.
-        reservation.setSize(0, Duration.ZERO);
-        reservation.setSize(limit, getRemainingTimeout(client, startNanos).dividedBy(2));
-        records =
-            client
-                .withTimeout(getRemainingTimeout(client, startNanos))
-                .findSmallSnapshot(keys, limit);
-        if (records != null) {
-          reservation.setSize(Math.min(sumValueBytes(records), limit), Duration.ZERO);
-        }
+    int maxBytes = keys.size() * Limits.MAX_VALUE_BYTES;
+    for (int limit = Math.min(FIRST_RESERVATION_BYTES, maxBytes);
+        records == null;
+        limit = maxBytes) {
+      // Half of the timeout is left for the read, whose failure would count as an outage.
+      reservation.setSize(0, Duration.ZERO);
+      reservation.setSize(limit, getRemainingTimeout(client, startNanos).dividedBy(2));
+      records =
+          client
+              .withTimeout(getRemainingTimeout(client, startNanos))
+              .findSmallSnapshot(keys, limit);
+      if (records != null) {
+        reservation.setSize(Math.min(sumValueBytes(records), limit), Duration.ZERO);
       }
-      consumer.acceptSnapshot(records);
     }
+    return records;
   }
 
   private static Duration getRemainingTimeout(QuorateClient client, long startNanos) {

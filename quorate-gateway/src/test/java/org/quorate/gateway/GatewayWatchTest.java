@@ -5,6 +5,8 @@ import static org.quorate.gateway.TestGateway.LOOPBACK;
 
 import com.google.common.collect.Iterators;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +87,53 @@ class GatewayWatchTest {
         for (Future<Boolean> delivery : deliveries) {
           assertThat(delivery.get()).as("a value of %s bytes arrives", value.length()).isTrue();
         }
+      }
+    }
+  }
+
+  @Test
+  void servesMembersWithoutThreadForEach() throws Exception {
+    int memberCount = 1_000;
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    GatewayConfig config =
+        new GatewayConfig(LOOPBACK, null, Set.of(), 1, memberCount, Duration.ofSeconds(100));
+    int initialCount = threads.getThreadCount();
+    threads.resetPeakThreadCount();
+    try (TestGateway gateway = new TestGateway(node.getInvite(), config)) {
+      try (WatchingMembers members = new WatchingMembers(node.getInvite(), gateway.getUri("/"))) {
+        members.openWatches(memberCount);
+        members.deliverChange(200);
+        members.deliverChange(4 * WatchStream.MAX_RETAINED_BYTES);
+
+        assertThat(threads.getPeakThreadCount() - initialCount)
+            .isLessThan(150 + Runtime.getRuntime().availableProcessors());
+      }
+      TestGateway.waitUntil(() -> gateway.sendGet("/metrics").body().contains("\"watch\"} 0.0"));
+    }
+  }
+
+  @Test
+  void sendsRisingVersionsWhileSmallAndLargeValuesAlternate() throws Exception {
+    int lastVersion = 200;
+    try (TestGateway gateway = startGateway(Duration.ofSeconds(100))) {
+      List<Future<List<Integer>>> histories = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        Stream<Integer> versions =
+            gateway
+                .openWatch("key=photo")
+                .filter(line -> line.startsWith("data:"))
+                .map(line -> Integer.parseInt(line.replaceFirst(".*?\"version\":(\\d+).*", "$1")));
+        histories.add(
+            readers.submit(() -> versions.takeWhile(version -> version < lastVersion).toList()));
+      }
+
+      for (int version = 1; version <= lastVersion; version++) {
+        String value = "x".repeat(version % 2 == 0 ? 10_000 : 10);
+        gateway.client.runTransaction(transaction -> transaction.put("photo", value));
+      }
+
+      for (Future<List<Integer>> history : histories) {
+        assertThat(history.get()).hasSizeGreaterThan(1).isSorted().doesNotHaveDuplicates();
       }
     }
   }

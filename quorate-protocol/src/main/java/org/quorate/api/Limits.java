@@ -29,7 +29,7 @@ public final class Limits {
   public static final long MAX_IMPORTED_VERSION = (1L << 62) + (1L << 61) + 1;
 
   /** The most open watches of one client. */
-  public static final int MAX_WATCH_COUNT = 4_096;
+  public static final int MAX_WATCH_COUNT = 20_000;
 
   private Limits() {}
 

@@ -30,7 +30,7 @@ public final class ConcurrencyLimit {
         checkNotDraining();
         endpoint.handleRequest(exchange);
       } finally {
-        permits.release();
+        exchange.runAfterStream(permits::release);
       }
     };
   }

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.Content;
@@ -25,7 +26,7 @@ import org.quorate.gateway.http.HttpError.Code;
 
 /** One request and its response. Not thread-safe. */
 public final class Exchange {
-  /** Produces a response's body, or a part of it. */
+  /** Produces a response's body. */
   public interface ContentWriter {
     void writeContent(OutputStream output) throws IOException;
   }
@@ -50,6 +51,7 @@ public final class Exchange {
   private final Semaphore bodyBudget;
   private final Fields parameters = new Fields(/* caseSensitive= */ true);
   private int bufferedBodyBytes;
+  private @Nullable ResponseStream stream;
 
   Exchange(
       Request request, Response response, ConnectionDeadlines deadlines, Semaphore bodyBudget) {
@@ -172,39 +174,49 @@ public final class Exchange {
   public void sendResponse(int status, String contentType, ContentWriter body) throws IOException {
     response.setStatus(status);
     setHeader("Content-Type", contentType);
-    writeContent(/* isLast= */ true, body);
+    deadlines.startDeadline(request.getConnectionMetaData().getConnection());
+    ChunkedOutput output = new ChunkedOutput();
+    body.writeContent(output);
+    output.sendChunk(/* isLast= */ true);
   }
 
-  /** Sends and flushes the next part of a streamed response. */
-  public void sendPart(ContentWriter part) throws IOException {
-    writeContent(/* isLast= */ false, part);
+  /** Keeps the response open after the endpoint has returned, which must not throw afterwards. */
+  public ResponseStream openStream(ResponseStream.Source source) {
+    stream = new ResponseStream(response, deadlines, source);
+    return stream;
+  }
+
+  /** Runs {@code task} when the stream has ended, or now if the response is no stream. */
+  public void runAfterStream(Runnable task) {
+    var unused = getCompletion().whenComplete((result, failure) -> task.run());
+  }
+
+  CompletableFuture<@Nullable Void> getCompletion() {
+    return stream == null ? CompletableFuture.completedFuture(null) : stream.getCompletion();
   }
 
   void sendError(HttpError error) throws IOException {
     if (response.isCommitted()) {
       throw new IOException("the response has already started", error);
     }
+    setErrorHeaders(error);
+    sendJson(error.code.status, error.formatBody());
+  }
+
+  /** Sets the status and the headers of a response whose body is that of {@code error}. */
+  public void setErrorHeaders(HttpError error) {
+    response.setStatus(error.code.status);
+    setHeader("Content-Type", JSON_TYPE);
     if (error.code == Code.OVERLOADED || error.code == Code.UNAVAILABLE) {
       setHeader("Retry-After", "1");
     }
     if (error.code == Code.UNAUTHORIZED) {
       setHeader("WWW-Authenticate", "Bearer");
     }
-    sendJson(error.code.status, error.formatBody());
   }
 
   void releaseBody() {
     bodyBudget.release(bufferedBodyBytes);
-  }
-
-  private void writeContent(boolean isLast, ContentWriter content) throws IOException {
-    deadlines.startDeadline(request.getConnectionMetaData().getConnection());
-    ChunkedOutput output = new ChunkedOutput();
-    content.writeContent(output);
-    output.sendChunk(isLast);
-    if (!isLast) {
-      deadlines.cancelDeadline(request.getConnectionMetaData().getConnection());
-    }
   }
 
   private HttpError createTimeoutError() {

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -24,12 +26,16 @@ import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.json.JsonForms;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An HTTP/1.1 server with one thread for each request in flight. Every error response is JSON. */
+/**
+ * An HTTP/1.1 server with one thread for each request in flight, and none for a stream. Every error
+ * response is JSON.
+ */
 public final class WebServer implements AutoCloseable {
   /** Receives each request after its response. */
   public interface Observer {
@@ -58,12 +64,14 @@ public final class WebServer implements AutoCloseable {
    * Binds {@code address} and starts serving.
    *
    * @param maxRequestCount how many requests {@code endpoint} keeps in flight at most
+   * @param maxStreamCount how many streams {@code endpoint} keeps open at most
    * @param clientTimeout the time that a client gets for its headers, its body, and each write
    * @throws IOException if the address cannot be bound
    */
   public WebServer(
       InetSocketAddress address,
       int maxRequestCount,
+      int maxStreamCount,
       Duration clientTimeout,
       Endpoint endpoint,
       Observer observer)
@@ -84,7 +92,8 @@ public final class WebServer implements AutoCloseable {
     headerBudgetBytes =
         (int)
             Math.min(
-                Runtime.getRuntime().maxMemory() / 48, (long) maxRequestCount * MAX_HEADER_BYTES);
+                Runtime.getRuntime().maxMemory() / 48,
+                ((long) maxRequestCount + maxStreamCount) * MAX_HEADER_BYTES);
     connector = new BoundedConnector(server, configuration, headerBudgetBytes);
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
@@ -93,7 +102,9 @@ public final class WebServer implements AutoCloseable {
     connector.setIdleTimeout(0);
     connector.addEventListener(deadlines);
     server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(maxRequestCount + SPARE_CONNECTION_COUNT, server));
+    server.addBean(
+        new NetworkConnectionLimit(
+            maxRequestCount + maxStreamCount + SPARE_CONNECTION_COUNT, server));
     server.setErrorHandler(this::handleProtocolError);
     server.setHandler(new EndpointHandler(endpoint, observer));
     try {
@@ -173,25 +184,37 @@ public final class WebServer implements AutoCloseable {
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
       long startNanos = System.nanoTime();
-      deadlines.cancelDeadline(request.getConnectionMetaData().getConnection());
+      Connection connection = request.getConnectionMetaData().getConnection();
+      deadlines.cancelDeadline(connection);
       // The idle timeout of Exchange.readBody ends only a read that is in progress.
       request.addIdleTimeoutListener(timeout -> false);
       Exchange exchange = new Exchange(request, response, deadlines, bodyBudget);
       exchange.setHeader("Cache-Control", "no-store");
       exchange.setHeader("X-Content-Type-Options", "nosniff");
       exchange.setHeader("Cross-Origin-Resource-Policy", "same-origin");
+      CompletableFuture<@Nullable Void> completion;
       try {
         serveRequest(exchange);
-        observer.observeResponse(exchange, response.getStatus(), System.nanoTime() - startNanos);
-        deadlines.startDeadline(request.getConnectionMetaData().getConnection());
-        callback.succeeded();
+        completion = exchange.getCompletion();
       } catch (IOException exception) {
-        LOGGER.debug("A connection failed", exception);
-        request.getConnectionMetaData().getConnection().getEndPoint().close();
-        callback.failed(new EofException(exception));
+        completion = CompletableFuture.failedFuture(exception);
       } finally {
         exchange.releaseBody();
       }
+      var unused =
+          completion.whenComplete(
+              (result, failure) -> {
+                if (failure == null) {
+                  observer.observeResponse(
+                      exchange, response.getStatus(), System.nanoTime() - startNanos);
+                  deadlines.startDeadline(connection);
+                  callback.succeeded();
+                } else {
+                  LOGGER.debug("A connection failed", failure);
+                  connection.getEndPoint().close();
+                  callback.failed(new EofException(failure));
+                }
+              });
       return true;
     }
 

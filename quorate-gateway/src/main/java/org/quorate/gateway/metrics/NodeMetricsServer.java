@@ -36,6 +36,7 @@ public final class NodeMetricsServer {
     return new WebServer(
         address,
         MAX_REQUEST_COUNT,
+        /* maxStreamCount= */ 0,
         CLIENT_TIMEOUT,
         new ConcurrencyLimit(MAX_REQUEST_COUNT, "requests").limitEndpoint(router),
         (exchange, status, durationNanos) -> {});

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterators;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +32,24 @@ class JsonFormsTest {
 
     assertThat(JsonForms.formatRecords(Map.of(text, record)))
         .isEqualTo("{\"records\":[{\"key\":%1$s,\"version\":1,\"value\":%1$s}]}", "\"é😀\\n\\\"\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20_000})
+  void encodesSnapshotInBoundedChunksAsInOnePiece(int repeatCount) {
+    byte[] text = "é😀\n\"\\\0x".repeat(repeatCount).getBytes(UTF_8);
+    Map<String, VersionedValue> snapshot =
+        Map.of(
+            "é😀\n\"", new VersionedValue(Long.MAX_VALUE, text),
+            "binary", new VersionedValue(1, Bytes.concat(text, new byte[] {-1})),
+            "absent", new VersionedValue(0, null));
+
+    byte[][] chunks = Iterators.toArray(new SnapshotChunks("<", snapshot, ">"), byte[].class);
+
+    assertThat(Bytes.concat(chunks))
+        .asString(UTF_8)
+        .isEqualTo("<" + JsonForms.formatRecords(snapshot) + ">");
+    assertThat(List.of(chunks)).allMatch(chunk -> chunk.length < 100_000);
   }
 
   @ParameterizedTest
