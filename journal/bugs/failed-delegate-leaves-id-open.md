@@ -21,7 +21,7 @@ timer of a row with a register, and the receipt deletes it. No lock can have tha
 The notice repeats, or an upload of more than 15 s would lose its ID. A delegate's locks no longer postpone the abort, which could start 27 s after the request.
 
 **What remains.** If every notice is lost and the delegate fails before it sends anything, no running node knows the ID. It is
-aborted when it is resolved. A suspended delegate can still commit it before that.
+aborted when it is resolved.
 
 **Cost.** For each delegation, one datagram and one unsynced write at each decision owner.
 

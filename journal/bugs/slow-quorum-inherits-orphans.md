@@ -1,6 +1,6 @@
 # IDs settle late when a failure leaves their backlog to a slow owner
 
-Open. Found by random seed 260136 at c8224072, which failed with `late_settlement`. No data was lost.
+Narrowed. Found by random seed 260136 at c8224072, which failed with `late_settlement`. No data was lost.
 
 **Symptom.** A burst of 4,420 declines met lossy links and restarts. One of three owners was then lost, and one of the other two had a CPU slowdown of 16.
 30 s later the two still held 885 and 683 locks, and were still settling the burst's IDs.
@@ -8,7 +8,27 @@ Open. Found by random seed 260136 at c8224072, which failed with `late_settlemen
 **Cause.** Admission follows the capacity of the fastest quorum, so that one slow owner limits nobody. When a fast owner fails,
 the IDs that were admitted before need the slow one.
 
-**Why it is not fixed.** Admission would have to follow the slowest owner, and so one slow node would limit its shards. That was not tried.
+**The backlog also collapsed the shard.** With two of three owners left, the slow one had a single sender, and its overload signal is the
+second longest delay. It therefore kept starting jobs. The fast one enlarged its window with each finished job, however long that had waited.
 
-**Test.** `OrphanOverloadScenarioTest.settlesOrphansAfterFastOwnerFails` is expected to fail. With a slowdown of 30, 2,870 of its 3,000 IDs are late.
-Its control, without the failure, has none.
+The table is for 3,000 orphans and a slowdown of 30. Each second for 36 s, one client resolved an orphan and one wrote an orphan's key. Each row is one run.
+
+| Variant | Late IDs | Settled 58 s after the failure | Resolutions unknown | Writes not committed | Slowest committed write |
+|---|---|---|---|---|---|
+| 9f64addc | 1,877 | 1,235 | 11 | 11 | 15 s |
+| A co-owner's delay alone is overload | 1,549 | 2,978 | 2 | 21 | 10 s |
+| That, and a window grows only for jobs below 3 s | 2,101 | 2,952 | 0 | 7 | 10 s |
+| That, with 2 s | 2,193 | 2,819 | 0 | 0 | 12 s |
+| The delay only shrinks budgets, 2 s, and awaited jobs first | 2,007 | 2,828 | 0 | 0 | 6 s |
+| Chosen: that, and no growth for a job that sends nothing | 1,850 | 3,000 | 0 | 6 | 13 s |
+| The same with seed 2 | 2,490 | 2,885 | 0 | 0 | 9 s |
+| The same with seed 3 | 1,526 | 3,000 | 0 | 0 | 6 s |
+
+Limits of 1.3 and 1.5 s settled fewer IDs. Delaying an abort's proposal without votes left as many late.
+
+**What remains.** Writes can still be refused, probably by the admission limit, and a resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
+14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
+would limit its shards, or one message would have to abort many IDs. Neither was tried.
+
+**Tests.** In `OrphanOverloadScenarioTest`, `settlesOrphansAfterFastOwnerFails` is expected to fail; its control, without the failure, has no late ID.
+`resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.

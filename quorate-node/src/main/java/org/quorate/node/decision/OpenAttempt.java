@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.Subscribers;
 import org.quorate.node.shard.Role;
@@ -35,6 +36,7 @@ import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -103,6 +105,9 @@ final class OpenAttempt {
 
   /** A lock's owner has asked first. The other decision owners may then have no timer running. */
   private boolean isKnownOnlyByLock;
+
+  /** A call waits for the outcome. */
+  private boolean isAwaited;
 
   private boolean hasAccepted;
 
@@ -225,7 +230,17 @@ final class OpenAttempt {
   }
 
   void addSubscriber(Peer sender, Message message) {
-    subscribers.addSubscriber(sender, message.getRequestId(), message.getOutcomeRequest());
+    OutcomeRequest request = message.getOutcomeRequest();
+    subscribers.addSubscriber(sender, message.getRequestId(), request);
+    // Only coordinators ask for evidence.
+    isAwaited |= request.getIsAwaited() || request.hasEvidenceCopyCount();
+    expediteIfAwaited();
+  }
+
+  private void expediteIfAwaited() {
+    if (isAwaited) {
+      JobWindow.expediteJob(recovery);
+    }
   }
 
   void handleOutcomeRequest(Peer sender, Message message) {
@@ -410,6 +425,7 @@ final class OpenAttempt {
     owesAnnouncement = true;
     restartTimer();
     recovery = owner.submitRecovery(receiptKey, this::runRecovery);
+    expediteIfAwaited();
   }
 
   private Timer runRecovery() {

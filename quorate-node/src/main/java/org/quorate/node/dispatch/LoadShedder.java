@@ -44,9 +44,9 @@ public final class LoadShedder {
       environment.network().prioritizeSender(sender);
     }
     // Bulk jobs are exempt and keep their own queues long on purpose, so they are not sampled.
-    if (rank != SheddingRanks.EXEMPT
-        || message.hasAdmissionRequest()
-        || coOwners.contains(sender)) {
+    if (coOwners.contains(sender)) {
+      environment.load().addCoOwnerSample(sender, environment.network().getQueueDelayMillis());
+    } else if (rank != SheddingRanks.EXEMPT || message.hasAdmissionRequest()) {
       environment.load().addSample(sender, environment.network().getQueueDelayMillis());
     }
     if (rank == SheddingRanks.EXEMPT) {

@@ -27,11 +27,14 @@ import org.quorate.protocol.runtime.Timer;
  * backlog of an unavailable shard cannot starve the others. A job that outlasts a time slice is
  * stalled, and moves to a second queue of its shard, which gets a smaller part.
  *
- * <p>The window grows while jobs finish and others wait, so that the round trip does not limit the
- * throughput. It has no such growth under overload (R11); the wait of its jobs then limits new
- * calls.
+ * <p>The window grows while jobs finish quickly and others wait, so that the round trip does not
+ * limit the throughput. It has no such growth under overload (R11); the wait of its jobs then
+ * limits new calls.
  */
 public final class JobWindow {
+  /** The priority of a job for which a client's request waits. */
+  public static final long AWAITED_PRIORITY = Long.MIN_VALUE;
+
   /** Restarting a call resets its backoff, so a job within its queue's part runs this long. */
   private static final long MIN_FAIR_SLICE_MILLIS = 10_000;
 
@@ -42,6 +45,9 @@ public final class JobWindow {
   private static final int STALLED_WEIGHT = 8;
 
   private static final int MAX_EXTRA_COUNT = 1_024;
+
+  /** Two wide-area round trips take less, so a longer job has waited in another owner's queue. */
+  private static final long CONGESTED_JOB_MILLIS = 2_000;
 
   /** What a job would replace may only be waiting in this many queues like this node's (R11). */
   private static final int HOP_COUNT = 3;
@@ -95,6 +101,13 @@ public final class JobWindow {
     return job;
   }
 
+  /** Gives {@code handle} the {@link #AWAITED_PRIORITY}, if it is from {@link #submitJob}. */
+  public static void expediteJob(Timer handle) {
+    if (handle instanceof Job job) {
+      job.setPriority(AWAITED_PRIORITY);
+    }
+  }
+
   private int getScaledCount() {
     return context.environment().load().scaleBudget(baseRunningCount);
   }
@@ -140,9 +153,11 @@ public final class JobWindow {
       Collections.shuffle(queues, random);
       QueueId queue = Collections.min(queues, Comparator.comparingInt(this::getWeightedCount));
       Set<Job> jobs = waitingJobs.get(queue);
-      Job job =
-          requireNonNull(
-              Iterables.get(jobs, random.nextInt(Math.min(jobs.size(), baseRunningCount))));
+      int candidateCount =
+          jobs.iterator().next().priority == AWAITED_PRIORITY
+              ? 1
+              : Math.min(jobs.size(), baseRunningCount);
+      Job job = requireNonNull(Iterables.get(jobs, random.nextInt(candidateCount)));
       jobs.remove(job);
       // The route may have become known, or the shard may have split, while the job waited.
       if (job.findShard() == queue.shard()) {
@@ -181,7 +196,12 @@ public final class JobWindow {
         if (!queue.isStalled() && hasRecentOverload()) {
           context.environment().load().addJobWait(startMillis - enqueueMillis);
         }
-        resizeWindow(/* shouldGrow= */ !waitingJobs.isEmpty());
+        long runMillis = context.getMonotonicMillis() - startMillis;
+        // A job that ends in its starter has sent nothing, so it shows no spare capacity.
+        if (call != Timer.NONE) {
+          resizeWindow(
+              /* shouldGrow= */ !waitingJobs.isEmpty() && runMillis < CONGESTED_JOB_MILLIS);
+        }
         stopCall();
       } else {
         waitingJobs.remove(queue, this);
@@ -193,6 +213,14 @@ public final class JobWindow {
       queue = new QueueId(findShard(), queue.isStalled());
       waitingJobs.put(queue, this);
       scheduleDispatch();
+    }
+
+    void setPriority(long newPriority) {
+      boolean wasWaiting = waitingJobs.remove(queue, this);
+      priority = newPriority;
+      if (wasWaiting) {
+        waitingJobs.put(queue, this);
+      }
     }
 
     long findShard() {

@@ -101,10 +101,20 @@ final class LockHolders {
     }
   }
 
-  /** Asks for the outcome of {@code attemptId} before it is overdue, because a request waits. */
+  /**
+   * Asks for the outcome of {@code attemptId} before those of other attempts, because a request
+   * waits.
+   */
   void requestOutcome(long attemptId) {
     Holder holder = holdersByAttempt.get(attemptId);
-    if (holder != null && !holder.learner.isEmpty()) {
+    if (holder == null) {
+      return;
+    }
+    boolean wasAwaited = holder.isAwaited;
+    holder.isAwaited = true;
+    if (holder.isOverdue && !wasAwaited) {
+      holder.restartQuery();
+    } else if (!holder.learner.isEmpty()) {
       holder.submitQuery();
     }
   }
@@ -140,9 +150,7 @@ final class LockHolders {
     Holder holder = holdersByAttempt.get(attemptId);
     if (holder != null && !holder.startsRecovery) {
       holder.startsRecovery = true;
-      holder.query.cancel();
-      holder.query = Timer.NONE;
-      holder.submitQuery();
+      holder.restartQuery();
     }
   }
 
@@ -291,6 +299,7 @@ final class LockHolders {
     private long startTimestamp = Long.MAX_VALUE;
     private long minCommitTimestamp;
     private boolean startsRecovery;
+    private boolean isAwaited;
     private boolean isOverdue;
     private boolean isStored;
 
@@ -312,10 +321,18 @@ final class LockHolders {
       timer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
     }
 
+    private void restartQuery() {
+      query.cancel();
+      query = Timer.NONE;
+      submitQuery();
+    }
+
     private void submitQuery() {
       if (query == Timer.NONE) {
         long position = Keys.computePosition(Keys.getReceiptKey(transactionId));
-        query = queries.submitJob(position, startMillis, this::startQuery);
+        query =
+            queries.submitJob(
+                position, isAwaited ? JobWindow.AWAITED_PRIORITY : startMillis, this::startQuery);
       }
     }
 
@@ -326,6 +343,7 @@ final class LockHolders {
               .setTransactionId(transactionId)
               .setAttemptId(attemptId)
               .setStartsRecovery(startsRecovery)
+              .setIsAwaited(isAwaited)
               .build();
       OutcomeQuery call = new OutcomeQuery(context.peer(), request, onOutcome);
       if (learner.isEmpty() || startsRecovery) {

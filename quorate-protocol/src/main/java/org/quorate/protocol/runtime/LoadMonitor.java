@@ -55,6 +55,7 @@ public final class LoadMonitor {
   private long intervalStartMillis;
   private long delayMillis;
   private long maxDelayMillis;
+  private long coOwnerDelayMillis;
   private long recentDelayMillis;
   private long jobDelayMillis;
   private long jobSampleMillis;
@@ -82,6 +83,15 @@ public final class LoadMonitor {
     if (delaysBySender.size() < MAX_SENDER_COUNT) {
       delaysBySender.merge(sender, queueDelayMillis, Math::max);
     }
+  }
+
+  /**
+   * Like {@link #addSample}, but this delay alone shrinks the budgets. A co-owner answers this
+   * node's own jobs, and may be its only sender.
+   */
+  public void addCoOwnerSample(Peer sender, long queueDelayMillis) {
+    addSample(sender, queueDelayMillis);
+    coOwnerDelayMillis = Math.max(coOwnerDelayMillis, queueDelayMillis);
   }
 
   /** Returns how long messages wait now. A reply that seems this late may only be queued here. */
@@ -187,8 +197,9 @@ public final class LoadMonitor {
     meanUtilization =
         utilization
             + (meanUtilization - utilization) * StrictMath.exp(-elapsedMillis / UTILIZATION_MILLIS);
+    boolean hasIdleTime = idleMillis > elapsedMillis / 4;
     // On a slow node, timers or one sender can fill an interval, while all others keep waiting.
-    if (delaysBySender.size() > 1 || idleMillis > elapsedMillis / 4) {
+    if (delaysBySender.size() > 1 || hasIdleTime) {
       delayMillis = 0;
     }
     maxDelayMillis = 0;
@@ -200,7 +211,12 @@ public final class LoadMonitor {
     delaysBySender.clear();
     intervalStartMillis = nowMillis;
     intervalStartBusyMillis = scheduler.getBusyMillis();
-    recentDelayMillis = Math.max(delayMillis, decayDelay(recentDelayMillis, elapsedMillis));
+    recentDelayMillis =
+        Longs.max(
+            delayMillis,
+            hasIdleTime ? 0 : coOwnerDelayMillis,
+            decayDelay(recentDelayMillis, elapsedMillis));
+    coOwnerDelayMillis = 0;
   }
 
   /** The signal is the second longest delay, because one flooding sender delays only itself. */

@@ -3,18 +3,24 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.SimulatedHost;
@@ -26,6 +32,8 @@ class OrphanOverloadScenarioTest extends Scenario {
   private static final int ORPHAN_COUNT = 3_000;
 
   private final Set<SimulatedHost> unsettledHosts = new HashSet<>();
+  private final List<TransactionId> orphanIds = new ArrayList<>();
+  private SimulatedClient writer;
 
   @Test
   void admitsNoMoreOrphansThanItCanRecover() {
@@ -61,9 +69,51 @@ class OrphanOverloadScenarioTest extends Scenario {
     assertThat(unsettledHosts).isEmpty();
   }
 
+  @Test
+  void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
+    startOrphansBesideSlowOwner();
+    cluster.getNodes().get(0).crash();
+    List<PendingResult<Outcome>> outcomes = new ArrayList<>();
+    List<Call> writes = new ArrayList<>();
+
+    for (int index = ORPHAN_COUNT - 1; index > 0; index -= 75) {
+      outcomes.add(cluster.addClient().startResolveOutcome(orphanIds.get(index)));
+      writes.add(startCommit(createPutOfOrphanKey(index - 1)));
+    }
+
+    assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
+    writes.forEach(Scenario::assertCommitted);
+  }
+
+  @Test
+  void recoversAwaitedLockBeforeOlderLocks() {
+    startOrphansBesideSlowOwner();
+    cluster.getNodes().get(0).crash();
+    SimulatedNode fastOwner = cluster.getNodes().get(1);
+
+    startCommit(writer, createPutOfOrphanKey(ORPHAN_COUNT - 1));
+    awaitMessage(
+        Messages.matchVote(Vote.Kind.GRANTED)
+            .and(Messages.matchSenders(fastOwner))
+            .and(Messages.matchRecipients(writer))
+            .and(Messages.matchVote(Vote.Kind.WAITING).negate()));
+
+    long lockedKeyCount =
+        IntStream.range(0, ORPHAN_COUNT)
+            .filter(index -> NodeState.countStoredLocks(fastOwner, "orphan/" + index) > 0)
+            .count();
+    assertThat(lockedKeyCount).isGreaterThan(200);
+  }
+
+  private static TransactionRequest createPutOfOrphanKey(int orphanIndex) {
+    String key = "orphan/" + orphanIndex;
+    return TransactionRequest.newBuilder().expect(key, 0).put(key, "1").build();
+  }
+
   private void startOrphansBesideSlowOwner() {
     startClusterWithSlowLinks();
     List<SimulatedClient> clients = addClients(ORPHAN_COUNT);
+    writer = addClient();
     cluster.setCpuSlowdowns(List.of(1.0, 1.0, CPU_SLOWDOWN));
     for (int index = 0; index < ORPHAN_COUNT; index++) {
       startOrphan(clients.get(index), "orphan/" + index);
@@ -108,6 +158,7 @@ class OrphanOverloadScenarioTest extends Scenario {
           }
         });
     TransactionId id = startTransaction(client, createReadAndCommit(key, createBlindPut("0"))).id();
+    orphanIds.add(id);
     cluster
         .getQueue()
         .scheduleMillis(
