@@ -139,7 +139,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - L1 `leave` retires a running or stopped node without loss, deletes its store, keeps `set-aside/`, waits for an eligible node, and refuses the last node. A timeout exits 1 and can be rerun. (docs/recovery.md)
 - L2 If every store is a copy, no shard serves, and logs and `status` say so. Adopting copies of stopped nodes loses nothing. (docs/recovery.md)
 - L3 An adopted network has its own generation and cannot reach the original; outboxes stay valid, and an earlier ID has its stored outcome or is expired. A copy stays out of the network while its original answers. (docs/recovery.md)
-- L4 Revival waits 15 s, refuses a shard with a quorum or a returned owner, merges all copies but a fork's, can be interrupted, settles the transactions in flight before it opens, lets no version fall or repeat, and lists possibly half-applied transactions (up to 200,000). Of two revivals the later wins. (docs/recovery.md)
+- L4 Revival waits 15 s, refuses a shard with a quorum or a returned owner, merges all copies but a fork's, can be interrupted, settles the transactions in flight before it opens, lets no version fall or repeat, and lists possibly half-applied transactions (up to 200,000). Two unrelated revivals stop until `--keep` chooses one. (docs/recovery.md)
 - L5 A `--create-empty` shard stays closed until a full import or `--open`. Lost owners that return set their records aside and rejoin. (docs/recovery.md)
 - L6 Without a terminal or `--yes`, `recover` changes nothing and exits 1. (docs/recovery.md)
 - L7 One node with a lost or restored directory just starts, and loses no data. (docs/recovery.md)

@@ -14,8 +14,8 @@ The operator's client plans from the nodes' status and drives three steps:
 2. **Fence.** Every survivor durably stops its roles in the shard, of any epoch or phase. The fence
    names the revived route, and acts as a Paxos promise against an earlier revival.
 3. **Activate.** One survivor merges the records, locks and registers of the others, syncs, and
-   becomes the sole owner in a higher multiple of 2^32. The high half of an epoch is its *generation*,
-   and [follows the time](bugs/earlier-revival-replaces-later.md).
+   becomes the sole owner in a higher multiple of 2^32. The high half of an epoch is its *generation*.
+   Revivals that do not know of each other [conflict](conflicts.md).
 
 Ordinary handoffs then grow the shard to 3, 5 and 7 owners.
 

@@ -34,5 +34,7 @@ in run 1. One duplicated node is enough, because two majorities of three share o
 separates the runs, and the fix uses what there is. A clone that also takes over its original's address, as in a failover
 of a virtual machine, leaves none. Only a wait for every owner would stop it, and any lost owner would then turn a power cut into an outage.
 
+**On contact** both sides have resumed one epoch and neither is independent, so they [conflict](../conflicts.md). They keep their records until an operator chooses.
+
 **Tests.** `ClonedNodeScenarioTest`, with several clones in `clonedMinorityInPartitionDoesNotResume`.
 `cloneWithIdenticalHardwareInPartitionDoesNotResume` is run 1, and is expected to fail.

@@ -6,21 +6,16 @@ Open in part. A lead from an independent, model-run test of restored nodes, repr
 off, and fork. When the partition ends, the fork wins, and clients read the value from before the commit.
 
 **Cause.** Both chains have resumed the epoch of the backup, so their lists of resumptions do not show which is the fork. It was taken to be the chain with
-the shorter prefix, then the one with fewer owners, and then the later one. But the network shrinks to three owners because the two are missing, which left the
-decision to the clocks. A fork whose clocks were 10 minutes behind won.
+the shorter prefix, then the one with fewer owners, and then the later one. A fork whose clocks were 10 minutes behind won.
 
-**Fix.** A route that has shrunk keeps its peak owner count, which is compared before the present one. A network that has had more owners than the fork stays chosen.
+**First fix.** Routes kept their peak owner count. A fork still won once new nodes had joined it.
 
-**Cost.** 2 bytes in such a route. A route that shrank under an earlier release has no peak.
+**Fix.** Neither counts nor clocks decide. With equal prefixes the chains [conflict](../conflicts.md), and both stop unless exactly one is independent.
 
-**What is left.** The fork still wins if it has split further or has had more owners, as when new nodes join it. With equal peaks it wins if it has more owners, or
-as many and an earlier clock. Take two chains from one backup, of which P is the larger and has the later resumption time.
+**What is left.** Each pair of runs gives all nodes the same stores and messages, with the sides swapped. The first run must keep serving, so the fork wins the second.
 
-1. Q resumed first. P is the fork, and has outgrown it.
-2. P resumed first. Q is a restored minority whose clocks were behind.
+1. The network has split since the backup, and two founders are restored. Or the fork has split, and the network has not.
+2. The network has grown from three to five nodes, and a copy of its founders starts. Or it has kept its three nodes, and new nodes join copies of them.
+   A majority of the network is then cloned or restored, which is outside the fault model.
 
-The stores and routes are the same in both runs, so any rule loses one of them. Size decides, because run 2 needs only faults that the guarantees
-tolerate one by one, and run 1 a fork with at least as many owners as the network.
-
-**Tests.** `RivalResumptionScenarioTest.forkWithEarlierClockDoesNotReplaceChainThatHasShrunk` and its mutation. `forkThatHasOutgrownNetworkDoesNotReplaceIt`
-is run 1, and is expected to fail.
+**Tests.** `RivalResumptionScenarioTest`. `forkThatHasSplitDoesNotReplaceNetwork` and `clonedMajorityWithNewNodesDoesNotReplaceNetwork` are the second runs, and are expected to fail.

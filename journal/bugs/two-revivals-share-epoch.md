@@ -8,13 +8,9 @@ there. When the first survivor returned too, the first revival's value was serve
 **Cause.** Both revivals chose the generation after the highest one that they could see, with no resumption. Their routes
 looked like one chain.
 
-**Fix.** A revived route lists an entry with the time of its revival (`Branches.addRevival`). The earlier of two revivals is a fork,
-so it stops on contact and sets its records aside, like any lost owner that returns. The rows of its survivors
-[do not count as merged](replaced-revival-deletes-sources.md). If the operator's clock is wrong and the
-network tells no time, the other one may be chosen.
+**Fix.** A revived route first listed the time of its revival, and [the later one won](earlier-revival-replaces-later.md). It now has a random ID, and
+the two [conflict](../conflicts.md). The rows of the survivors of the one that is not kept [do not count as merged](replaced-revival-deletes-sources.md).
 
-Two revivals now share a generation only [within one second, or after a wrong clock](earlier-revival-replaces-later.md).
-
-**Cost.** 15 bytes in the route of a revived shard. Until they meet, both revivals serve.
+**Cost.** 8 bytes in the route for each revival. Until they meet, both revivals serve.
 
 **Test.** `RepeatedRevivalScenarioTest`.

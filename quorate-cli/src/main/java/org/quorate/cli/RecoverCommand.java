@@ -59,6 +59,13 @@ final class RecoverCommand implements Callable<Integer> {
   private @Nullable String prefix;
 
   @Option(
+      names = "--keep",
+      paramLabel = "BRANCH",
+      description =
+          "End a conflict: revive this branch from 'quorate status', and set the others aside.")
+  private @Nullable String keptBranch;
+
+  @Option(
       names = "--create-empty",
       description = "If no copy of a shard is left, create it empty and closed until an import.")
   private boolean createsEmpty;
@@ -92,7 +99,8 @@ final class RecoverCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     if (directory != null) {
       for (String name :
-          List.of("--invite", "--shard", "--create-empty", "--open", "--since", "--wait")) {
+          List.of(
+              "--invite", "--shard", "--keep", "--create-empty", "--open", "--since", "--wait")) {
         checkArgument(
             !spec.commandLine().getParseResult().hasMatchedOption(name),
             "%s is for reviving shards, and cannot be combined with --data-directory",
@@ -112,10 +120,25 @@ final class RecoverCommand implements Callable<Integer> {
     checkArgument(
         !opensShards || (prefix == null && !createsEmpty),
         "--open cannot be combined with --shard or --create-empty");
+    checkArgument(
+        keptBranch == null || (!opensShards && !createsEmpty && prefix == null),
+        "--keep cannot be combined with --shard, --create-empty or --open");
+    if (keptBranch != null) {
+      checkArgument(
+          keptBranch.matches("[0-9a-f]{8}"),
+          "--keep must be a branch that 'quorate status' names, of 8 lowercase hexadecimal digits, got \"%s\"",
+          TextForms.escapeText(keptBranch));
+    }
     Long shard = prefix == null ? null : parseShard(prefix);
     ShardRevival revival =
         new ShardRevival(
-            shard, createsEmpty, doubtPeriod, confirmation, output, spec.commandLine().getErr());
+            shard,
+            keptBranch,
+            createsEmpty,
+            doubtPeriod,
+            confirmation,
+            output,
+            spec.commandLine().getErr());
     if (opensShards) {
       revival.openShards(inviteOption.getInvite());
     } else {

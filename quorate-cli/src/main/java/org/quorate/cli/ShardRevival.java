@@ -24,10 +24,12 @@ import org.quorate.protocol.wire.ReviveReply;
  * Explains and carries out the revival of shards without a quorum.
  *
  * @param selectedShard the only shard to revive, or null for all
+ * @param keptBranch the conflicting branch to revive, or null for the shards without a conflict
  * @param doubtPeriod the age of the oldest commit to list as in doubt, or null for the default
  */
 record ShardRevival(
     @Nullable Long selectedShard,
+    @Nullable String keptBranch,
     boolean createsEmpty,
     @Nullable Duration doubtPeriod,
     Confirmation confirmation,
@@ -52,7 +54,17 @@ record ShardRevival(
   void reviveShards(Invite invite, Duration waitDuration) throws IOException {
     try (QuorateClient client = QuorateClient.connect(invite)) {
       List<RevivalPlan> plans = waitForStablePlans(client, waitDuration);
-      if (plans.isEmpty() && client.getNetworkStatus().findPendingRevivals().isEmpty()) {
+      NetworkStatus status = client.getNetworkStatus();
+      List<String> failures = new ArrayList<>();
+      if (keptBranch == null
+          && status.findConflictingBranches().stream()
+              .anyMatch(
+                  branch ->
+                      selectedShard == null
+                          || Shards.overlaps(selectedShard, branch.route().getShard()))) {
+        failures.addAll(TextForms.formatConflicts(status));
+      }
+      if (plans.isEmpty() && failures.isEmpty() && status.findPendingRevivals().isEmpty()) {
         if (selectedShard != null) {
           throw new IOException(
               "shard " + TextForms.formatShard(selectedShard) + " has a quorum and is not revived");
@@ -61,7 +73,6 @@ record ShardRevival(
         return;
       }
 
-      List<String> failures = new ArrayList<>();
       List<Long> mergedShards = plans.isEmpty() ? List.of() : confirmPlans(client, plans, failures);
       failures.addAll(settleShards(client, mergedShards, /* skipsBarrier= */ false));
       if (!failures.isEmpty()) {
@@ -198,6 +209,9 @@ record ShardRevival(
     if (status.countReachableNodes() == 0) {
       throw new IOException(
           "no node answered: start the surviving nodes, and use an invite that names one of them");
+    }
+    if (keptBranch != null) {
+      return RevivalPlan.createKeepingPlans(status, keptBranch);
     }
     List<Long> shards = new ArrayList<>(status.unroutedShards());
     status.shards().forEach(shard -> shards.add(shard.route().getShard()));

@@ -3,8 +3,11 @@ package org.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -13,6 +16,7 @@ import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.ShardStatus;
@@ -94,6 +98,7 @@ final class TextForms {
                     escapeText(String.join("; ", shard.waitReasons()))));
       }
     }
+    formatConflicts(status).forEach(lines::add);
     for (NodeStatus node : status.nodes()) {
       String prefix = "node " + node.peer() + ": ";
       if (!node.isReachable()) {
@@ -105,6 +110,29 @@ final class TextForms {
       lines.add("invite address " + escapeText(address) + ": no answer");
     }
     return lines.toString();
+  }
+
+  /** Returns the lines that describe each conflicting branch and the remedy, or none. */
+  static List<String> formatConflicts(NetworkStatus status) {
+    List<String> lines = new ArrayList<>();
+    for (ConflictingBranch branch : status.findConflictingBranches()) {
+      lines.add(
+          "shard %s: conflict; branch %s has epoch %s and %s owners; copies on %s"
+              .formatted(
+                  formatShard(branch.route().getShard()),
+                  branch.getName(),
+                  branch.route().toKeyLocation().epoch(),
+                  branch.route().owners().size(),
+                  branch.holders().isEmpty()
+                      ? "no node that answered"
+                      : Joiner.on(", ").join(branch.holders())));
+      lines.add("  to keep it: " + branch.formatKeepCommand());
+    }
+    if (!lines.isEmpty()) {
+      lines.add(
+          "Each branch may have commits that the others lack. Keeping one sets the records of the others aside.");
+    }
+    return lines;
   }
 
   /** Escapes control characters, so that stored text cannot drive the terminal or be reordered. */

@@ -42,6 +42,7 @@ import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.testkit.cluster.ClusterLayout;
 
@@ -313,6 +314,58 @@ class RecoveryCommandsTest {
     assertThat(revival.output()).contains("revived shard (root)", "repeat all revocations");
     verifyRecords();
     writeRecords("revived");
+  }
+
+  @Test
+  void keepsOneOfTwoConflictingRevivals() throws Exception {
+    startNetwork(3);
+    String inviteOption = "--invite=" + root.resolve("invite");
+    for (int index = 0; index < 2; index++) {
+      closeNodes();
+      nodes.set(index, startNode(root.resolve("network/node-" + index), 0));
+      invite =
+          invite.withBootstrapAddresses(List.of("127.0.0.1:" + nodes.get(index).getListenPort()));
+      Files.writeString(root.resolve("invite"), invite.encode());
+      runCommand(ExitCodes.SUCCESS, "recover", inviteOption, "--wait=0s", "--yes");
+      runCommand(ExitCodes.SUCCESS, "put", inviteOption, "drill", "revival " + index);
+    }
+    nodes.set(0, startNode(root.resolve("network/node-0"), 0));
+    waitUntil(
+        () ->
+            nodes.subList(0, 2).stream()
+                .allMatch(node -> node.getStatus().getRivalRoutesCount() > 0));
+    String branch = Branches.formatBranch(nodes.get(1).getStatus().getRivalRoutes(0));
+
+    assertThat(
+            runCommand(ExitCodes.ERROR, "status", inviteOption)
+                .output()
+                .lines()
+                .filter(line -> line.contains("to keep it")))
+        .hasSize(2)
+        .contains("  to keep it: quorate recover --invite FILE --keep " + branch);
+    assertThat(runCommand(ExitCodes.ERROR, "status", inviteOption, "--json").output())
+        .contains("\"branch\":\"" + branch + "\"");
+    assertThat(runCommand(ExitCodes.ERROR, "recover", inviteOption, "--yes").errors())
+        .contains("--keep " + branch);
+    assertThat(runCommand(ExitCodes.USAGE, "recover", inviteOption, "--keep=00000000").errors())
+        .contains("no shard has a conflict with branch 00000000", branch);
+    assertThat(
+            runCommand(
+                    ExitCodes.SUCCESS,
+                    "recover",
+                    inviteOption,
+                    "--keep=" + branch,
+                    "--wait=0s",
+                    "--yes")
+                .output())
+        .contains("revived shard (root)");
+
+    records.put("drill", "revival 0");
+    verifyRecords();
+    nodes.set(2, startNode(root.resolve("network/node-2"), 0));
+    waitForTargetOwners(3);
+    verifyRecords();
+    runShell("grep -q 'revival 1' network/node-1/set-aside/records-*.jsonl");
   }
 
   @Test

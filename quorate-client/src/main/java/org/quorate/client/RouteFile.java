@@ -1,6 +1,7 @@
 package org.quorate.client;
 
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /** The route cache on disk. Routes can be fetched again, so a failure here is only logged. */
 final class RouteFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteFile.class);
+
+  /** Earlier releases wrote no prefix, and chose between chains by rules that no longer hold. */
+  private static final ByteString FORMAT_PREFIX = ByteString.copyFrom(new byte[] {2});
 
   private final Path directory;
   private final Path path;
@@ -37,8 +41,11 @@ final class RouteFile {
       return ImmutableList.of();
     }
     try {
-      return RouteUpdate.parseFrom(StateFileFormat.decodeFile(Files.readAllBytes(path)))
-          .getRoutesList();
+      ByteString content =
+          ByteString.copyFrom(StateFileFormat.decodeFile(Files.readAllBytes(path)));
+      return content.startsWith(FORMAT_PREFIX)
+          ? RouteUpdate.parseFrom(content.substring(FORMAT_PREFIX.size())).getRoutesList()
+          : ImmutableList.of();
     } catch (IOException | IllegalArgumentException exception) {
       LOGGER.warn("Ignored the route cache {}: {}", path, exception.toString());
       return ImmutableList.of();
@@ -58,7 +65,7 @@ final class RouteFile {
   synchronized void writeRoutes(List<ShardRoute> routes) {
     RouteUpdate.Builder update = RouteUpdate.newBuilder();
     routes.forEach(route -> update.addRoutes(route.wire()));
-    byte[] bytes = update.build().toByteArray();
+    byte[] bytes = FORMAT_PREFIX.concat(update.build().toByteString()).toByteArray();
     try {
       Files.createDirectories(directory);
       Path temporaryPath = Files.createTempFile(directory, "routes", ".tmp");

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
@@ -31,15 +33,18 @@ class ForkedWatchTest {
     Path chosen = directory.resolve("chosen");
     Invite invite;
     InetSocketAddress address;
-    try (QuorateNode node = TestGateway.startNode(fork)) {
+    try (QuorateNode node = TestGateway.startNode(chosen);
+        QuorateClient client = QuorateClient.connect(node.getInvite())) {
       invite = node.getInvite().withGeneration(7);
       address = new InetSocketAddress(LOOPBACK.getAddress(), node.getListenPort());
       putValue(node, "initial");
+      copyDirectory(chosen, fork);
+      // An import ends the copied epoch without a resumption, so the copy is the fork.
+      client.importRecords(
+          Map.of("saw", new VersionedValue(1, new byte[1])).entrySet().iterator(), counts -> {});
     }
-    copyDirectory(fork, chosen);
     QuorateNode.adopt(fork, new JdbcSqliteEngine(), invite.getGeneration());
     QuorateNode.adopt(chosen, new JdbcSqliteEngine(), invite.getGeneration());
-    // Of two resumptions of one epoch, the later one is the fork.
     try (QuorateNode node = startNode(chosen, address)) {
       putValue(node, "chosen");
       waitForHandoff(node);

@@ -1,18 +1,10 @@
 package org.quorate.protocol;
 
-import com.google.common.primitives.Longs;
-
 /**
  * Arithmetic on epochs. The high 32 bits are the generation, which only the revival of a shard
  * raises. No number of handoffs takes an earlier generation past a later one.
  */
 public final class Epochs {
-  /** 2025-01-01T00:00:00Z. A generation counts the seconds from there. */
-  private static final long ORIGIN_SECONDS = 1_735_689_600;
-
-  /** Reached in 2092. The generations above it remain for revivals after a wrong clock. */
-  private static final long MAX_CLOCK_GENERATION = (1L << 31) - (1L << 24);
-
   /** With a generation of 31 bits, the result fits the 53 bits of a JSON number. */
   private static final int DISPLAYED_GENERATION_SHIFT = 22;
 
@@ -34,18 +26,9 @@ public final class Epochs {
   }
 
   /**
-   * Returns the epoch of a revival at {@code clockMillis}, which is at least {@code minEpoch}. A
-   * later revival thereby outranks the earlier ones that it does not know of.
-   */
-  public static long computeTimedRevivalEpoch(long minEpoch, long clockMillis) {
-    long generation =
-        Longs.constrainToRange(clockMillis / 1_000 - ORIGIN_SECONDS, 0, MAX_CLOCK_GENERATION);
-    return Math.max(minEpoch, generation << Integer.SIZE);
-  }
-
-  /**
    * Returns the number that stands for {@code epoch} in all output. It is {@code epoch} itself
-   * unless a reader of JSON would round that, and rises by 1 with each handoff.
+   * unless a reader of JSON would round that, and rises by 1 with each handoff. Earlier releases
+   * took such a generation from the clock.
    */
   public static long computeDisplayedEpoch(long epoch) {
     long generation = getGeneration(epoch);

@@ -4,9 +4,11 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
@@ -22,7 +24,8 @@ final class DivergedCopies {
    * Returns those of {@code holders} whose rows have diverged from the complete copy of another
    * holder. At least one holder is not returned.
    */
-  static List<NodeStatus> findDivergedHolders(List<NodeStatus> holders, long shard) {
+  static List<NodeStatus> findDivergedHolders(
+      List<NodeStatus> holders, long shard, @Nullable ShardRoute lostRoute) {
     List<NodeStatus> remaining = new ArrayList<>(holders);
     List<NodeStatus> diverged = new ArrayList<>();
     for (NodeStatus holder : holders) {
@@ -32,7 +35,7 @@ final class DivergedCopies {
           rivals.addAll(listCompleteRoutes(other, shard));
         }
       }
-      if (Iterables.any(rivals, rival -> hasDiverged(holder, shard, rival))) {
+      if (Iterables.any(rivals, rival -> hasDiverged(holder, shard, rival, lostRoute))) {
         remaining.remove(holder);
         diverged.add(holder);
       }
@@ -40,7 +43,8 @@ final class DivergedCopies {
     return diverged;
   }
 
-  private static boolean hasDiverged(NodeStatus holder, long shard, Route rival) {
+  private static boolean hasDiverged(
+      NodeStatus holder, long shard, Route rival, @Nullable ShardRoute lostRoute) {
     List<StatusReply.Role> roles = RevivalPlan.findRoles(holder, shard);
     for (StatusReply.Role role : roles) {
       Route route = role.getConfiguration().getRoute();
@@ -57,7 +61,13 @@ final class DivergedCopies {
     }
     return routes.stream()
         .max(Comparator.comparingLong(Route::getEpoch))
-        .filter(latest -> Branches.isFork(latest, rival))
+        .filter(
+            latest ->
+                Branches.isFork(latest, rival)
+                    || (Branches.isConflict(latest, rival)
+                        && (lostRoute == null
+                            || !Branches.mayDescendFrom(
+                                lostRoute.wire(), Branches.getRoleId(latest)))))
         .isPresent();
   }
 

@@ -5,9 +5,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Consumer;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
@@ -36,14 +35,10 @@ public final class Revival {
   private Revival(PeerContext context, RevivalPlan plan, Consumer<Result> callback) {
     this.context = context;
     this.plan = plan;
-    long nowMillis = context.clock().getMillis();
-    Route planned = plan.configuration().getRoute();
-    Route revived =
-        planned.toBuilder()
-            .setEpoch(Epochs.computeTimedRevivalEpoch(planned.getEpoch(), nowMillis))
-            .build();
-    this.configuration =
-        plan.configuration().toBuilder().setRoute(Branches.addRevival(revived, nowMillis)).build();
+    Route.Builder revived =
+        plan.configuration().getRoute().toBuilder()
+            .addRevivalIds(RevivalIds.createId(context.environment()));
+    this.configuration = plan.configuration().toBuilder().setRoute(revived).build();
     this.callback = callback;
   }
 
@@ -69,11 +64,10 @@ public final class Revival {
   }
 
   private void sendRequest(Step step, Peer recipient) {
-    // The planned epoch makes the check fail at any revival that has started since the plan.
     ReviveRequest.Builder request =
         ReviveRequest.newBuilder()
             .setStep(step)
-            .setConfiguration(step == Step.CHECK ? plan.configuration() : configuration)
+            .setConfiguration(configuration)
             .addAllDivergedPeers(Lists.transform(plan.divergedPeers(), Peer::encode))
             .addAllSources(Lists.transform(plan.survivors(), Peer::encode));
     ShardRoute lostRoute = plan.lostRoute();
@@ -112,6 +106,11 @@ public final class Revival {
     }
     if (--pendingCount > 0) {
       return;
+    }
+    if (stepResult == Result.DONE && step == Step.ACTIVATE) {
+      // The new owner may not reach a conflicting chain, which would resume.
+      Message.Builder notice = Message.newBuilder().setReplacingRoute(configuration.getRoute());
+      plan.divergedPeers().forEach(peer -> context.send(peer, notice));
     }
     if (stepResult != Result.DONE || step == Step.ACTIVATE) {
       callback.accept(stepResult);

@@ -1,9 +1,12 @@
 package org.quorate.client.revival;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -12,8 +15,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.client.status.ShardStatus;
@@ -21,6 +26,8 @@ import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
@@ -31,11 +38,12 @@ import org.quorate.protocol.wire.StatusReply;
 /**
  * How one shard without a quorum would be revived.
  *
- * @param configuration the revived configuration, with one owner and the lowest possible epoch
+ * @param configuration the revived configuration, with one owner, and without its revival ID
  * @param lostRoute the shard's latest known route, or null if no node knows one
  * @param missingOwners the owners in {@code lostRoute} that have no copy or do not answer
  * @param survivors the nodes that have a copy, in any epoch or phase; empty if none is left
- * @param divergedPeers the nodes whose copy belongs to a fork, and is not merged
+ * @param divergedPeers the nodes whose copy belongs to a fork or a conflicting branch, and is not
+ *     merged
  * @param hasOnlyFormerOwners true if every survivor had handed the shard off
  * @param isNetworkKnown false if the nodes that answered have no copy and know no route at all.
  *     They may be new nodes that have not found the network, so the revival is refused.
@@ -49,7 +57,7 @@ public record RevivalPlan(
     boolean hasOnlyFormerOwners,
     boolean isNetworkKnown) {
 
-  /** Returns a plan for each shard that has no quorum; none if no node answered. */
+  /** Returns a plan for each shard that has no quorum and no conflict; none if no node answered. */
   public static List<RevivalPlan> createPlans(NetworkStatus status) {
     return createPlans(status, /* createsEmpty= */ false);
   }
@@ -61,17 +69,74 @@ public record RevivalPlan(
    */
   public static List<RevivalPlan> createPlans(NetworkStatus status, boolean createsEmpty) {
     List<RevivalPlan> plans = new ArrayList<>();
-    if (status.countReachableNodes() > 0) {
+    List<NodeStatus> nodes =
+        status.nodes().stream().filter(NodeStatus::isReachable).collect(toImmutableList());
+    if (!nodes.isEmpty()) {
       for (long shard : status.unroutedShards()) {
-        plans.add(createPlan(status, shard, null, createsEmpty));
+        plans.add(createPlan(status, nodes, shard, null, createsEmpty));
       }
       for (ShardStatus shard : status.shards()) {
         if (!shard.hasActiveMajority()) {
-          plans.add(createPlan(status, shard.route().getShard(), shard.route(), createsEmpty));
+          plans.add(
+              createPlan(status, nodes, shard.route().getShard(), shard.route(), createsEmpty));
         }
       }
     }
+    for (ConflictingBranch branch : status.findConflictingBranches()) {
+      if (!branch.holders().isEmpty()) {
+        plans.removeIf(plan -> Shards.overlaps(plan.getShard(), branch.route().getShard()));
+      }
+    }
     return plans;
+  }
+
+  /**
+   * Returns a plan for each shard of the conflicting branch {@code branchName}. It uses only that
+   * branch's copies, because one version can have two values. A shard that has been merged needs no
+   * plan.
+   *
+   * @throws IllegalArgumentException if no conflict has that branch, or it cannot be kept
+   */
+  public static List<RevivalPlan> createKeepingPlans(NetworkStatus status, String branchName) {
+    List<ConflictingBranch> branches = status.findConflictingBranches();
+    List<RevivalPlan> plans = new ArrayList<>();
+    for (ConflictingBranch branch : branches) {
+      if (branch.getName().equals(branchName)) {
+        List<NodeStatus> holders = new ArrayList<>(status.nodes());
+        holders.removeIf(node -> !branch.holders().contains(node.peer()));
+        checkArgument(
+            !holders.isEmpty(),
+            "no node that answered has a copy of branch %s; start its owners",
+            branchName);
+        ShardRoute route = branch.route();
+        checkArgument(
+            !Iterables.any(status.shards(), shard -> hasReplaced(shard, route)),
+            "a revival has replaced a part of branch %s, and has a quorum; keep another branch",
+            branchName);
+        plans.add(createPlan(status, holders, route.getShard(), route, /* createsEmpty= */ false));
+      }
+    }
+    checkArgument(
+        !plans.isEmpty()
+            || Iterables.any(
+                status.findPendingRevivals(),
+                closed -> isKeeping(closed.getPendingRevival(), branchName)),
+        "no shard has a conflict with branch %s; the conflicting branches are %s",
+        branchName,
+        ImmutableSet.copyOf(Lists.transform(branches, ConflictingBranch::getName)));
+    return plans;
+  }
+
+  private static boolean isKeeping(PendingRevival pending, String branchName) {
+    return pending.hasKeptRoute()
+        && Branches.formatBranch(pending.getKeptRoute()).equals(branchName);
+  }
+
+  private static boolean hasReplaced(ShardStatus shard, ShardRoute route) {
+    return shard.hasActiveMajority()
+        && Shards.overlaps(shard.route().getShard(), route.getShard())
+        && shard.route().getEpoch() > route.getEpoch()
+        && !Branches.isConflict(shard.route().wire(), route.wire());
   }
 
   public long getShard() {
@@ -85,10 +150,13 @@ public record RevivalPlan(
         && new HashSet<>(survivors).equals(new HashSet<>(other.survivors));
   }
 
+  /** Plans with the copies on {@code nodes}. Those on any other node count as diverged. */
   private static RevivalPlan createPlan(
-      NetworkStatus status, long shard, @Nullable ShardRoute lostRoute, boolean createsEmpty) {
-    List<NodeStatus> nodes =
-        status.nodes().stream().filter(NodeStatus::isReachable).collect(toImmutableList());
+      NetworkStatus status,
+      List<NodeStatus> nodes,
+      long shard,
+      @Nullable ShardRoute lostRoute,
+      boolean createsEmpty) {
     // The rows of different generations are different histories, which must not be merged.
     long roleGeneration =
         nodes.stream().mapToLong(node -> findGeneration(node, shard)).max().orElse(-1);
@@ -112,8 +180,14 @@ public record RevivalPlan(
       holders.removeIf(node -> wasRevived || node.equals(orphan));
       holders.add(orphan);
     }
-    List<NodeStatus> diverged = DivergedCopies.findDivergedHolders(holders, shard);
+    List<NodeStatus> diverged = DivergedCopies.findDivergedHolders(holders, shard, lostRoute);
     holders.removeAll(diverged);
+    Set<Peer> plannedPeers = new HashSet<>(Lists.transform(nodes, NodeStatus::peer));
+    for (NodeStatus node : status.nodes()) {
+      if (!plannedPeers.contains(node.peer()) && !findRoles(node, shard).isEmpty()) {
+        diverged.add(node);
+      }
+    }
     long point = Shards.computePoint(shard);
     NodeStatus owner =
         usesOrphan
@@ -129,9 +203,10 @@ public record RevivalPlan(
                 Route.newBuilder()
                     .setShard(shard)
                     .setEpoch(Epochs.computeRevivalEpoch(findHighestEpoch(status)))
+                    .addAllRevivalIds(listKnownRevivals(status, shard, lostRoute))
                     .addOwners(owner.peer().encode()))
             .setAwaitsImport(generation < 0)
-            .setPendingRevival(createPendingRevival(status, holders, shard))
+            .setPendingRevival(createPendingRevival(status, holders, shard, lostRoute))
             .addIncarnations(requireNonNull(owner.reply()).getNode().getIncarnation());
     long latestEpoch = 0;
     for (NodeStatus holder : holders) {
@@ -184,7 +259,7 @@ public record RevivalPlan(
   }
 
   private static PendingRevival createPendingRevival(
-      NetworkStatus status, List<NodeStatus> holders, long shard) {
+      NetworkStatus status, List<NodeStatus> holders, long shard, @Nullable ShardRoute lostRoute) {
     // All shards count, because nobody may remember the route of the lost one.
     long highestFloor =
         Stream.concat(
@@ -206,7 +281,13 @@ public record RevivalPlan(
             .filter(Configuration::hasPendingRevival)
             .mapToLong(held -> held.getPendingRevival().getMergedTimestamp())
             .reduce(Records.TIMESTAMP_LIMIT, Math::min);
-    return PendingRevival.newBuilder()
+    PendingRevival.Builder pending = PendingRevival.newBuilder();
+    if (lostRoute != null
+        && Iterables.any(
+            status.listKnownRoutes(), route -> Branches.isConflict(route, lostRoute.wire()))) {
+      pending.setKeptRoute(lostRoute.wire());
+    }
+    return pending
         .setTakesLostWrites(true)
         .setHighestKnownFloor(highestFloor)
         .setMergedTimestamp(mergedTimestamp)
@@ -275,17 +356,27 @@ public record RevivalPlan(
 
   /** Looks at all shards, because nobody may remember the route of the lost one. */
   private static long findHighestEpoch(NetworkStatus status) {
-    long epoch = 0;
-    for (ShardStatus shard : status.shards()) {
-      epoch = Math.max(epoch, shard.route().getEpoch());
-    }
+    return listRoutesAndFences(status).stream().mapToLong(Route::getEpoch).max().orElse(0);
+  }
+
+  /** Without {@code lostRoute}, only other shards show the revivals of a common ancestor. */
+  private static List<Long> listKnownRevivals(
+      NetworkStatus status, long shard, @Nullable ShardRoute lostRoute) {
+    List<Route> routes = listRoutesAndFences(status);
+    routes.removeIf(route -> lostRoute != null && !Shards.overlaps(route.getShard(), shard));
+    routes.sort(
+        Comparator.comparing((Route route) -> Shards.overlaps(route.getShard(), shard))
+            .thenComparingLong(Route::getEpoch));
+    return RevivalIds.collectIds(routes);
+  }
+
+  private static List<Route> listRoutesAndFences(NetworkStatus status) {
+    List<Route> routes = new ArrayList<>(status.listKnownRoutes());
     for (NodeStatus node : status.nodes()) {
       for (StatusReply.Role role : node.getRoles()) {
-        for (Fence fence : role.getFencesList()) {
-          epoch = Math.max(epoch, fence.getRoute().getEpoch());
-        }
+        routes.addAll(Lists.transform(role.getFencesList(), Fence::getRoute));
       }
     }
-    return epoch;
+    return routes;
   }
 }

@@ -11,6 +11,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -91,6 +92,25 @@ public record NetworkStatus(
       }
     }
     return latestMillis;
+  }
+
+  /** Returns the chains that conflict with another one, in the order of their prefixes. */
+  public List<ConflictingBranch> findConflictingBranches() {
+    return ConflictingBranch.findBranches(this);
+  }
+
+  /**
+   * Returns the routes of the shards, and then those of any chain or epoch that a node has named.
+   */
+  public List<Route> listKnownRoutes() {
+    Set<Route> routes = new LinkedHashSet<>();
+    shards.forEach(shard -> routes.add(shard.route().wire()));
+    for (NodeStatus node : nodes) {
+      routes.addAll(node.listHeldRoutes());
+      routes.addAll(node.getRivalRoutes());
+      node.getRoles().forEach(role -> routes.addAll(role.getAdjacentRoutesList()));
+    }
+    return ImmutableList.copyOf(routes);
   }
 
   /** Returns whether every key belongs to an open shard with a quorum. */

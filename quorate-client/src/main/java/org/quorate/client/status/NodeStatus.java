@@ -1,9 +1,13 @@
 package org.quorate.client.status;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.wire.Fence;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -34,6 +38,25 @@ public record NodeStatus(Peer peer, @Nullable StatusReply reply, @Nullable Strin
       return ImmutableList.of(problem);
     }
     return reply == null ? ImmutableList.of() : reply.getWarningsList();
+  }
+
+  /** Returns the routes of the node's copies, and of the revivals that have merged them. */
+  public List<Route> listHeldRoutes() {
+    List<Route> routes = new ArrayList<>();
+    if (reply != null) {
+      for (StatusReply.Role role : Iterables.concat(getRoles(), reply.getFormerRolesList())) {
+        routes.add(role.getConfiguration().getRoute());
+        for (Fence fence : Iterables.filter(role.getFencesList(), Fence::getMerged)) {
+          routes.add(fence.getRoute());
+        }
+      }
+    }
+    return routes;
+  }
+
+  /** Returns the routes that the node has stored because they conflict with one of its own. */
+  public List<Route> getRivalRoutes() {
+    return reply == null ? ImmutableList.of() : reply.getRivalRoutesList();
   }
 
   /** Returns the node's roles, in every phase; none if it did not answer. */

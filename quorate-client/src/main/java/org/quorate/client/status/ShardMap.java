@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.RolePhase;
-import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 
 /** The partition of the key space that a set of routes implies: a child supersedes its parent. */
@@ -63,9 +63,8 @@ final class ShardMap {
         NodeStatus node =
             nodes.computeIfAbsent(owner.publicKey(), unused -> new NodeStatus(owner, null));
         for (StatusReply.Role role : node.getRoles()) {
-          Route roleRoute = role.getConfiguration().getRoute();
-          if (roleRoute.getShard() == route.getShard()
-              && roleRoute.getEpoch() == route.getEpoch()) {
+          if (Branches.getRoleId(role.getConfiguration().getRoute())
+              .equals(Branches.getRoleId(route.wire()))) {
             roles.add(role);
           }
         }

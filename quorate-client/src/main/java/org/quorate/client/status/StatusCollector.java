@@ -182,13 +182,18 @@ public final class StatusCollector {
           ShardRoute.decode(adjacent).owners().forEach(this::enqueuePeer);
         }
       }
+      reply
+          .getRivalRoutesList()
+          .forEach(rival -> ShardRoute.decode(rival).owners().forEach(this::enqueuePeer));
       // Only the DHT knows the nodes that own nothing, and the owners that have moved.
       Iterables.concat(reply.getNeighborsList(), reply.getIneligibleNeighborsList())
           .forEach(neighbor -> enqueuePeer(Peer.decode(neighbor)));
       for (StatusReply.UnreachableNode node : reply.getUnreachableNodesList()) {
         unreachableNodes.add(new NodeStatus(Peer.decode(node.getPeer()), null, node.getProblem()));
       }
-      reachableNodes.put(peer.publicKey(), new NodeStatus(peer, reply));
+      NodeStatus node = new NodeStatus(peer, reply);
+      node.listHeldRoutes().forEach(ShardRoute::decode);
+      reachableNodes.put(peer.publicKey(), node);
     } catch (IllegalArgumentException exception) {
       LOGGER.warn("Dropped a malformed status reply: {}", exception.getMessage());
     }

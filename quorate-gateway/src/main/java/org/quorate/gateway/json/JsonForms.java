@@ -29,6 +29,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.IncompatibleVersionException;
+import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkActivity;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
@@ -168,9 +169,19 @@ public final class JsonForms {
     json.writeEndArray();
     Set<Configuration> closed = status.findClosedConfigurations();
     writeArray(json, "shards", status.shards(), shard -> writeShard(json, status, closed, shard));
+    writeArray(
+        json, "conflicts", status.findConflictingBranches(), branch -> writeBranch(json, branch));
     writeArray(json, "nodes", status.nodes(), node -> writeNode(json, node));
     writeStrings(json, "unreachable_invite_addresses", status.unreachableInviteAddresses());
     writeActivity(json, status.computeActivity());
+  }
+
+  private static void writeBranch(JsonGenerator json, ConflictingBranch branch) throws IOException {
+    json.writeStringField("shard", Shards.formatPrefix(branch.route().getShard()));
+    json.writeStringField("branch", branch.getName());
+    json.writeNumberField("epoch", branch.route().toKeyLocation().epoch());
+    writeArray(
+        json, "holders", branch.holders(), holder -> writeAddress(json, holder.toNodeAddress()));
   }
 
   /** Returns {@code {"record_count", "missing_shards"}}. */

@@ -6,6 +6,7 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Message;
@@ -57,10 +58,12 @@ final class RefusedWriteCheck {
     }
     state = State.PENDING;
     Role role = context.roles().findActiveRole(position);
-    RouteRequest.Target.Builder target =
-        RouteRequest.Target.newBuilder()
-            .setPosition(position)
-            .setKnownEpoch(role == null ? 0 : role.getId().getEpoch());
+    RouteRequest.Target.Builder target = RouteRequest.Target.newBuilder().setPosition(position);
+    if (role != null) {
+      target
+          .setKnownEpoch(role.getId().getEpoch())
+          .setKnownChain(Branches.summarizeChain(role.route.wire()));
+    }
     lookup =
         context
             .peer()

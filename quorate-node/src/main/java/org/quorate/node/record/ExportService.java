@@ -17,6 +17,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinReply;
 import org.quorate.protocol.wire.PinRequest;
@@ -213,7 +214,7 @@ final class ExportService {
     PinRequest request = message.getPinRequest();
     Role role = context.roles().findLatestRole(Shards.getStart(request.getRange()));
     if (role != null) {
-      reply.setRestoreMillis(context.roles().getRestoreMillis(role));
+      reply.setRestoreId(Branches.getRestoreId(role.route.wire()));
     }
     context.peer().sendReply(sender, message, Message.newBuilder().setPinReply(reply));
   }

@@ -30,6 +30,7 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
@@ -227,17 +228,21 @@ final class LockVoter {
       return true;
     }
     return isBeforeGenerationOf(role, origin.getEpoch())
-        ? !takesLostWrite(role, entry.getChange())
+        ? !takesLostWrite(role, entry)
         : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
   }
 
   /**
-   * Returns whether the revived {@code role} takes a write of the lost chain. A {@code change}
-   * below the floor belongs to a chain that an earlier revival has replaced.
+   * Returns whether the revived {@code role} takes a write of the lost chain. A change below the
+   * floor belongs to a chain that an earlier revival has replaced.
    */
-  private static boolean takesLostWrite(Role role, Change change) {
-    return role.getConfiguration().getPendingRevival().getTakesLostWrites()
-        && change.getReplace().getExpectedVersion() >= role.route.wire().getVersionFloor();
+  private static boolean takesLostWrite(Role role, LockRequest.Entry entry) {
+    PendingRevival pending = role.getConfiguration().getPendingRevival();
+    return pending.getTakesLostWrites()
+        && entry.getChange().getReplace().getExpectedVersion()
+            >= role.route.wire().getVersionFloor()
+        && !(pending.hasKeptRoute()
+            && QuorumOrigins.lacksState(pending.getKeptRoute(), entry.getLockOrigin()));
   }
 
   private static boolean isBeforeGenerationOf(Role role, long epoch) {

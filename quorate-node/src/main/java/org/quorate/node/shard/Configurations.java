@@ -32,19 +32,24 @@ public final class Configurations {
   }
 
   /**
-   * Returns {@code planned} with the fields that R7 derives from {@code predecessor}.
+   * Returns {@code planned} with the fields that R7 derives from their predecessor {@code role}.
    *
    * @param resumption null unless a resumed owner is among those that promised the ballot
    */
   public static Successors completeSuccessors(
-      Configuration predecessor, Successors planned, @Nullable Resumption resumption) {
+      Role role, Successors planned, @Nullable Resumption resumption) {
+    Configuration predecessor = role.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration configuration : planned.getConfigurationsList()) {
       Route route =
-          Branches.inheritPeakOwnerCount(configuration.getRoute(), predecessor.getRoute());
+          resumption == null
+              ? configuration.getRoute()
+              : Branches.addResumption(configuration.getRoute(), resumption);
       successors.addConfigurations(
           configuration.toBuilder()
-              .setRoute(resumption == null ? route : Branches.addResumption(route, resumption))
+              .setRoute(route)
+              .clearParticipants()
+              .addAllParticipants(Participants.listParticipants(role, route))
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
               .clearFormerOwners()
               .addAllFormerOwners(EpochProber.listFormerOwners(predecessor, route)));

@@ -8,6 +8,7 @@ import org.quorate.node.shard.handoff.SplitRule;
 import org.quorate.node.shard.restart.RoleResumer;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RoleId;
@@ -82,6 +83,11 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " --generation N\" on each, with one new random N. If other nodes keep running, or the"
               + " invites must stay valid, run \"quorate recover --invite FILE\" instead.");
     }
+    context
+        .roles()
+        .getConflicts()
+        .listRivals()
+        .forEach(rival -> status.addRivalRoutes(rival.getRoute()));
   }
 
   private void addClosureWarning(Role role, StatusReply.Builder status) {
@@ -91,6 +97,14 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + role
               + " from the network, so it is stopped here. Its records are set aside once the"
               + " network's own configuration has a quorum.");
+    } else if (context.roles().getConflicts().isStopped(role)) {
+      status.addWarnings(
+          "This node has branch "
+              + Branches.formatBranch(role.route.wire())
+              + " of "
+              + role
+              + ", which conflicts with another one, so it keeps its records and does not vote. Choose a branch with"
+              + " \"quorate recover --invite FILE --keep BRANCH\".");
     } else if (resumer.mayHaveRivalQuorum(role)
         && role.countActivatedOwners() < role.getQuorumSize()) {
       status.addWarnings(

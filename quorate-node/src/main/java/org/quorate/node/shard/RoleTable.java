@@ -1,6 +1,7 @@
 package org.quorate.node.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.restart.ConflictGuard;
 import org.quorate.node.shard.restart.ForkGuard;
 import org.quorate.node.shard.restart.RevivalFences;
 import org.quorate.node.shard.restart.StartLineage;
@@ -58,6 +60,7 @@ public final class RoleTable {
   private Peer self;
   private final RevivalFences fences;
   private final ForkGuard forks;
+  private final ConflictGuard conflicts;
   private final ForeignIds foreignIds;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
 
@@ -74,6 +77,7 @@ public final class RoleTable {
     this.store = store;
     this.lineage = lineage;
     this.self = self;
+    this.conflicts = new ConflictGuard(context, store, this);
     this.fences = new RevivalFences(context, this);
     this.forks = new ForkGuard(context, store, lineage, this);
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
@@ -149,6 +153,10 @@ public final class RoleTable {
 
   public ForkGuard getForks() {
     return forks;
+  }
+
+  public ConflictGuard getConflicts() {
+    return conflicts;
   }
 
   /** Returns the states of the roles and of the forwarding pointers. */
@@ -239,13 +247,6 @@ public final class RoleTable {
         Iterables.filter(roles, role -> Shards.overlaps(role.getShard(), shard)));
   }
 
-  /**
-   * Returns the network time of the latest adoption or revival of the shard of {@code role}, or 0.
-   */
-  public long getRestoreMillis(Role role) {
-    return Branches.getRestoreMillis(role.route.wire());
-  }
-
   /** Returns the epoch of the best known route of {@code position}, or 0. */
   public long getKnownEpoch(long position) {
     ShardRoute route = context.routes().findRoute(position);
@@ -273,7 +274,17 @@ public final class RoleTable {
     if (role != null) {
       return role.getPhase();
     }
-    return isRetired(id) ? RolePhase.ROLE_RETIRED : RolePhase.ROLE_ABSENT;
+    return isRetired(id) && !mayBeOfUnknownRevival(id)
+        ? RolePhase.ROLE_RETIRED
+        : RolePhase.ROLE_ABSENT;
+  }
+
+  /** Only the route of {@code id} shows whether the revival of a later pointer has replaced it. */
+  private boolean mayBeOfUnknownRevival(RoleId id) {
+    Route pointer =
+        requireNonNull(pointersByShard.get(id.getShard())).getConfiguration().getRoute();
+    long generation = Epochs.getGeneration(id.getEpoch());
+    return generation > 0 && generation < Epochs.getGeneration(pointer.getEpoch());
   }
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */
@@ -302,14 +313,17 @@ public final class RoleTable {
    * Seals the predecessor and creates the roles of the successors, as far as they name this node.
    * The seal takes effect at once, and is durable after the next sync.
    *
-   * @return false if {@code handoff} belongs to a fork, and was ignored
+   * @return false if {@code handoff} belongs to a fork or a conflicting chain, and was ignored
    */
   public boolean learnHandoff(Handoff handoff) {
     Configuration predecessor = handoff.getPredecessor();
     Role sealed = findRole(Configurations.getRoleId(predecessor));
     Configurations.decodeOwners(predecessor);
     Configurations.checkSuccessors(predecessor, handoff.getSuccessors());
-    if (forks.isFork(predecessor, handoff.getSuccessors())) {
+    if (forks.isFork(predecessor, handoff.getSuccessors())
+        || !Iterables.all(
+            handoff.getSuccessors().getConfigurationsList(),
+            successor -> context.routes().resolveConflict(successor.getRoute()))) {
       return false;
     }
     addRoutes(predecessor, handoff.getSuccessors());

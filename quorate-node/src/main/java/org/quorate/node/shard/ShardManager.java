@@ -17,6 +17,7 @@ import org.quorate.node.shard.handoff.HandoffPlanner;
 import org.quorate.node.shard.handoff.SuccessorAcceptor;
 import org.quorate.node.shard.health.FailureDetector;
 import org.quorate.node.shard.health.HeartbeatService;
+import org.quorate.node.shard.restart.ConflictReporter;
 import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.node.shard.restart.ReceiptLocks;
 import org.quorate.node.shard.restart.RevivalService;
@@ -46,6 +47,7 @@ public final class ShardManager {
   private final ShardContext context;
   private final RoleResumer resumer;
   private final EpochProber prober;
+  private final ConflictReporter conflicts;
   private final FailureDetector detector;
   private final Capacity capacity;
   private final HeartbeatService heartbeats;
@@ -63,6 +65,7 @@ public final class ShardManager {
     this.context = context;
     resumer = new RoleResumer(context);
     prober = new EpochProber(context);
+    conflicts = new ConflictReporter(context);
     detector = new FailureDetector(context);
     capacity = new Capacity(context);
     heartbeats = new HeartbeatService(context, resumer, detector, capacity);
@@ -118,6 +121,12 @@ public final class ShardManager {
             Message.BodyCase.RECEIPT_LOCK_REQUEST,
             (sender, message) -> ReceiptLocks.handleRequest(context, sender, message))
         .put(Message.BodyCase.COMMIT_LIST_REQUEST, revivals::handleCommitListRequest)
+        .put(
+            Message.BodyCase.CONFLICT_REPORT,
+            (sender, message) -> conflicts.handleReport(sender, message.getConflictReport()))
+        .put(
+            Message.BodyCase.CONFLICTING_ROUTE,
+            (sender, message) -> conflicts.handleForwardedRoute(message.getConflictingRoute()))
         .put(
             Message.BodyCase.EPOCH_PROBE,
             (sender, message) -> prober.handleProbe(sender, message.getEpochProbe()))
@@ -225,6 +234,7 @@ public final class ShardManager {
     retention.handleTick();
     resumer.handleTick();
     prober.handleTick();
+    conflicts.handleTick();
     copies.handleTick();
     driveHandoffs();
     if (!drainCallbacks.isEmpty()

@@ -39,7 +39,7 @@ final class PinRound {
   private final Listener listener;
   private final List<RangePin> pins = new ArrayList<>();
   private final Set<Long> unpinnedRanges = new LinkedHashSet<>();
-  private final Set<Long> restoreTimes = new LinkedHashSet<>();
+  private final Set<Long> restoreIds = new LinkedHashSet<>();
   private boolean isClosed;
 
   PinRound(ClientSession session, PinRequest template, Set<Long> omittedRanges, Listener listener) {
@@ -62,17 +62,17 @@ final class PinRound {
 
   /**
    * Returns the {@link ExportOrigin#restoreIds} that the owners have reported so far, and those
-   * that the routes of the omitted ranges list. A restore's time serves only as its name.
+   * that the routes of the omitted ranges list.
    */
   Set<String> listRestoreIds() {
-    Set<Long> times = new LinkedHashSet<>(restoreTimes);
+    Set<Long> ids = new LinkedHashSet<>(restoreIds);
     for (ShardRoute route : context.routes().getRoutes()) {
       if (Iterables.any(omittedRanges, range -> Shards.overlaps(range, route.getShard()))) {
-        times.add(Branches.getRestoreMillis(route.wire()));
+        ids.add(Branches.getRestoreId(route.wire()));
       }
     }
-    times.remove(0L);
-    return ImmutableSortedSet.copyOf(Iterables.transform(times, String::valueOf));
+    ids.remove(0L);
+    return ImmutableSortedSet.copyOf(Iterables.transform(ids, String::valueOf));
   }
 
   Set<Long> getUnpinnedRanges() {
@@ -183,7 +183,7 @@ final class PinRound {
       }
       if (reply != null) {
         reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
-        restoreTimes.add(reply.getPinReply().getRestoreMillis());
+        restoreIds.add(reply.getPinReply().getRestoreId());
         lateCount += reply.getPinReply().getLatestTimestamp() == 0 ? 0 : 1;
         latestTimestamp = Math.max(latestTimestamp, reply.getPinReply().getLatestTimestamp());
       }

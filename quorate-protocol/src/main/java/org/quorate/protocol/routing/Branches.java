@@ -1,9 +1,13 @@
 package org.quorate.protocol.routing;
 
-import com.google.common.collect.ComparisonChain;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Rejection;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
@@ -23,6 +27,12 @@ public final class Branches {
   /** A shorter list has dropped no entry. Earlier releases kept only this many. */
   private static final int MIN_TRUNCATED_COUNT = 16;
 
+  /** The owners of a chain whose rejection was dropped can be rejected again. */
+  static final int MAX_REJECTION_COUNT = 16;
+
+  /** A summary of this length takes 200 bytes. */
+  private static final int MAX_SUMMARY_RESUMPTION_COUNT = 16;
+
   private Branches() {}
 
   /** Returns the name of the configuration of {@code route}. */
@@ -32,6 +42,11 @@ public final class Branches {
         .setEpoch(route.getEpoch())
         .setBranch(computeBranch(route, route.getEpoch()))
         .build();
+  }
+
+  /** Returns 42 bits of the random {@code proposerIncarnation}, which take 6 bytes. */
+  public static long computeResumptionId(long proposerIncarnation) {
+    return proposerIncarnation >>> 22;
   }
 
   /**
@@ -51,28 +66,41 @@ public final class Branches {
   }
 
   /**
-   * Returns {@code revived} with an entry for the epoch before its generation. Two revivals that do
-   * not know of each other have the same epoch, and diverge at that entry.
+   * Adds a rejection of the conflicting {@code rival} to {@code successor}. That covers no later
+   * route of the rival's chain, which may have become independent since.
    */
-  public static Route addRevival(Route revived, long clockMillis) {
-    return addResumption(
-        revived,
-        Resumption.newBuilder()
-            .setEpoch(revived.getEpoch() - 1)
-            .setClockMillis(clockMillis)
-            .build());
+  public static void addRejection(Route.Builder successor, Route rival) {
+    Resumption resumption = findRivalResumption(successor.build(), rival);
+    checkArgument(resumption != null, "successor and rival have not resumed one epoch");
+    if (successor.getRejectionsCount() >= MAX_REJECTION_COUNT) {
+      successor.removeRejections(0);
+    }
+    successor.addRejections(
+        Rejection.newBuilder().setResumption(resumption).setLastEpoch(rival.getEpoch()));
   }
 
-  /** Returns {@code successor} with the peak owner count that follows from {@code predecessor}. */
-  public static Route inheritPeakOwnerCount(Route successor, Route predecessor) {
-    int peakCount = getPeakOwnerCount(predecessor);
-    return successor.toBuilder()
-        .setPeakOwnerCount(peakCount > successor.getOwnersCount() ? peakCount : 0)
+  /** Returns a route that has only the revival and the latest resumptions of {@code route}. */
+  public static Route summarizeChain(Route route) {
+    return Route.newBuilder()
+        .addRevivalIds(RevivalIds.getLatestId(route))
+        .addAllResumptions(
+            Iterables.skip(
+                route.getResumptionsList(),
+                Math.max(0, route.getResumptionsCount() - MAX_SUMMARY_RESUMPTION_COUNT)))
         .build();
   }
 
-  private static int getPeakOwnerCount(Route route) {
-    return Math.max(route.getPeakOwnerCount(), route.getOwnersCount());
+  /**
+   * Returns whether the chain of {@code summary} has left that of {@code route} before its epoch.
+   */
+  public static boolean hasDivergedBefore(Route summary, Route route) {
+    return Iterables.any(summary.getRevivalIdsList(), id -> id != RevivalIds.getLatestId(route))
+        || findUnsharedResumption(summary, route) != null;
+  }
+
+  /** Returns the name of the branch of {@code route} in all output. */
+  public static String formatBranch(Route route) {
+    return String.format(Locale.ROOT, "%08x", computeBranch(route, route.getEpoch()));
   }
 
   /** Returns the network time of the latest adoption that {@code route} lists, or 0. */
@@ -97,16 +125,11 @@ public final class Branches {
                 entry -> entry.getIsAdoption() && computeBranch(route, entry.getEpoch()) == branch);
   }
 
-  /** Returns the network time of the latest adoption or revival that {@code route} lists, or 0. */
-  public static long getRestoreMillis(Route route) {
-    boolean listsRevival =
-        route.getResumptionsCount() > 0
-            && Epochs.isRevivalEpoch(route.getResumptions(0).getEpoch() + 1);
-    // A revival starts the list, so an adoption in it is later, whatever the clocks said.
+  /** Returns the name of the latest adoption or revival that {@code route} lists, or 0. */
+  public static long getRestoreId(Route route) {
+    // A revival starts the list of resumptions, so an adoption in it is later.
     long adoptionMillis = getAdoptionMillis(route);
-    return adoptionMillis == 0 && listsRevival
-        ? route.getResumptions(0).getClockMillis()
-        : adoptionMillis;
+    return adoptionMillis == 0 ? RevivalIds.getLatestId(route) : adoptionMillis;
   }
 
   /** Returns whether {@code route} is {@code id} or follows it, as far as the route shows. */
@@ -118,14 +141,11 @@ public final class Branches {
   }
 
   /**
-   * Returns whether {@code route} has forked from the chain of {@code other}. The chosen chain is
-   * the one that left the last common epoch without a resumption. If both resumed it, the fork is
-   * the one that has grown less, then the smaller one, and then the later one. Of two revivals it
-   * is the earlier one.
+   * Returns whether {@code route} yields to the chain of {@code other}: it alone has resumed their
+   * last common epoch, or both have, and it is rejected or has the shorter prefix.
    */
   public static boolean isFork(Route route, Route other) {
-    if (Epochs.getGeneration(route.getEpoch()) != Epochs.getGeneration(other.getEpoch())
-        || !Shards.overlaps(route.getShard(), other.getShard())) {
+    if (!haveCommonEpoch(route, other)) {
       return false;
     }
     Resumption own = findUnsharedResumption(route, other);
@@ -133,18 +153,69 @@ public final class Branches {
     if (own == null || rival == null) {
       return own != null;
     }
-    if (Epochs.getGeneration(Math.max(own.getEpoch(), rival.getEpoch()))
-        < Epochs.getGeneration(route.getEpoch())) {
-      return own.getClockMillis() < rival.getClockMillis();
+    if (own.getEpoch() != rival.getEpoch()) {
+      return own.getEpoch() < rival.getEpoch();
     }
-    return ComparisonChain.start()
-            .compare(own.getEpoch(), rival.getEpoch())
-            .compare(Shards.getDepth(route.getShard()), Shards.getDepth(other.getShard()))
-            .compare(getPeakOwnerCount(route), getPeakOwnerCount(other))
-            .compare(route.getOwnersCount(), other.getOwnersCount())
-            .compare(rival.getClockMillis(), own.getClockMillis())
-            .result()
-        < 0;
+    return isRejected(route, own, other)
+        || (!isRejected(other, rival, route)
+            && !isRevivalEntry(own)
+            && Shards.getDepth(route.getShard()) < Shards.getDepth(other.getShard()));
+  }
+
+  /** Returns whether the chains of the routes have diverged, and neither yields to the other. */
+  public static boolean isConflict(Route route, Route other) {
+    if (!haveCommonEpoch(route, other)) {
+      return Shards.overlaps(route.getShard(), other.getShard())
+          && RevivalIds.hasUnrelatedRevivals(route, other);
+    }
+    return findUnsharedResumption(route, other) != null
+        && !isFork(route, other)
+        && !isFork(other, route);
+  }
+
+  /**
+   * Returns the entry at which {@code rival} diverged if both chains resumed its epoch, or null.
+   */
+  public static @Nullable Resumption findRivalResumption(Route route, Route rival) {
+    if (!haveCommonEpoch(route, rival)) {
+      return null;
+    }
+    Resumption own = findUnsharedResumption(route, rival);
+    Resumption other = findUnsharedResumption(rival, route);
+    return own != null
+            && other != null
+            && own.getEpoch() == other.getEpoch()
+            && !isRevivalEntry(own)
+        ? other
+        : null;
+  }
+
+  /** Returns whether {@code route} is {@code other}, or follows it in its whole shard. */
+  public static boolean supersedesRoute(Route route, Route other) {
+    return Shards.containsShard(route.getShard(), other.getShard())
+        && route.getEpoch() >= other.getEpoch()
+        && !isFork(route, other)
+        && !isConflict(route, other);
+  }
+
+  private static boolean haveCommonEpoch(Route route, Route other) {
+    return Epochs.getGeneration(route.getEpoch()) == Epochs.getGeneration(other.getEpoch())
+        && Shards.overlaps(route.getShard(), other.getShard())
+        && RevivalIds.getLatestId(route) == RevivalIds.getLatestId(other);
+  }
+
+  /** Returns whether {@code other} rejects {@code route}, which diverged at {@code resumption}. */
+  private static boolean isRejected(Route route, Resumption resumption, Route other) {
+    return Iterables.any(
+        other.getRejectionsList(),
+        rejection ->
+            rejection.getResumption().equals(resumption)
+                && route.getEpoch() <= rejection.getLastEpoch());
+  }
+
+  /** Earlier releases listed a revival as a resumption of the epoch before its generation. */
+  private static boolean isRevivalEntry(Resumption resumption) {
+    return Epochs.isRevivalEpoch(resumption.getEpoch() + 1);
   }
 
   /** Returns the first resumption of {@code first} that {@code second} should list and does not. */
@@ -161,6 +232,7 @@ public final class Branches {
       boolean isListed =
           index < second.getResumptionsCount()
               && second.getResumptions(index).getEpoch() == epoch
+              && second.getResumptions(index).getId() == resumption.getId()
               && second.getResumptions(index).getClockMillis() == resumption.getClockMillis();
       if (!isListed && epoch >= firstListedEpoch && epoch < second.getEpoch()) {
         return resumption;
@@ -177,12 +249,17 @@ public final class Branches {
         : route.getResumptions(0).getEpoch();
   }
 
-  /** Returns a hash of the last resumption of {@code route} before {@code epoch}, or 0. */
+  /**
+   * Returns a hash of the last resumption of {@code route} before {@code epoch}, or else of its
+   * revival, or 0.
+   */
   private static int computeBranch(Route route, long epoch) {
-    int branch = 0;
+    int branch = route.getRevivalIdsCount() == 0 ? 0 : Long.hashCode(RevivalIds.getLatestId(route));
     for (Resumption resumption : route.getResumptionsList()) {
       if (resumption.getEpoch() < epoch) {
-        branch = Long.hashCode(resumption.getClockMillis() + (resumption.getEpoch() << 48));
+        branch =
+            Long.hashCode(
+                resumption.getId() + resumption.getClockMillis() + (resumption.getEpoch() << 48));
       }
     }
     return branch;

@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
@@ -29,8 +31,19 @@ public final class RouteCache {
   private final Set<Long> splitShards =
       Collections.newSetFromMap(new BoundedMap<>(MAX_ROUTE_COUNT));
 
+  /** A client leaves a revival that does not answer, because all its owners may be lost. */
+  private BiPredicate<ShardRoute, Route> conflictPolicy =
+      (cached, offered) ->
+          outageMillisByShard.containsKey(cached.getShard())
+              && RevivalIds.hasUnrelatedRevivals(cached.wire(), offered);
+
   private int maxDepth;
   private long maxGeneration;
+
+  /** Sets the test of whether an offered route replaces a cached one with which it conflicts. */
+  public void setConflictPolicy(BiPredicate<ShardRoute, Route> policy) {
+    conflictPolicy = policy;
+  }
 
   /** Returns the route of the longest known prefix of {@code position}, or null. */
   public @Nullable ShardRoute findRoute(long position) {
@@ -58,8 +71,8 @@ public final class RouteCache {
   }
 
   /**
-   * Stores {@code route} unless it is a fork, or its shard has a route of the same or a later epoch
-   * on the same chain.
+   * Stores {@code route} unless it is a fork, conflicts with a cached route, or its shard has a
+   * route of the same or a later epoch on the same chain.
    *
    * @return whether the cache changed
    * @throws IllegalArgumentException if {@code route} is malformed
@@ -68,11 +81,12 @@ public final class RouteCache {
     ShardRoute known = routesByShard.get(route.getShard());
     if (known != null
         && known.getEpoch() >= route.getEpoch()
-        && !Branches.isFork(known.wire(), route)) {
+        && !Branches.isFork(known.wire(), route)
+        && !Branches.isConflict(known.wire(), route)) {
       return false;
     }
     ShardRoute decoded = ShardRoute.decode(route);
-    if (isFork(route)) {
+    if (isFork(route) || !resolveConflict(route)) {
       return false;
     }
     if (hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(cached, route))) {
@@ -105,31 +119,82 @@ public final class RouteCache {
     return hasOverlappingRoute(route.getShard(), cached -> Branches.isFork(route, cached));
   }
 
+  /**
+   * Applies the conflict policy to the valid {@code offered}, and returns whether no cached route
+   * conflicts with it afterwards.
+   */
+  public boolean resolveConflict(Route offered) {
+    ShardRoute rival = findConflictingRoute(offered);
+    if (rival == null) {
+      return true;
+    }
+    if (!conflictPolicy.test(rival, offered)) {
+      return false;
+    }
+    routesByShard.values().removeIf(cached -> Branches.isConflict(cached.wire(), offered));
+    clearOutage(rival.getShard());
+    return true;
+  }
+
+  /** Returns whether {@code route} is a fork, or conflicts with a cached route. */
+  public boolean isOutsideChain(Route route) {
+    return isFork(route) || findConflictingRoute(route) != null;
+  }
+
+  /**
+   * Returns a cached route that conflicts with {@code route}, or null if there is none or {@code
+   * route} is a fork. That of a shard whose descendants are cached does not count.
+   */
+  public @Nullable ShardRoute findConflictingRoute(Route route) {
+    ShardRoute rival =
+        findOverlappingRoute(
+            route.getShard(),
+            cached ->
+                Branches.isConflict(cached, route)
+                    && isLongestPrefix(
+                        cached.getShard(), Math.max(cached.getShard(), route.getShard())));
+    return rival == null || isFork(route) ? null : rival;
+  }
+
+  /** Returns whether the route of either end of {@code innerShard} is that of {@code shard}. */
+  private boolean isLongestPrefix(long shard, long innerShard) {
+    return Stream.of(
+            findRoute(Shards.getStart(innerShard)), findRoute(Shards.getEnd(innerShard) - 1))
+        .anyMatch(end -> end != null && end.getShard() == shard);
+  }
+
   /** Returns whether a cached route shows that the quorum of {@code origin} no longer counts. */
   public boolean isReplaced(QuorumOrigin origin) {
     return hasOverlappingRoute(
         origin.getShard(), cached -> QuorumOrigins.contradictsOrigin(cached, origin));
   }
 
-  /** Tests the routes within {@code shard}, and that of its nearest ancestor if it has none. */
   private boolean hasOverlappingRoute(long shard, Predicate<Route> predicate) {
+    return findOverlappingRoute(shard, predicate) != null;
+  }
+
+  /** Tests the routes within {@code shard}, and that of its nearest ancestor if it has none. */
+  private @Nullable ShardRoute findOverlappingRoute(long shard, Predicate<Route> predicate) {
     long nearest = shard;
     while (nearest != 0 && !routesByShard.containsKey(nearest)) {
       nearest >>>= 1;
     }
-    return (nearest != shard && matchesRoute(nearest, predicate))
-        || hasRouteWithin(shard, predicate);
+    ShardRoute outer = nearest == shard ? null : findMatchingRoute(nearest, predicate);
+    return outer != null ? outer : findRouteWithin(shard, predicate);
   }
 
-  private boolean hasRouteWithin(long shard, Predicate<Route> predicate) {
-    return matchesRoute(shard, predicate)
-        || (splitShards.contains(shard)
-            && (hasRouteWithin(2 * shard, predicate) || hasRouteWithin(2 * shard + 1, predicate)));
+  private @Nullable ShardRoute findRouteWithin(long shard, Predicate<Route> predicate) {
+    ShardRoute found = findMatchingRoute(shard, predicate);
+    if (found != null || !splitShards.contains(shard)) {
+      return found;
+    }
+    found = findRouteWithin(2 * shard, predicate);
+    return found != null ? found : findRouteWithin(2 * shard + 1, predicate);
   }
 
-  private boolean matchesRoute(long shard, Predicate<Route> predicate) {
+  private @Nullable ShardRoute findMatchingRoute(long shard, Predicate<Route> predicate) {
     ShardRoute cached = routesByShard.get(shard);
-    return cached != null && predicate.test(cached.wire());
+    return cached != null && predicate.test(cached.wire()) ? cached : null;
   }
 
   /** Stores {@code route} whatever its epoch, as when an owner's address has changed. */

@@ -41,6 +41,12 @@ public final class ShardRoute {
         route.getResumptionsCount() <= Branches.MAX_RESUMPTION_COUNT,
         "invalid resumption count %s",
         route.getResumptionsCount());
+    checkArgument(
+        route.getRevivalIdsCount() <= RevivalIds.MAX_ID_COUNT
+            && route.getRejectionsCount() <= Branches.MAX_REJECTION_COUNT,
+        "invalid revival count %s or rejection count %s",
+        route.getRevivalIdsCount(),
+        route.getRejectionsCount());
     route.getOwnersList().forEach(Peer::checkEncoding);
     return new ShardRoute(route);
   }

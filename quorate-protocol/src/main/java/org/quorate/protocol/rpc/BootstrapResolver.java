@@ -243,8 +243,13 @@ public final class BootstrapResolver implements RouteResolver {
     return callbacks;
   }
 
-  private static RouteRequest.Target.Builder createTarget(long position, long knownEpoch) {
-    return RouteRequest.Target.newBuilder().setPosition(position).setKnownEpoch(knownEpoch);
+  private RouteRequest.Target.Builder createTarget(long position, long knownEpoch) {
+    ShardRoute cached = routes.findRoute(position);
+    RouteRequest.Target.Builder target = RouteRequest.Target.newBuilder();
+    if (cached != null) {
+      target.setKnownChain(Branches.summarizeChain(cached.wire()));
+    }
+    return target.setPosition(position).setKnownEpoch(knownEpoch);
   }
 
   private static @Nullable Route findCoveringRoute(RouteUpdate update, long position) {

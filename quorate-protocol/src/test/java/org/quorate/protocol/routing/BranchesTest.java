@@ -36,14 +36,90 @@ class BranchesTest {
   }
 
   @Test
-  void smallerAndThenLaterOfTwoResumptionsIsFork() {
+  void ownerCountsAndClocksChooseNoChain() {
     Route small = addResumption(createRoute(5, 3), 2, 1_000);
     Route large = addResumption(createRoute(5, 7), 2, 2_000);
     Route later = addResumption(createRoute(5, 7), 2, 3_000);
 
-    assertThat(Branches.isFork(small, large)).isTrue();
-    assertThat(Branches.isFork(later, large)).isTrue();
-    assertThat(List.of(small, later)).noneMatch(other -> Branches.isFork(large, other));
+    assertConflict(small, large);
+    assertConflict(large, later);
+  }
+
+  @Test
+  void shorterPrefixOfTwoResumptionsYields() {
+    Route root = addResumption(createRoute(9, 7), 2, 1_000);
+    Route half = addResumption(createRoute(5, 3), 2, 2_000).toBuilder().setShard(2).build();
+
+    assertThat(Branches.isFork(root, half)).isTrue();
+    assertThat(Branches.isFork(half, root)).isFalse();
+    assertThat(Branches.isConflict(half, root)).isFalse();
+  }
+
+  @Test
+  void rejectionCoversNoLaterEpochOfRival() {
+    Route rival = addResumption(createRoute(4, 3), 2, 1_000);
+    Route.Builder own = addResumption(createRoute(5, 3), 2, 2_000).toBuilder();
+
+    Branches.addRejection(own, rival);
+
+    assertThat(Branches.isFork(rival, own.build())).isTrue();
+    assertThat(Branches.isFork(own.build(), rival)).isFalse();
+    assertConflict(own.build(), rival.toBuilder().setEpoch(5).build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 9})
+  void revivalsConflictUnlessOneListsTheOther(long generation) {
+    Route first = createRevivedRoute(2, -11L);
+    Route second = createRevivedRoute(generation, -13L);
+    Route third = createRevivedRoute(10, -11L, -15L);
+
+    assertConflict(first, second);
+    assertConflict(third, second);
+    assertThat(Branches.getRoleId(first)).isNotEqualTo(Branches.getRoleId(second));
+    assertThat(Branches.supersedesRoute(third, first)).isTrue();
+    assertThat(Branches.supersedesRoute(second, createRoute(40, 7))).isTrue();
+  }
+
+  /** Its generation counted seconds, and its first resumption had the time of the revival. */
+  @Test
+  void revivalByEarlierReleaseKeepsItsNameAndIsListedByItsTime() {
+    long generation = 63_800_000;
+    long entryEpoch = (generation << Integer.SIZE) - 1;
+    long clockMillis = 1_799_489_600_000L;
+    Route stored = addResumption(createRevivedRoute(generation), entryEpoch, clockMillis);
+
+    assertThat(Branches.getRoleId(stored).getBranch())
+        .isEqualTo(Long.hashCode(clockMillis + (entryEpoch << 48)));
+    assertThat(RevivalIds.collectIds(List.of(stored))).containsExactly(generation);
+    assertThat(Branches.supersedesRoute(stored, createRevivedRoute(generation - 60))).isTrue();
+    assertThat(
+            Branches.supersedesRoute(createRevivedRoute(generation + 1, generation, -11L), stored))
+        .isTrue();
+    assertConflict(stored, createRevivedRoute(1, -11L));
+  }
+
+  /** The revival that the new one lists had replaced it, but listed nothing. */
+  @Test
+  void revivalReplacesPredecessorsOfListedRevivalByEarlierRelease() {
+    long generation = 63_800_000;
+    Route revived = createRevivedRoute(generation + 1, generation, Long.MIN_VALUE + 1);
+
+    assertThat(Branches.supersedesRoute(revived, createRevivedRoute(generation - 60))).isTrue();
+    assertConflict(revived, createRevivedRoute(generation + 60));
+  }
+
+  private static void assertConflict(Route first, Route second) {
+    assertThat(Branches.isConflict(first, second)).isTrue();
+    assertThat(Branches.isConflict(second, first)).isTrue();
+    assertThat(Branches.isFork(first, second)).isFalse();
+    assertThat(Branches.isFork(second, first)).isFalse();
+  }
+
+  private static Route createRevivedRoute(long generation, Long... revivalIds) {
+    return createRoute(generation << Integer.SIZE, 1).toBuilder()
+        .addAllRevivalIds(List.of(revivalIds))
+        .build();
   }
 
   @Test

@@ -27,7 +27,7 @@ class QuorumOriginsTest {
 
   @Test
   void revivedShardLacksStateOfEarlierGeneration() {
-    Route revived = Branches.addRevival(createRoute(Shards.ROOT, Epochs.computeRevivalEpoch(3)), 1);
+    Route revived = createRoute(Shards.ROOT, Epochs.computeRevivalEpoch(3));
 
     assertThat(QuorumOrigins.lacksState(revived, ORIGIN)).isTrue();
   }

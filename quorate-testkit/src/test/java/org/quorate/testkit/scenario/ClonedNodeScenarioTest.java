@@ -20,7 +20,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
 
 /** Block-level copies of a node, which pass both rollback checks (R7). */
-class ClonedNodeScenarioTest extends Scenario {
+class ClonedNodeScenarioTest extends ConflictScenario {
   @Test
   void cloneInPartitionDoesNotResume() {
     SimulatedNode clone = stopClusterAndCloneNodeB();
@@ -40,6 +40,23 @@ class ClonedNodeScenarioTest extends Scenario {
   @ExpectedToFail(value = "cloned-volume", withExceptions = AssertionError.class)
   void cloneWithIdenticalHardwareInPartitionDoesNotResume() {
     assertThat(countCommits(commitOnBothSides(stopClusterAndCloneNodeB()))).isOne();
+  }
+
+  @Test
+  void cloneWithIdenticalHardwareStopsBothSidesOnContact() {
+    SimulatedNode clone = stopClusterAndCloneNodeB();
+    commitOnBothSides(clone);
+    runSeconds(2);
+
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertBothChainsAreStopped();
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    clone.crash();
+    keepBranchOf(nodeA);
+    assertOneChainServes("ada");
+    assertThat(listArchivedValues(List.of(nodeC))).contains("bob");
   }
 
   /** After a delay of 5 s, no co-owner has heard both copies when the other owners resume. */

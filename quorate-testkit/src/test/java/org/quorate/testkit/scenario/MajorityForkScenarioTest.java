@@ -8,14 +8,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 
 /**
- * After a full stop, A runs with B and then with C, and B returns. If A is rolled back in between,
- * both pairs resume one epoch. B alone has the chosen successor, and A and C the fork.
+ * A runs with B and then with C, and B returns. If A is rolled back in between, B alone has the
+ * chosen successor, and A and C a fork. If both pairs have resumed the epoch, they conflict.
  */
-class MajorityForkScenarioTest extends Scenario {
+class MajorityForkScenarioTest extends ConflictScenario {
   private static final String FORK_KEY = "stock/saw";
 
   @Test
@@ -27,9 +31,30 @@ class MajorityForkScenarioTest extends Scenario {
 
   @Test
   void commitsAfterOwnerReturnsToForkOfMajority() {
-    runBothPairs(/* isRolledBack= */ true);
+    long epoch = startClusterWithoutC();
+    DiskImage image = nodeA.captureDisk();
+    handOffWithoutResumption();
+    nodeB.crash();
+    isolateClients();
+    nodeA.rollBackDisk(image);
+    // Messages of the chosen chain are still in flight.
+    runSeconds(1);
+    startPair(nodeC, epoch);
 
     assertCommitsAfterReturnOfB();
+  }
+
+  @Test
+  void pairsThatBothResumedWaitForOperator() {
+    runBothPairs(/* isRolledBack= */ true);
+
+    nodeB.start();
+    runSeconds(30);
+
+    assertBothChainsAreStopped();
+    keepBranchOf(nodeB);
+    assertOneChainServes("10");
+    assertCommitted(startCommit(cluster.addClient(), createRevivedPut("ada")));
   }
 
   /** The chains end in different epochs, unless they have the same number of handoffs. */
@@ -99,7 +124,9 @@ class MajorityForkScenarioTest extends Scenario {
   }
 
   private void runBothPairs(boolean isRolledBack) {
-    long epoch = startAndStopCluster();
+    long epoch = startClusterWithoutC();
+    nodeA.crash();
+    nodeB.crash();
     DiskImage image = nodeA.captureDisk();
     startPair(nodeB, epoch);
     nodeA.crash();
@@ -112,24 +139,38 @@ class MajorityForkScenarioTest extends Scenario {
 
   /** Leaves A and C running. Their fork has a higher version of {@link #KEY} than B. */
   private void commitOnBothChains(int chosenHandoffCount, int forkHandoffCount) {
-    long epoch = startAndStopCluster();
+    long epoch = startClusterWithoutC();
     DiskImage image = nodeA.captureDisk();
-    runHandoffs(nodeB, epoch, chosenHandoffCount);
+    handOffWithoutResumption();
+    repeatHandoffs(nodeB, epoch, chosenHandoffCount);
     writeRecords(Map.of(KEY, "ada"));
     nodeA.crash();
     nodeB.crash();
     isolateClients();
     nodeA.rollBackDisk(image);
-    runHandoffs(nodeC, epoch, forkHandoffCount);
+    startPair(nodeC, epoch);
+    repeatHandoffs(nodeC, epoch, forkHandoffCount);
     writeRecords(Map.of(KEY, "bob"));
     writeRecords(Map.of(KEY, "eve", FORK_KEY, "eve"));
   }
 
-  private long startAndStopCluster() {
+  private void handOffWithoutResumption() {
+    Route route = getRoute();
+    ReviveRequest.Builder request =
+        ReviveRequest.newBuilder()
+            .setStep(ReviveRequest.Step.MARK_IMPORT)
+            .setConfiguration(
+                Configuration.newBuilder().setRoute(route.toBuilder().setImportWatermarkMillis(1)));
+    sendMessage(
+        cluster.addClient(), List.of(nodeA, nodeB), Message.newBuilder().setReviveRequest(request));
+    waitUntil(() -> getRoute().getEpoch() > route.getEpoch() && cluster.getOwners(KEY).size() == 2);
+  }
+
+  private long startClusterWithoutC() {
     startCluster(3, createSettings().withoutInvariantChecks());
     cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
     long epoch = getRoute().getEpoch();
-    cluster.getNodes().forEach(SimulatedNode::crash);
+    nodeC.crash();
     return epoch;
   }
 
@@ -138,8 +179,7 @@ class MajorityForkScenarioTest extends Scenario {
     cluster.isolatePeers(cluster.getClients());
   }
 
-  private void runHandoffs(SimulatedNode coOwner, long epoch, int handoffCount) {
-    startPair(coOwner, epoch);
+  private void repeatHandoffs(SimulatedNode coOwner, long epoch, int handoffCount) {
     for (int index = 1; index < handoffCount; index++) {
       nodeA.crash();
       coOwner.crash();

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
@@ -22,38 +22,79 @@ import org.quorate.testkit.simulation.network.MessageRule;
 import org.quorate.testkit.simulation.network.Partition;
 
 /** Two revivals of one shard, of which the second does not know of the first. */
-class RepeatedRevivalScenarioTest extends Scenario {
+class RepeatedRevivalScenarioTest extends ConflictScenario {
   private static final Predicate<Envelope> STAGE_REQUEST =
       Messages.matchMessage(Message::hasStageRequest);
 
-  /** As after a revival by a clock that was years ahead. */
+  /** As after a revival of another shard by an earlier release, which used the time. */
   private static final long FUTURE_GENERATION = 1 << 30;
 
-  /** The generation that the test imposes on each revival, or 0 for that of its plan and time. */
+  /** The generation that the test imposes on each revival, or 0 for that of its plan. */
   private long fixedGeneration;
 
   private SimulatedClient operator;
 
   @ParameterizedTest
-  @CsvSource({"0, false", "2, false", "0, true", "2, true"})
-  void earlierRevivalSetsItsCommitsAside(int addedNodeCount, boolean hasSameGeneration) {
-    fixedGeneration = hasSameGeneration ? FUTURE_GENERATION : 0;
-    verifyLaterRevivalWins(addedNodeCount, /* isRepeated= */ false);
-  }
-
-  @Test
-  void earlierRevivalOfHigherGenerationSetsItsCommitsAside() {
-    verifyLaterRevivalWins(/* addedNodeCount= */ 0, /* isRepeated= */ true);
-  }
-
-  @Test
-  @ExpectedToFail(value = "earlier-revival-replaces-later", withExceptions = AssertionError.class)
-  void laterRevivalWinsAlthoughClockOfEarlierOneWasAhead() {
-    fixedGeneration = FUTURE_GENERATION;
+  @CsvSource({"1, 1, 0", "1, 1, 2", "9, 1, 0", "9, 1, 2", "1, 9, 0", "1, 9, 2"})
+  void revivalsThatShareNoMessageBothStop(
+      long firstGeneration, long secondGeneration, int addedNodeCount) {
+    fixedGeneration = firstGeneration;
     startFirstRevival(/* dropsStaging= */ false);
-    fixedGeneration = 0;
+    cluster.addNodes(addedNodeCount);
+    runSeconds(60);
+    assertCommitted(startCommit(createBlindPut("first")));
+    runSeconds(5);
+    List<SimulatedNode> firstNodes = cluster.getRunningNodes();
+    firstNodes.forEach(SimulatedNode::crash);
+    nodeC.start();
+    fixedGeneration = secondGeneration;
+    reviveShard(List.of(nodeC));
+    assertCommitted(startCommit(createBlindPut("second")));
 
-    verifySecondRevivalWins(/* addedNodeCount= */ 0);
+    firstNodes.forEach(SimulatedNode::start);
+    runSeconds(90);
+
+    assertBothChainsAreStopped();
+    assertThat(listArchivedValues(cluster.getNodes())).doesNotContain("first", "second");
+    keepBranchOf(nodeC);
+    assertOneChainServes("second");
+    assertThat(cluster.getOwners(KEY)).hasSize(3 + addedNodeCount);
+    assertThat(listArchivedValues(firstNodes)).contains("first");
+  }
+
+  @Test
+  void ownerOfListedRevivalStopsNothing() {
+    startFirstRevival(/* dropsStaging= */ false);
+    assertCommitted(startCommit(createBlindPut("first")));
+    runSeconds(5);
+    SimulatedNode firstOwner = Iterables.getOnlyElement(cluster.getOwners(KEY));
+    firstOwner.crash();
+    reviveShard(cluster.getRunningNodes());
+    assertCommitted(startCommit(createBlindPut("second")));
+
+    firstOwner.start();
+    runSeconds(120);
+
+    assertOneChainServes("second");
+    assertThat(cluster.sumCounters()).doesNotContainKey("conflicts_stored");
+  }
+
+  @Test
+  void clientLeavesRevivalWhoseOwnersAreLost() {
+    startFirstRevival(/* dropsStaging= */ false);
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    SimulatedClient client = addClient();
+    assertCommitted(startCommit(client, createBlindPut("first")));
+    cluster.getRunningNodes().forEach(SimulatedNode::crash);
+    nodeC.start();
+    reviveShard(List.of(nodeC));
+    assertCommitted(startCommit(createBlindPut("second")));
+
+    client.startSnapshot(List.of(KEY)).awaitResult();
+
+    assertThat(client.readSnapshot(List.of(KEY)).values())
+        .extracting(VersionedValue::getString)
+        .containsExactly("second");
   }
 
   @Test
@@ -100,9 +141,10 @@ class RepeatedRevivalScenarioTest extends Scenario {
     Partition toNodeC = cluster.blockLinks(List.of(nodeA, nodeB), List.of(nodeC));
     Partition fromNodeC = cluster.blockLinks(List.of(nodeC), List.of(nodeA, nodeB));
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
-    RevivalPlan plan = createPlan(List.of(nodeA, nodeB, nodeC));
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    runSeconds(15);
 
-    executePlan(plan);
+    keepBranchOf(nodeC);
 
     assertThat(List.of(nodeA, nodeB))
         .flatExtracting(node -> node.getStatus().getRolesList())
@@ -128,45 +170,6 @@ class RepeatedRevivalScenarioTest extends Scenario {
                 envelope -> dropsStaging && envelope.sender() != envelope.recipient()));
     reviveShard(List.of(nodeA, nodeB));
     return staging;
-  }
-
-  private void verifyLaterRevivalWins(int addedNodeCount, boolean isRepeated) {
-    startFirstRevival(/* dropsStaging= */ false);
-    if (isRepeated) {
-      SimulatedNode revivedOwner = Iterables.getOnlyElement(cluster.getOwners(KEY));
-      revivedOwner.crash();
-      reviveShard(cluster.getRunningNodes());
-      revivedOwner.start();
-    }
-    verifySecondRevivalWins(addedNodeCount);
-  }
-
-  private void verifySecondRevivalWins(int addedNodeCount) {
-    cluster.addNodes(addedNodeCount);
-    runSeconds(60);
-    assertCommitted(startCommit(createBlindPut("first")));
-    runSeconds(5);
-    List<SimulatedNode> firstNodes = cluster.getRunningNodes();
-    firstNodes.forEach(SimulatedNode::crash);
-    nodeC.start();
-    reviveShard(List.of(nodeC));
-    assertCommitted(startCommit(createRevivedPut("second")));
-
-    firstNodes.forEach(SimulatedNode::start);
-    runSeconds(120);
-
-    for (SimulatedNode node : cluster.getRunningNodes()) {
-      cluster.setBootstrapNodes(List.of(node));
-      assertThat(addClient().readSnapshot(List.of(KEY)))
-          .containsEntry(KEY, createValue(FLOOR + 2, "second"));
-    }
-    assertThat(cluster.getOwners(KEY))
-        .hasSize(3 + addedNodeCount)
-        .allMatch(owner -> getStoredRecord(owner, KEY).getVersion() == FLOOR + 2);
-    assertThat(firstNodes)
-        .flatExtracting(SimulatedNode::getArchivedRecords)
-        .extracting(record -> record.getValue().toStringUtf8())
-        .contains("first");
   }
 
   private void reviveShard(List<SimulatedNode> survivors) {

@@ -1,69 +1,302 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.NodeState.getCount;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.ConflictReport;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.SimulatedPeer;
 import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+import org.quorate.testkit.simulation.network.Partition;
 
 /**
  * A and B are backed up while all three nodes are stopped, so the network resumes the epoch of
- * their images. It grows to five nodes and commits "ada", and their fork resumes that epoch again.
+ * their images. It grows and commits "ada". Their fork resumes that epoch again, and commits "eve".
  */
-class RivalResumptionScenarioTest extends Scenario {
+class RivalResumptionScenarioTest extends ConflictScenario {
+  private final List<SimulatedNode> realNodes = new ArrayList<>();
+  private final List<SimulatedNode> forkNodes = new ArrayList<>();
+  private List<DiskImage> images = List.of();
+  private SimulatedClient forkClient;
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, -10", "5, 1, 10", "7, 0, 0", "7, 1, -10"})
+  void restoredFoundersDoNotStopNetworkThatNeverSplit(
+      int nodeCount, int forkJoinerCount, int clockOffsetMinutes) {
+    growNetworkAndCommit(nodeCount);
+    nodeA.setClockOffset(Duration.ofMinutes(clockOffsetMinutes));
+    nodeB.setClockOffset(Duration.ofMinutes(clockOffsetMinutes));
+    startFork(nodeA, nodeB, forkJoinerCount);
+
+    verifyForkYields();
+
+    assertThat(getRoute().getShard() == Shards.ROOT).isEqualTo(nodeCount + forkJoinerCount < 8);
+    assertThat(List.of(nodeA, nodeB)).anyMatch(ConflictScenario::isServing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void restoredFoundersStopNoShardOfSplitNetwork(int forkJoinerCount) {
+    growNetworkAndCommit(16);
+    assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
+    startFork(nodeA, nodeB, forkJoinerCount);
+
+    verifyForkYields();
+  }
+
   @Test
-  void forkWithEarlierClockDoesNotReplaceChainThatHasShrunk() {
-    commitAndRollBackTwoOwners();
-    cluster.isolatePeers(List.of(nodeA, nodeB));
-    for (SimulatedNode node : List.of(nodeA, nodeB)) {
-      node.setClockOffset(Duration.ofMinutes(-10));
-      node.start();
-    }
+  void clonedFoundersDoNotStopNetwork() {
+    growNetworkAndCommit(5);
+    startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 0);
+
+    verifyForkYields();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkThatHasOutgrownNetworkDoesNotReplaceIt(boolean keepsFork) {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 5);
+
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertBothChainsAreStopped();
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    keepBranchOf(keepsFork ? nodeA : nodeC);
+    assertOneChainServes(keepsFork ? "eve" : "ada");
+    assertThat(listArchivedValues(keepsFork ? realNodes : forkNodes))
+        .contains(keepsFork ? "ada" : "eve");
+  }
+
+  /** Only the fork can elect, as if it were faster, and the first reports are lost. */
+  @Test
+  void forkDoesNotWinBySplitThatNodesOfNetworkMakeDue() {
+    growNetworkAndCommit(7);
+    startFork(nodeA, nodeB, 5);
+    dropMessages(Messages.ELECTION.and(matchRecipients(realNodes)));
+    MessageRule reports = dropMessages(matchMessage(Message::hasConflictReport));
+
+    removeNetworkFaults();
+    realNodes.forEach(node -> cluster.addNode());
+    runSeconds(5);
+    reports.remove();
     runSeconds(60);
 
-    assertChosenRecordAfterPartition();
+    assertThat(listArchivedValues(realNodes)).isEmpty();
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closedShardTakesOnlyWritesOfKeptBranch(boolean keepsFork) {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 5);
+    Call call = startCommit(forkClient, createBlindPut("late"));
+    Message.Builder write =
+        Message.newBuilder()
+            .setLockRequest(awaitMessage(Messages.CHANGE).message().getLockRequest());
+    assertCommitted(call);
+    removeNetworkFaults();
+    runSeconds(30);
+    dropMessages(
+        matchMessage(message -> message.getReviveRequest().getStep() == ReviveRequest.Step.FINISH));
+    keepBranchOf(keepsFork ? nodeA : nodeC);
+    SimulatedClient sender = cluster.addClient();
+    List<Envelope> replies = watchMessages(matchRecipients(sender));
+
+    sendMessage(sender, cluster.getNodes(), write);
+    runSeconds(1);
+
+    assertThat(replies).anyMatch(Messages.VOTES.or(Messages.OUTCOME));
+    assertThat(replies.stream().anyMatch(Messages.matchVote(Vote.Kind.LATE))).isEqualTo(!keepsFork);
+  }
+
+  /**
+   * The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped.
+   */
+  @Test
+  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = AssertionError.class)
+  void clonedMajorityWithNewNodesDoesNotReplaceNetwork() {
+    growNetworkAndCommit(3);
+    startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 3);
+
+    removeNetworkFaults();
+    runSeconds(60);
+
+    assertThat(listArchivedValues(realNodes)).doesNotContain("ada");
+  }
+
+  /** The network sees what a fork of its founders would see. */
+  @Test
+  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = AssertionError.class)
+  void forkThatHasSplitDoesNotReplaceNetwork() {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 10);
+
+    removeNetworkFaults();
+    runSeconds(60);
+
+    assertThat(listArchivedValues(realNodes)).doesNotContain("ada");
   }
 
   @Test
-  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = AssertionError.class)
-  void forkThatHasOutgrownNetworkDoesNotReplaceIt() {
-    commitAndRollBackTwoOwners();
-    List<SimulatedNode> fork = new ArrayList<>(List.of(nodeA, nodeB));
-    cluster.setBootstrapNodes(List.copyOf(fork));
-    fork.addAll(cluster.addNodes(5));
-    cluster.isolatePeers(fork);
-    nodeA.start();
-    nodeB.start();
-    runSeconds(120);
+  void ownerThatHearsOfConflictAndIsCutOffStopsBothChainsAtItsReturn() {
+    growNetworkAndCommit(7);
+    startFork(nodeA, nodeB, 3);
+    SimulatedNode informed = Iterables.getLast(realNodes);
+    // An administrator is trusted like a node, and delivers the one report that crosses the
+    // partition.
+    sendReport(cluster.addClient(), List.of(informed));
+    cluster.waitUntil(() -> getCount(informed, "conflict_stops") > 0, SETTLE_BOUND);
+    Partition isolation = cluster.isolatePeers(List.of(informed));
+    realNodes.add(cluster.addNode());
+    runSeconds(90);
+    informed.restart();
+    assertCommitted(startCommit(addClientOf(nodeC), createBlindPut("bob")));
 
-    assertChosenRecordAfterPartition();
+    isolation.heal();
+    runSeconds(10);
+
+    assertThat(realNodes).noneMatch(ConflictScenario::isServing);
+    removeNetworkFaults();
+    runSeconds(10);
+    assertThat(forkNodes).noneMatch(ConflictScenario::isServing);
+
+    cluster.isolatePeers(forkNodes);
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(40);
+    assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
   }
 
-  private void commitAndRollBackTwoOwners() {
+  @Test
+  void memberAndRouteStopNothing() {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 5);
+    SimulatedClient member = cluster.addClient(MemberScenario.createMember("ada"));
+    SimulatedClient trusted = cluster.addClient();
+    Configuration fork = getLatestConfiguration(nodeA);
+
+    sendReport(member, realNodes);
+    sendMessage(trusted, realNodes, Message.newBuilder().setReplacingRoute(fork.getRoute()));
+    sendMessage(trusted, realNodes, Message.newBuilder().setConflictingRoute(fork.getRoute()));
+    awaitMessage(matchMessage(Message::hasConflictReport).and(matchRecipients(nodeA)));
+    runSeconds(10);
+    realNodes.forEach(SimulatedNode::restart);
+    // This client names the fork's later epoch to the suspended owners.
+    removeNetworkFaults();
+    cluster.isolatePeers(forkNodes);
+    forkClient.refreshAddresses();
+    assertUnreadable(forkClient);
+    runSeconds(20);
+
+    assertCommitted(startCommit(addClientOf(nodeC), createBlindPut("bob")));
+    sendReport(trusted, realNodes);
+    runSeconds(1);
+    assertThat(realNodes).noneMatch(ConflictScenario::isServing);
+  }
+
+  /** C has only the first configuration of the network, over which the fork prevails. */
+  @Test
+  void rejectionOfEarlierConfigurationDoesNotReplaceNetwork() {
+    backUpFoundersAndRestart();
+    nodeC.crash();
+    realNodes.addAll(cluster.addNodes(5));
+    runSeconds(120);
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    startFork(nodeA, nodeB, 3);
+    removeNetworkFaults();
+    cluster.isolatePeers(realNodes);
+    nodeC.start();
+    waitUntil(() -> getLatestConfiguration(nodeA).getRoute().getRejectionsCount() > 0);
+
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertThat(listArchivedValues(realNodes)).isEmpty();
+    assertBothChainsAreStopped();
+  }
+
+  private void backUpFoundersAndRestart() {
     startCluster(3, createSettings().withoutInvariantChecks());
     cluster.getNodes().forEach(SimulatedNode::crash);
-    DiskImage imageA = nodeA.captureDisk();
-    DiskImage imageB = nodeB.captureDisk();
+    images = List.of(nodeA.captureDisk(), nodeB.captureDisk());
     cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.addNodes(2);
+    cluster.waitUntilSettled();
+  }
+
+  private void growNetworkAndCommit(int nodeCount) {
+    backUpFoundersAndRestart();
+    cluster.addNodes(nodeCount - 3);
     cluster.waitUntilSettled();
     assertCommitted(startCommit(createCheckedPut("ada")));
     runSeconds(2);
-    nodeA.rollBackDisk(imageA);
-    nodeB.rollBackDisk(imageB);
+    realNodes.addAll(cluster.getNodes());
   }
 
-  private void assertChosenRecordAfterPartition() {
-    removeNetworkFaults();
+  private void startFork(SimulatedNode restoredA, SimulatedNode restoredB, int joinerCount) {
+    restoredA.rollBackDisk(images.get(0));
+    restoredB.rollBackDisk(images.get(1));
+    forkNodes.addAll(List.of(restoredA, restoredB));
+    realNodes.removeAll(forkNodes);
+    cluster.setBootstrapNodes(List.copyOf(forkNodes));
+    forkNodes.addAll(cluster.addNodes(joinerCount));
+    cluster.setBootstrapNodes(cluster.getNodes());
+    forkClient = cluster.addClient();
+    List<SimulatedPeer> side = new ArrayList<>(forkNodes);
+    side.add(forkClient);
+    cluster.isolatePeers(side);
+    restoredA.start();
+    restoredB.start();
     runSeconds(120);
-    cluster.setBootstrapNodes(List.of(nodeC));
-    SimulatedClient client = addClient();
+    assertCommitted(startCommit(forkClient, createCheckedPut("eve")));
+    runSeconds(2);
+  }
 
+  private void verifyForkYields() {
+    SimulatedClient client = addClientOf(nodeC);
     assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+
+    removeNetworkFaults();
+    for (int second = 0; second < 60; second++) {
+      assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+      runSeconds(1);
+    }
+
+    assertThat(realNodes)
+        .allMatch(node -> getCount(node, "conflict_stops") + getCount(node, "forks_stopped") == 0);
+    assertOneChainServes("ada");
+    assertThat(forkClient.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(2, "ada"));
+    assertThat(listArchivedValues(forkNodes)).contains("eve");
+  }
+
+  private void sendReport(SimulatedClient sender, List<SimulatedNode> recipients) {
+    ConflictReport.Builder report =
+        ConflictReport.newBuilder().addConfigurations(getLatestConfiguration(nodeA));
+    sendMessage(sender, recipients, Message.newBuilder().setConflictReport(report));
+  }
+
+  private static Configuration getLatestConfiguration(SimulatedNode node) {
+    return node.getStatus().getRoles(0).getConfiguration();
   }
 }

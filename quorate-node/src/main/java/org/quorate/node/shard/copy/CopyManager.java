@@ -133,7 +133,7 @@ public final class CopyManager {
   private boolean admitSource(Peer sender, Route source) {
     RouteCache routes = context.peer().routes();
     routes.addRoute(source);
-    if (routes.isFork(source)) {
+    if (routes.isOutsideChain(source)) {
       forks.sendChosenRoutes(sender, source.getShard());
       return false;
     }
@@ -180,7 +180,7 @@ public final class CopyManager {
   private void closeForkedCopies() {
     copies.forEach(
         (id, copy) -> {
-          boolean isFork = context.peer().routes().isFork(id.source());
+          boolean isFork = context.peer().routes().isOutsideChain(id.source());
           if (isFork) {
             forks.discardRows(id.source());
           }

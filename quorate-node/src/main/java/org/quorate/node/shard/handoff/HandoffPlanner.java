@@ -20,10 +20,12 @@ import org.quorate.node.shard.handoff.OwnerSelection.Candidate;
 import org.quorate.node.shard.handoff.OwnerSelection.Health;
 import org.quorate.node.shard.health.FailureDetector;
 import org.quorate.node.shard.health.PeerHealth;
+import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.node.shard.restart.RevivalCompletion;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RolePhase;
@@ -86,6 +88,9 @@ public final class HandoffPlanner {
   private long noQuitMillis = Long.MIN_VALUE / 2;
 
   private long quorumLostMillis = Long.MIN_VALUE / 2;
+
+  /** Since when every plan has found a split due, or infinity. */
+  private long splitDueMillis = Long.MAX_VALUE;
 
   public HandoffPlanner(
       ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
@@ -153,7 +158,11 @@ public final class HandoffPlanner {
             && (isSame
                 || (selected.size() == owners.size()
                     && countInShard(owners) >= role.getQuorumSize()));
-    if (maySplit && isSplitDue(candidates)) {
+    splitDueMillis =
+        maySplit && isSplitDue(candidates)
+            ? Math.min(splitDueMillis, context.getMonotonicMillis())
+            : Long.MAX_VALUE;
+    if (hasSplitDelayElapsed()) {
       return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
     }
     return isForced || isHandoffRequested() || !isSame || isRenamed
@@ -209,7 +218,8 @@ public final class HandoffPlanner {
         return false;
       }
     }
-    return !isMovePostponed && !isHandoffRequested();
+    boolean isSplitPostponed = splitDueMillis != Long.MAX_VALUE && !hasSplitDelayElapsed();
+    return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
   }
 
   /** Returns what a shard that is not at its target waits for. */
@@ -244,7 +254,8 @@ public final class HandoffPlanner {
     return role.isOpenRequested
         || role.nextVersionFloor > 0
         || role.isImportMarkRequested()
-        || markCheck.isMarkAbsent();
+        || markCheck.isMarkAbsent()
+        || !context.roles().getConflicts().listRejectableRoutes(role).isEmpty();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -302,6 +313,11 @@ public final class HandoffPlanner {
 
   SplitRule.Size estimateSize() {
     return splits.estimateSize();
+  }
+
+  private boolean hasSplitDelayElapsed() {
+    return splitDueMillis
+        <= context.getMonotonicMillis() - EpochProber.getSplitDelayMillis(role.route.wire());
   }
 
   private boolean isSplitDue(List<Candidate> candidates) {
@@ -463,6 +479,9 @@ public final class HandoffPlanner {
             || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
         role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
+    for (Route rival : context.roles().getConflicts().listRejectableRoutes(role)) {
+      Branches.addRejection(route, rival);
+    }
     if (role.isImportMarkRequested()) {
       route.setImportWatermarkMillis(role.requestedImportMillis);
     } else if (markCheck.isMarkAbsent()) {

@@ -16,6 +16,7 @@ import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.retention.ClockHistory;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Configuration;
@@ -126,22 +127,22 @@ final class SuccessorElection {
       context.peer().countEvent("successors_adopted");
       return highest.getAccepted();
     }
+    boolean isAdoption =
+        context.lineage().isAdopted(role.getNamedIncarnation())
+            || Iterables.any(grants, SuccessorReply::getIsAdopted);
     Resumption resumption =
         Iterables.any(grants, SuccessorReply::getIsResumed)
             ? Resumption.newBuilder()
                 .setEpoch(role.id.getEpoch())
-                .setClockMillis(context.peer().clock().getMillis())
-                .setIsAdoption(
-                    context.lineage().isAdopted(role.getNamedIncarnation())
-                        || Iterables.any(grants, SuccessorReply::getIsAdopted))
+                .setId(Branches.computeResumptionId(context.lineage().getIncarnation()))
+                .setClockMillis(isAdoption ? context.peer().clock().getMillis() : 0)
+                .setIsAdoption(isAdoption)
                 .build()
             : null;
     Successors planned =
         proposal.apply(
             ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
-    return planned == null
-        ? null
-        : Configurations.completeSuccessors(role.getConfiguration(), planned, resumption);
+    return planned == null ? null : Configurations.completeSuccessors(role, planned, resumption);
   }
 
   private void announceHandoff(Successors successors) {

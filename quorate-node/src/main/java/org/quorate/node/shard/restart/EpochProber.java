@@ -66,6 +66,16 @@ public final class EpochProber {
     return peers;
   }
 
+  /**
+   * Returns how long the split of {@code route} waits for probes. The nodes that make it due may be
+   * those of a conflicting chain, which would yield to the longer prefix.
+   */
+  public static long getSplitDelayMillis(Route route) {
+    return Configurations.isSmall(route) && route.getResumptionsCount() > 0
+        ? Shards.OWNER_COUNT * INTERVAL_MILLIS
+        : 0;
+  }
+
   public void handleTick() {
     long interval = context.peer().clock().getMillis() / INTERVAL_MILLIS;
     if (interval == probedInterval) {

@@ -95,7 +95,7 @@ public final class RevivalFences {
                 fence.getMerged()
                     && Epochs.getGeneration(fence.getRoute().getEpoch()) == generation
                     && Shards.containsShard(fence.getRoute().getShard(), shard)
-                    && !context.routes().isFork(fence.getRoute()));
+                    && !context.routes().isOutsideChain(fence.getRoute()));
   }
 
   /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
@@ -171,7 +171,7 @@ public final class RevivalFences {
       if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : HELD_EPOCH_COUNT)
               || (!isDraining && hasSoleOwner(position, revived)))
           && !hasLostChainContinued(fence)
-          && !context.routes().isFork(revived)) {
+          && !context.routes().isOutsideChain(revived)) {
         return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS
             || isAwaitingFloor(position, revived);
       }

@@ -22,6 +22,7 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Message;
@@ -207,7 +208,9 @@ public final class RevivalService {
   private Result stopForks(Route chosen) {
     context.peer().routes().addRoute(chosen);
     for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
-      if (role.isActing && roles.getForks().isFork(role.state)) {
+      if (role.isActing
+          && (roles.getForks().isFork(role.state)
+              || Branches.isConflict(role.route.wire(), chosen))) {
         roles.setActing(role, false);
       }
     }

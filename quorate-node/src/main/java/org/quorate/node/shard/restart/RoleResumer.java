@@ -91,6 +91,7 @@ public final class RoleResumer {
       if (!role.isActing
           && epoch > Math.max(role.id.getEpoch(), role.state.getReportedEpoch())
           && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
+          && !Branches.hasDivergedBefore(target.getKnownChain(), role.route.wire())
           && Shards.containsPosition(role.getShard(), target.getPosition())) {
         context.roles().updateState(role, role.state.toBuilder().setReportedEpoch(epoch));
         context.store().sync(() -> {});
@@ -220,6 +221,7 @@ public final class RoleResumer {
         && !context.roles().getFences().isReplacedByRevival(role.id)
         && context.lineage().isTrusted(role.getNamedIncarnation())
         && !context.roles().getForks().isFork(role.state)
+        && !context.roles().getConflicts().isStopped(role)
         && !context.roles().getForks().isDiscarded(role.getShard())
         && !isOutlived(role)
         && 1 + countReplies(role, view -> true) >= role.getQuorumSize()

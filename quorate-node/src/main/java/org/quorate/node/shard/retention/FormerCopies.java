@@ -177,7 +177,7 @@ final class FormerCopies {
       int ownerCount = Configurations.decodeOwners(role.getConfiguration()).size();
       if (role.getPhase() == RolePhase.ROLE_ACTIVE
           && role.getActiveOwnerCount() >= Shards.getQuorumSize(ownerCount)
-          && !context.peer().routes().isFork(route)) {
+          && !context.peer().routes().isOutsideChain(route)) {
         // The route may be of a revival that has omitted the rows, which are then archived.
         context.peer().routes().addRoute(route);
         confirmedRoutes.put(route.getShard(), route);

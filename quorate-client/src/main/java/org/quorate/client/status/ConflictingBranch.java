@@ -1,0 +1,96 @@
+package org.quorate.client.status;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.Route;
+
+/**
+ * One of several chains of a shard, between which only an operator can choose (R7).
+ *
+ * @param route the latest known route of the chain
+ * @param holders the nodes that answered and have a copy from after the chains diverged
+ */
+public record ConflictingBranch(ShardRoute route, List<Peer> holders) {
+  /** Returns the name by which an operator keeps this branch. */
+  public String getName() {
+    return Branches.formatBranch(route.wire());
+  }
+
+  /** Returns the command that keeps this branch. */
+  public String formatKeepCommand() {
+    return "quorate recover --invite FILE --keep " + getName();
+  }
+
+  static List<ConflictingBranch> findBranches(NetworkStatus status) {
+    List<Route> routes = listLatestRoutes(status);
+    List<ConflictingBranch> branches = new ArrayList<>();
+    for (Route route : routes) {
+      List<Route> rivals =
+          ImmutableList.copyOf(
+              Iterables.filter(routes, other -> Branches.isConflict(route, other)));
+      List<Peer> holders = new ArrayList<>();
+      for (NodeStatus node : status.nodes()) {
+        if (Iterables.any(node.listHeldRoutes(), held -> isOnBranch(held, route, rivals))) {
+          holders.add(node.peer());
+        }
+      }
+      if (!rivals.isEmpty()) {
+        branches.add(new ConflictingBranch(ShardRoute.decode(route), holders));
+      }
+    }
+    branches.sort(
+        Comparator.comparingLong(
+                (ConflictingBranch branch) -> Shards.getStart(branch.route().getShard()))
+            .thenComparing(ConflictingBranch::getName));
+    return branches;
+  }
+
+  private static boolean isOnBranch(Route held, Route latest, List<Route> rivals) {
+    return Shards.overlaps(held.getShard(), latest.getShard())
+        && !Branches.isConflict(held, latest)
+        && !Branches.isFork(held, latest)
+        && Iterables.any(rivals, rival -> Branches.isConflict(held, rival));
+  }
+
+  /** Returns the latest route of each chain, in the shards that any two routes conflict in. */
+  private static List<Route> listLatestRoutes(NetworkStatus status) {
+    RouteCache cache = new RouteCache();
+    List<Route> known = status.listKnownRoutes();
+    known.forEach(cache::addRoute);
+    List<Route> refused = new ArrayList<>(known);
+    refused.removeIf(route -> cache.findConflictingRoute(route) == null);
+    Map<RoleId, Route> routesById = new LinkedHashMap<>();
+    for (Route route : known) {
+      if (Iterables.any(refused, other -> Shards.overlaps(route.getShard(), other.getShard()))) {
+        routesById.putIfAbsent(Branches.getRoleId(route), route);
+      }
+    }
+    List<Route> latest = new ArrayList<>(routesById.values());
+    latest.removeIf(
+        route ->
+            Iterables.any(
+                routesById.values(), other -> !other.equals(route) && isLater(other, route)));
+    return latest;
+  }
+
+  private static boolean isLater(Route later, Route route) {
+    boolean isDescendant =
+        later.getEpoch() > route.getEpoch()
+            && Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(route.getEpoch())
+            && Shards.containsShard(route.getShard(), later.getShard())
+            && Branches.mayDescendFrom(later, Branches.getRoleId(route));
+    return isDescendant || Branches.isFork(route, later) || Branches.supersedesRoute(later, route);
+  }
+}

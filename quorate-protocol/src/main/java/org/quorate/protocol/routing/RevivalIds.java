@@ -1,0 +1,69 @@
+package org.quorate.protocol.routing;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.Route;
+
+/**
+ * Names the revivals of a shard (R7). A revival replaces those that it lists, and has a later
+ * generation than they have. The generations of two revivals that do not know of each other say
+ * nothing about their order.
+ */
+public final class RevivalIds {
+  /** A list of this length takes 2 KB. */
+  static final int MAX_ID_COUNT = 256;
+
+  private RevivalIds() {}
+
+  /** Returns the ID of a new revival. It is negative, unlike those of earlier releases. */
+  public static long createId(Environment environment) {
+    return environment.createId() | Long.MIN_VALUE;
+  }
+
+  /** Returns the ID of the revival from which {@code route} descends, or 0 if there is none. */
+  public static long getLatestId(Route route) {
+    List<Long> ids = listIds(route);
+    return ids.isEmpty() ? 0 : ids.get(ids.size() - 1);
+  }
+
+  /**
+   * Returns the IDs that a revival lists if it knows {@code routes}, with room for its own. Those
+   * of the first routes are dropped first.
+   */
+  public static List<Long> collectIds(Iterable<Route> routes) {
+    Set<Long> ids = new LinkedHashSet<>();
+    for (Route route : routes) {
+      for (long id : listIds(route)) {
+        ids.remove(id);
+        ids.add(id);
+      }
+    }
+    return ImmutableList.copyOf(Iterables.skip(ids, Math.max(0, ids.size() + 1 - MAX_ID_COUNT)));
+  }
+
+  /** Returns whether both routes were revived, and neither lists the other's latest revival. */
+  public static boolean hasUnrelatedRevivals(Route first, Route second) {
+    return Epochs.getGeneration(first.getEpoch()) > 0
+        && Epochs.getGeneration(second.getEpoch()) > 0
+        && !knowsRevival(first, getLatestId(second))
+        && !knowsRevival(second, getLatestId(first));
+  }
+
+  /** A revival by an earlier release has replaced those of all lower generations. */
+  private static boolean knowsRevival(Route route, long id) {
+    return Iterables.any(listIds(route), listed -> listed == id || (id > 0 && listed > id));
+  }
+
+  /** A revival by an earlier release lists none. Its ID is its generation, which is its time. */
+  private static List<Long> listIds(Route route) {
+    long generation = Epochs.getGeneration(route.getEpoch());
+    return route.getRevivalIdsCount() == 0 && generation > 0
+        ? ImmutableList.of(generation)
+        : route.getRevivalIdsList();
+  }
+}
