@@ -22,7 +22,7 @@ its member's revocation. A pause alone committed in none of four phases.
 - A running delegation computed the expiry of its next attempt from the remaining timeout. That expiry is now fixed at the start.
 
 The second case passed at first, because the simulator fired timers during a sleep. Its timers now run on the monotonic clock, as real ones do.
-No real machine was suspended.
+Both cases need the member's notices to the other owners to be lost; otherwise those abort the ID after 15 s. No real machine was suspended.
 
 **Tests.** `stoppedDelegateDoesNotCommitTwoMinutesLater`, `DelegationProgressScenarioTest.requestDelayedByFortySecondsDoesNotCommit` and
 `slowFunctionWithWrongClockNeedsOneDelegation`.

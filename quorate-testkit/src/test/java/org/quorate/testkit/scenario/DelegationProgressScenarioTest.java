@@ -97,6 +97,8 @@ final class DelegationProgressScenarioTest extends MemberScenario {
               names = {"DELEGATION_REQUEST", "LOCK_REQUEST", "VOTES", "REGISTER_REQUEST"})
           Message.BodyCase pendingKind) {
     startLendingCluster(3);
+    // An owner that receives a notice aborts the ID during the stop.
+    dropMessages(sent -> sent.message().hasDelegationNotice());
     SimulatedClient ada = addMember("ada");
     MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
     startCommit(ada, createPayment(20, 20).build());
