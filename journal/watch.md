@@ -19,7 +19,7 @@ The first four were rejected on paper.
 
 A subscription names the commit timestamp that the client has. Versions would not do: a committed
 guarded update has a timestamp at once and a version only later. A quorum of subscriptions includes
-an owner that holds a lock of any later commit, and so learns its outcome. An owner whose epoch ends
+an owner that holds a lock of any later commit, and so learns its outcome. An owner that leaves the shard
 tells its watchers to subscribe again. Everything else (loss, a restart, a full table, a new client
 address) is repaired by the renewal every 20 s, which is below the 30 s after which many NAT devices
 drop a mapping. An idle watch costs one request to each owner and one reply per renewal.

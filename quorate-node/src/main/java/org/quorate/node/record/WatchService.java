@@ -9,7 +9,6 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Voter;
 import org.quorate.protocol.wire.WatchReply;
 import org.quorate.protocol.wire.WatchRequest;
@@ -54,22 +54,21 @@ final class WatchService {
 
   private record WatchedKey(ByteString key, long watchId) {}
 
-  /** The subscriptions to one key in one epoch. */
+  /** The subscriptions to one key. They last through the epochs in which this node is an owner. */
   private static final class Watchers {
     private final ByteString key;
     private final long position;
-    private final Voter voter;
     private final Map<Long, Subscription> subscriptionsByWatchId = new LinkedHashMap<>(2);
 
     /** The watches that get a notice in the current pass over the subscriptions. */
     private final List<Long> queuedWatchIds = new ArrayList<>();
 
     private long commitTimestamp;
+    private int ownerCount;
 
-    Watchers(LiveRow row, Voter voter) {
+    Watchers(LiveRow row) {
       this.key = row.getKey();
       this.position = row.getPosition();
-      this.voter = voter;
     }
 
     boolean isOutdated(long watchId) {
@@ -86,6 +85,9 @@ final class WatchService {
 
   /** The keys that may have outdated subscriptions, the next one to get a notice first. */
   private final Set<Watchers> noticeQueue = new LinkedHashSet<>();
+
+  /** The keys that this node no longer owns. Their notices wait for those of commits. */
+  private final Set<Watchers> movedQueue = new LinkedHashSet<>();
 
   private final MemberQuota<WatchedKey> memberWatches;
   private final CoalescedTask expiry;
@@ -105,7 +107,9 @@ final class WatchService {
     this.pacing =
         new CoalescedTask(
             scheduler, Shards.OWNER_COUNT * NOTICE_INTERVAL_MILLIS, this::sendDueNotices);
-    context.roles().addListener(role -> endMovedSubscriptions());
+    // A handoff seals a role before it adds the successor.
+    CoalescedTask moveCheck = new CoalescedTask(scheduler, 0, this::queueMovedKeys);
+    context.roles().addListener(role -> moveCheck.scheduleIf(!watchersByPosition.isEmpty()));
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -161,8 +165,9 @@ final class WatchService {
         WatchReply.Entry.newBuilder().setKey(row.getKey()).setVoter(voter).setTimestamp(timestamp);
     Watchers watchers = findWatchers(row.getKey());
     if (watchers == null) {
-      watchers = new Watchers(row, voter);
+      watchers = new Watchers(row);
     }
+    watchers.ownerCount = voter.getCount();
     if (!watchers.subscriptionsByWatchId.containsKey(watchId)) {
       if (subscriptionCount >= MAX_SUBSCRIPTION_COUNT
           || !memberWatches.admitItem(
@@ -199,19 +204,30 @@ final class WatchService {
   private void sendDueNotices() {
     long nowMillis = context.peer().getMonotonicMillis();
     nextNoticeMillis = Math.max(nextNoticeMillis, nowMillis - NOTICE_BURST_MILLIS);
-    while (!noticeQueue.isEmpty() && nextNoticeMillis <= nowMillis) {
-      Watchers watchers = noticeQueue.iterator().next();
-      noticeQueue.remove(watchers);
-      if (sendNextNotice(watchers)) {
-        noticeQueue.add(watchers);
-        nextNoticeMillis += watchers.voter.getCount() * NOTICE_INTERVAL_MILLIS;
+    while (hasQueuedKeys() && nextNoticeMillis <= nowMillis) {
+      boolean isMoved = noticeQueue.isEmpty();
+      Set<Watchers> queue = isMoved ? movedQueue : noticeQueue;
+      Watchers watchers = queue.iterator().next();
+      queue.remove(watchers);
+      Long watchId =
+          isMoved
+              ? Iterables.getFirst(watchers.subscriptionsByWatchId.keySet(), null)
+              : pollOutdatedWatch(watchers);
+      if (watchId != null) {
+        endSubscription(watchers, watchId, isMoved);
+        queue.add(watchers);
+        nextNoticeMillis += watchers.ownerCount * NOTICE_INTERVAL_MILLIS;
       }
     }
-    pacing.scheduleIf(!noticeQueue.isEmpty());
+    pacing.scheduleIf(hasQueuedKeys());
   }
 
-  /** Ends one outdated subscription with a notice, and returns false if there is none. */
-  private boolean sendNextNotice(Watchers watchers) {
+  private boolean hasQueuedKeys() {
+    return !noticeQueue.isEmpty() || !movedQueue.isEmpty();
+  }
+
+  /** Returns the ID of the next watch that lacks a commit, or null. */
+  private @Nullable Long pollOutdatedWatch(Watchers watchers) {
     List<Long> watchIds = watchers.queuedWatchIds;
     while (!watchIds.isEmpty() && !watchers.isOutdated(watchIds.get(watchIds.size() - 1))) {
       watchIds.remove(watchIds.size() - 1);
@@ -223,46 +239,39 @@ final class WatchService {
       // Each owner takes another order, so that together they reach all watchers sooner.
       Collections.shuffle(watchIds, context.peer().environment().random());
     }
-    if (watchIds.isEmpty()) {
-      return false;
-    }
-    long watchId = watchIds.remove(watchIds.size() - 1);
-    Subscription subscription = requireNonNull(watchers.subscriptionsByWatchId.remove(watchId));
-    subscriptionCount--;
-    sendNotice(
-        subscription.watcher(),
-        watchId,
-        watchers.key,
-        watchers.commitTimestamp,
-        /* isMoved= */ false);
-    return true;
+    return watchIds.isEmpty() ? null : watchIds.remove(watchIds.size() - 1);
   }
 
-  /** Makes the watchers of a shard that has left its epoch subscribe at the new owners. */
-  private void endMovedSubscriptions() {
-    for (Iterator<Watchers> iterator = watchersByPosition.values().iterator();
-        iterator.hasNext(); ) {
-      Watchers watchers = iterator.next();
-      Role role = context.roles().findActiveRole(watchers.position);
-      if (role == null || role.getId().getEpoch() != watchers.voter.getEpoch()) {
-        watchers.subscriptionsByWatchId.forEach(
-            (watchId, subscription) ->
-                sendNotice(subscription.watcher(), watchId, watchers.key, 0, /* isMoved= */ true));
-        subscriptionCount -= watchers.subscriptionsByWatchId.size();
-        noticeQueue.remove(watchers);
-        iterator.remove();
+  /** Makes the watchers of the shards that have left this node subscribe at the new owners. */
+  private void queueMovedKeys() {
+    movedQueue.clear();
+    for (Watchers watchers : watchersByPosition.values()) {
+      Role role = context.roles().findLatestRole(watchers.position);
+      if (role == null
+          || role.getPhase() == RolePhase.ROLE_SEALED
+          || role.getPhase() == RolePhase.ROLE_RETIRED) {
+        movedQueue.add(watchers);
       }
     }
+    sendDueNotices();
   }
 
-  private void sendNotice(
-      Peer watcher, long watchId, ByteString key, long timestamp, boolean isMoved) {
+  private void endSubscription(Watchers watchers, long watchId, boolean isMoved) {
+    Subscription subscription = requireNonNull(watchers.subscriptionsByWatchId.remove(watchId));
+    subscriptionCount--;
     context.peer().countEvent("watch_notices");
     WatchReply.Builder notice =
         WatchReply.newBuilder()
             .setMoved(isMoved)
-            .addEntries(WatchReply.Entry.newBuilder().setKey(key).setTimestamp(timestamp));
-    context.peer().send(watcher, Message.newBuilder().setRequestId(watchId).setWatchReply(notice));
+            .addEntries(
+                WatchReply.Entry.newBuilder()
+                    .setKey(watchers.key)
+                    .setTimestamp(watchers.commitTimestamp));
+    context
+        .peer()
+        .send(
+            subscription.watcher(),
+            Message.newBuilder().setRequestId(watchId).setWatchReply(notice));
   }
 
   private void scheduleExpiry() {

@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 
 import java.time.Duration;
@@ -13,9 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.WatchState;
+import org.quorate.node.shard.DrainMode;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.DatagramSettings;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.Partition;
 import org.quorate.transport.TransportCounters;
 
@@ -130,6 +134,39 @@ class WatchScenarioTest extends Scenario {
     runSeconds(3);
 
     assertThat(versions).containsOnly(11);
+  }
+
+  @Test
+  void handoffMovesSubscriptionsAtBoundedRate() {
+    startCluster(9, createSettings().withoutInvariantChecks());
+    SimulatedClient watcher = addClient();
+    for (int index = 0; index < 2_000; index++) {
+      watcher.startWatch(List.of("idle/" + index), records -> {});
+    }
+    startWatcher();
+    List<Envelope> requests = watchMessages(matchMessage(Message::hasWatchRequest));
+
+    nodeA.startDrain(DrainMode.LEAVE);
+    waitUntil(() -> !cluster.getOwners(KEY).contains(nodeA));
+    runSeconds(1);
+
+    // One owner's share of 1,000 notices a second, each with a request to 7 owners.
+    assertThat(requests).hasSizeBetween(1, 3_000);
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(1);
+    assertThat(events).endsWith(2L);
+  }
+
+  @Test
+  void followsReplacementOfEveryOwnerBeforeItsRenewal() {
+    startCluster(7);
+    startWatcher();
+    replaceAllNodes();
+
+    assertCommitted(startCommit(createCheckedPut("9")));
+    runSeconds(1);
+
+    assertThat(events).containsExactly(1L, WatchState.CONNECTED, 2L);
   }
 
   @Test
