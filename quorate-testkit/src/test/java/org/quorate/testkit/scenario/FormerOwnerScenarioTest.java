@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.Write;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -79,6 +81,10 @@ class FormerOwnerScenarioTest extends Scenario {
   void returningOwnerArchivesLockThatRevivedShardAbandons() {
     startCluster(3, createSettings().withoutInvariantChecks());
     nodeC.crash();
+    // A version below the revived one would keep the lock by itself.
+    Write imported = new Write.Put(new byte[] {'8'}, 2 * FLOOR);
+    assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, imported).build()));
+    runSeconds(1);
     dropMessages(envelope -> envelope.message().hasOutcomeAnnouncement());
     Call call = startCommit(createBlindPut("9"));
     assertCommitted(call);
