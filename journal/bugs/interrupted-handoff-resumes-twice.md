@@ -1,6 +1,6 @@
 # After an interrupted handoff, a shard resumes twice
 
-Open in part. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
+Fixed. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
 
 **How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
 learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of
@@ -22,8 +22,8 @@ silent owner is an owner of the predecessor at the same address, and has failed 
 merges from every owner that answers. The wait gives silent owners and the probes of later epochs time to contradict a
 restored majority. Both address the node and not the role, so they have had as long as if the store had held the successor from the start.
 
-The scenario's first commit now takes 28.0 to 29.3 s with seeds 1 to 4. The two handoffs remain, so the bound of 30 s
-can still be missed on such slow links: one of nine seeds took 30.5 s.
+The scenario's first commit then took 28.0 to 30.5 s. Since the handoff of a resumed role
+[needs no lookup and no staging](../restart.md#a-resumed-role-only-elects-its-successor), it takes 19.4 to 23.9 s with nine seeds, and 23.2 to 25.7 s if every link has 300 ms.
 
 **Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
-for the limit of the rule. `resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks` is expected to fail.
+for the limit of the rule. `resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks` has the slowest links.

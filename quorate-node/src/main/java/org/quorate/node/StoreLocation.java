@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.NetworkInterface;
-import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,21 +24,33 @@ import org.slf4j.LoggerFactory;
 final class StoreLocation {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreLocation.class);
 
+  /** Linux's NET_ADDR_PERM, which the interface of a virtual machine has too. */
+  private static final String PERMANENT_TYPE = "0";
+
   private StoreLocation() {}
 
   /** Returns a hash of the location of {@code dataDirectory}, which is never 0. */
   static long computeHash(Path dataDirectory) throws IOException {
     Object fileKey = Files.readAttributes(dataDirectory, BasicFileAttributes.class).fileKey();
-    return Hashing.sha256().hashString(fileKey + " " + listHardwareAddresses(), UTF_8).asLong() | 1;
+    return Hashing.sha256()
+            .hashString(fileKey + " " + listHardwareAddresses(Paths.get("/sys/class/net")), UTF_8)
+            .asLong()
+        | 1;
   }
 
-  private static Set<String> listHardwareAddresses() {
+  /**
+   * Omits the addresses that {@code sysfsDirectory} shows as set by software, as a container's are.
+   */
+  static Set<String> listHardwareAddresses(Path sysfsDirectory) {
     Set<String> addresses = new TreeSet<>();
     try {
       for (NetworkInterface device : Collections.list(NetworkInterface.getNetworkInterfaces())) {
-        addresses.add(Arrays.toString(device.getHardwareAddress()));
+        Path typeFile = sysfsDirectory.resolve(device.getName()).resolve("addr_assign_type");
+        if (!Files.isReadable(typeFile) || Files.readAllLines(typeFile).contains(PERMANENT_TYPE)) {
+          addresses.add(Arrays.toString(device.getHardwareAddress()));
+        }
       }
-    } catch (SocketException exception) {
+    } catch (IOException exception) {
       LOGGER.debug("Cannot list the hardware addresses: {}", exception.toString());
     }
     return addresses;

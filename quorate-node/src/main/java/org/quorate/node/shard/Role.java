@@ -1,5 +1,6 @@
 package org.quorate.node.shard;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -180,6 +181,17 @@ public final class Role {
   /** Returns the owners with the addresses that the configuration has for them. */
   public List<Peer> getOwners() {
     return route.owners();
+  }
+
+  /**
+   * Returns the owner at {@code ownerIndex} with each other address that an accepted successor has.
+   */
+  public Set<Peer> listAcceptedAddresses(int ownerIndex) {
+    Peer owner = getOwners().get(ownerIndex);
+    return FluentIterable.from(state.getAccepted().getConfigurationsList())
+        .transformAndConcat(Configurations::decodeOwners)
+        .filter(peer -> peer.publicKey().equals(owner.publicKey()) && !peer.equals(owner))
+        .toSet();
   }
 
   /** Returns how this node signs its replies in this configuration. */

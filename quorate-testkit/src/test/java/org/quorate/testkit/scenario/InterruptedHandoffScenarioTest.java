@@ -10,6 +10,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
@@ -44,18 +45,27 @@ class InterruptedHandoffScenarioTest extends Scenario {
     assertCommitWithinBound();
   }
 
-  /** The successor names C at an address that the wait for the predecessor has not asked. */
+  /**
+   * The successor names C at another address, which the wait for the predecessor has to ask too.
+   */
   @Test
   void resumesWithinBoundIfAcceptedSuccessorHasMovedLostOwner() {
     startClusterWithSlowLinks();
+    long epoch = getRoute().getEpoch();
     MessageRule accepts = dropAccepts();
     nodeC.changeAddress();
     nodeC.start();
     awaitMatches(accepts, 2);
 
     restartWithoutNodeC();
+    List<Envelope> probes =
+        watchMessages(
+            matchMessage(message -> message.getHeartbeat().getReplyRequested())
+                .and(Messages.matchRecipients(nodeC)));
 
     assertCommitWithinBound();
+    assertThat(probes.get(0).message().getHeartbeat().getEntries(0).getRole().getEpoch())
+        .isEqualTo(epoch);
   }
 
   /** C answers every probe, so it never counts as failed. */

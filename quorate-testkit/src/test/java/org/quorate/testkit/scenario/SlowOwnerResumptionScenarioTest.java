@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
@@ -159,9 +158,23 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-minority-delays-resumption", withExceptions = AssertionError.class)
   void resumesWithinBoundBesideStaleOwnerWithLossyLink() {
     assertResumptionBesideStaleOwner(/* lossProbability= */ 0.25);
+  }
+
+  @Test
+  void slowOwnerIsNotSkippedWithoutUnsuspectedMajority() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    dropMessages(DELTA_REPLY.and(matchSenders(nodeC)));
+    nodeA.changeFileOwner();
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    runSeconds(60);
+
+    assertThat(List.of(nodeA, nodeB))
+        .extracting(node -> getPhase(node, epoch))
+        .containsOnly(RolePhase.ROLE_SUSPENDED);
   }
 
   private void assertResumptionBesideStaleOwner(double lossProbability) {
@@ -178,7 +191,7 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
             (sender, recipient, random) ->
                 (List.of(sender, recipient).contains(nodeC.getHost()) ? lossyLinks : links)
                     .sampleDelayMicros(sender, recipient, random));
-    dropMessages(ELECTION);
+    MessageRule elections = dropMessages(ELECTION);
 
     cluster.getNodes().forEach(SimulatedNode::restart);
     cluster.runFor(SETTLE_BOUND);
@@ -186,6 +199,8 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     assertThat(List.of(nodeA, nodeB))
         .extracting(node -> getPhase(node, epoch))
         .containsOnly(RolePhase.ROLE_ELECTING);
+    elections.remove();
+    assertCommitted(startCommit(createCheckedPut("ada")));
   }
 
   private static List<Record> createRecords(int recordCount, long version) {

@@ -162,6 +162,11 @@ public final class HeartbeatService {
             && (isProbe || isBroadcast || health.heartbeatDueTick <= detector.getTick())) {
           addEntry(heartbeats, role.getOwners().get(index), role.id, isProbe);
         }
+        if (isProbe && !role.isActing) {
+          for (Peer moved : role.listAcceptedAddresses(index)) {
+            addEntry(heartbeats, moved, role.id, isProbe);
+          }
+        }
       }
       // Successors that this node is not part of are asked until a majority is active.
       if (role.state.hasSuccessors()) {

@@ -27,6 +27,7 @@ final class ResumptionMerge {
   private final BitSet mergedOwners = new BitSet();
   private final Map<Integer, RecoveryPull> pullsByOwnerIndex = new TreeMap<>();
   private final List<RoleState> mergedStates = new ArrayList<>();
+  private long intactMajorityMillis = Long.MAX_VALUE;
 
   ResumptionMerge(ShardContext context, Role role, Runnable onMerged) {
     this.context = context;
@@ -78,6 +79,14 @@ final class ResumptionMerge {
     return true;
   }
 
+  /**
+   * Returns since when this owner and the merged ones with no sign of loss are a majority, or
+   * infinity.
+   */
+  long getIntactMajorityMillis() {
+    return intactMajorityMillis;
+  }
+
   private boolean hasMergedAllOwners() {
     return IntStream.range(0, role.views.size())
         .allMatch(
@@ -121,6 +130,10 @@ final class ResumptionMerge {
     }
     mergedOwners.set(ownerIndex);
     mergedStates.add(source);
+    if (1 + mergedStates.stream().filter(state -> state.getLostRegionsCount() == 0).count()
+        >= role.getQuorumSize()) {
+      intactMajorityMillis = Math.min(intactMajorityMillis, context.getMonotonicMillis());
+    }
     onMerged.run();
   }
 }

@@ -34,6 +34,8 @@ public final class RoleResumer {
   /** How long silent owners get to answer, and successors to send two probes. */
   private static final long GRACE_MILLIS = 2 * EpochProber.INTERVAL_MILLIS + 500;
 
+  private static final long SILENT_OWNER_WAIT_MILLIS = 3 * GRACE_MILLIS;
+
   /** The resumption of a role that has been needed since {@code startMillis}. */
   private record Attempt(long startMillis, ResumptionMerge merge) {}
 
@@ -75,10 +77,10 @@ public final class RoleResumer {
     }
     context.peer().countEvent("rollbacks_witnessed");
     LOGGER.warn("A co-owner of {} has seen writes that this store lacks", role);
-    lineage.distrustEarlierStarts();
+    lineage.distrustStartsBeforeRollback(witnessed);
     context.store().sync(() -> {});
     for (Role other : context.roles().getRoles()) {
-      if (other.isActing && other.isInherited) {
+      if (other.isActing && !lineage.isTrusted(other.getNamedIncarnation())) {
         context.roles().setActing(other, false);
       }
     }
@@ -185,6 +187,10 @@ public final class RoleResumer {
       }
     }
     long waitStartMillis = Math.min(attempt.startMillis(), findInheritedWaitStart(role));
+    // A slow owner has already sent its witnessed mark, and then counts as silent.
+    isMerged |=
+        context.getMonotonicMillis() - SILENT_OWNER_WAIT_MILLIS
+            >= attempt.merge().getIntactMajorityMillis();
     if (!isMerged
         || !attempt.merge().hasRepairedLostRegions()
         || context.getMonotonicMillis() - waitStartMillis
@@ -240,7 +246,7 @@ public final class RoleResumer {
             && !context.lineage().isAdopted(role.getNamedIncarnation());
     if ((needsProbe && !isComplete)
         || context.roles().getForks().findReplacingRoute(role) != null) {
-      return 3 * GRACE_MILLIS;
+      return SILENT_OWNER_WAIT_MILLIS;
     }
     if (countReplies(role, view -> view.isActivated() || view.phase == RolePhase.ROLE_JOINING)
         >= role.getQuorumSize()) {
@@ -267,11 +273,17 @@ public final class RoleResumer {
       if (index != role.getOwnerIndex()
           && !hasReplied(view)
           && !((view.isFailed() || view.lacksRole)
-              && predecessor.getOwners().contains(role.getOwners().get(index)))) {
+              && hasProbed(predecessor, role.getOwners().get(index)))) {
         return Long.MAX_VALUE;
       }
     }
     return predecessor.resumptionWaitStartMillis;
+  }
+
+  private static boolean hasProbed(Role role, Peer peer) {
+    int index = Configurations.findOwnerIndex(role.getOwners(), peer);
+    return role.getOwners().contains(peer)
+        || (index >= 0 && role.listAcceptedAddresses(index).contains(peer));
   }
 
   private Attempt startAttempt(Role role) {

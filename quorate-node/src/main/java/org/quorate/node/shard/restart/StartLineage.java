@@ -54,7 +54,7 @@ public final class StartLineage {
     if (isAuthentic) {
       writeStarts();
     } else {
-      distrustEarlierStarts();
+      distrustStarts(starts.size() - 1);
     }
   }
 
@@ -171,9 +171,26 @@ public final class StartLineage {
         : start.getMark().getSequence() < witnessed.getSequence();
   }
 
-  /** Forbids resuming the roles of all earlier starts, after later restarts too. */
-  void distrustEarlierStarts() {
-    for (int index = 0; index < starts.size() - 1; index++) {
+  /**
+   * Forbids resuming the roles that may lack writes, because this store lacks {@code witnessed}.
+   * The starts after the witnessed one followed the rollback. Unless one of them has resumed a
+   * role, they got their state from other owners.
+   */
+  void distrustStartsBeforeRollback(WriteMark witnessed) {
+    Lineage.Start start = findStart(witnessed.getIncarnation());
+    int startCount = starts.indexOf(start) + 1;
+    boolean areLaterStartsIntact =
+        start != null
+            && evictedSequence <= start.getMark().getSequence()
+            && !Iterables.any(starts.subList(startCount, starts.size()), Lineage.Start::getResumed);
+    distrustStarts(areLaterStartsIntact ? startCount : starts.size() - 1);
+  }
+
+  /**
+   * Forbids resuming the roles of the first {@code startCount} starts, after later restarts too.
+   */
+  private void distrustStarts(int startCount) {
+    for (int index = 0; index < startCount; index++) {
       starts.set(
           index, starts.get(index).toBuilder().setDistrusted(true).setAdopted(false).build());
     }
