@@ -11,7 +11,6 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +20,6 @@ import org.quorate.api.VersionedValue;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
@@ -44,10 +42,6 @@ public final class Records {
   public static final int MAX_PREDECESSOR_COUNT = 3;
 
   private static final int MAX_NUMBER_LENGTH = 20;
-
-  /** The order in which committed locks apply. */
-  public static final Comparator<Lock> COMMIT_ORDER =
-      Comparator.comparingLong(Lock::getCommitTimestamp).thenComparingLong(Lock::getAttemptId);
 
   private Records() {}
 
@@ -130,7 +124,7 @@ public final class Records {
    * Returns the version that follows {@code record} when {@code lock} commits. Only a dishonest
    * coordinator commits an update that is impossible, and that keeps the value.
    */
-  public static Record applyLock(Record record, Lock lock, long commitTimestamp) {
+  public static Record applyLock(Record record, RecordLock lock, long commitTimestamp) {
     Record.Builder next =
         record.toBuilder().setVersion(record.getVersion() + 1).setTimestamp(commitTimestamp);
     if (!lock.getChange().hasReplace()) {
@@ -178,11 +172,11 @@ public final class Records {
   }
 
   /** Applies, in commit order and once each, the {@code updates} that {@code base} lacks. */
-  public static Record foldUpdates(Record base, Collection<Lock> updates) {
-    Set<Lock> ordered = new TreeSet<>(COMMIT_ORDER);
+  public static Record foldUpdates(Record base, Collection<RecordLock> updates) {
+    Set<RecordLock> ordered = new TreeSet<>(RecordLock.COMMIT_ORDER);
     ordered.addAll(updates);
     Record record = base;
-    for (Lock update : ordered) {
+    for (RecordLock update : ordered) {
       if (update.getCommitTimestamp() > base.getTimestamp()) {
         record = applyLock(record, update, update.getCommitTimestamp());
       }
@@ -213,21 +207,6 @@ public final class Records {
         || record.getVersion() == change.getReplace().getExpectedVersion();
   }
 
-  /** Returns what a reader needs in order to apply {@code lock} itself, less a large change. */
-  public static Lock describeLock(Lock lock) {
-    Lock.Builder description =
-        Lock.newBuilder()
-            .setTransactionId(lock.getTransactionId())
-            .setAttemptId(lock.getAttemptId())
-            .setCommitTimestamp(lock.getCommitTimestamp())
-            .setUnconditional(lock.getUnconditional());
-    if (lock.hasChange()
-        && LargeValues.getValue(lock.getChange()).size() <= LargeValues.MAX_INLINE_BYTES) {
-      description.setChange(lock.getChange());
-    }
-    return description.build();
-  }
-
   /** Returns the highest timestamp of {@code records}, or 0. */
   public static long findNewestTimestamp(Collection<Record> records) {
     long timestamp = 0;
@@ -235,13 +214,6 @@ public final class Records {
       timestamp = Math.max(timestamp, record.getTimestamp());
     }
     return timestamp;
-  }
-
-  /** Returns whether {@code lock} has ended, given that {@code record} is committed. */
-  public static boolean isObsolete(Lock lock, Record record) {
-    return lock.getChange().hasReplace()
-        ? lock.getChange().getReplace().getExpectedVersion() < record.getVersion()
-        : lock.getCommitTimestamp() != 0 && lock.getCommitTimestamp() <= record.getTimestamp();
   }
 
   /** Returns the version and value of {@code record} in their public form. */

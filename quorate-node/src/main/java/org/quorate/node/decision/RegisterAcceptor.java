@@ -11,13 +11,13 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
@@ -130,15 +130,14 @@ public final class RegisterAcceptor {
 
   /** An accept is also the acknowledgement of the receipt's write. */
   private void storeReceiptLock(LiveRow row, long attemptId, Change change) {
-    Lock stored = row.getLock(attemptId);
+    RecordLock stored = row.getLock(attemptId);
     if (stored == null || !stored.hasChange()) {
-      Lock.Builder lock =
+      RecordLock lock =
           stored != null
-              ? stored.toBuilder()
-              : Lock.newBuilder()
-                  .setTransactionId(Keys.getTransactionId(row.getKey()))
-                  .setAttemptId(attemptId);
-      context.rows().putLock(row, lock.setChange(change).build());
+              ? stored
+              : RecordLock.createLock(
+                  Keys.getTransactionId(row.getKey()), attemptId, /* priority= */ 0);
+      context.rows().putLock(row, lock.replaceChange(change));
     }
   }
 }

@@ -12,10 +12,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Escrow;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Vote;
 
@@ -38,10 +38,8 @@ final class Claims {
   /** Returns whether so many updates are pending that new ones get provisional locks. */
   static boolean isBusy(LiveRow row) {
     int count = 0;
-    for (Lock lock : row.getLocks()) {
-      if (Records.isShared(lock.getChange())
-          && lock.getCommitTimestamp() == 0
-          && ++count == MIN_BUSY_LOCK_COUNT) {
+    for (RecordLock lock : row.getLocks()) {
+      if (lock.isShared() && !lock.isCommitted() && ++count == MIN_BUSY_LOCK_COUNT) {
         return true;
       }
     }
@@ -56,16 +54,16 @@ final class Claims {
    */
   static List<Claim> listClaims(LiveRow row, LockRequest request, long commitTimestamp) {
     List<Claim> claims = new ArrayList<>();
-    for (Lock lock : row.getLocks()) {
-      if (lock.getAttemptId() == request.getAttemptId() || !Records.isShared(lock.getChange())) {
+    for (RecordLock lock : row.getLocks()) {
+      if (lock.getAttemptId() == request.getAttemptId() || !lock.isShared()) {
         continue;
       }
-      boolean isCommitted = lock.getCommitTimestamp() != 0;
+      boolean isCommitted = lock.isCommitted();
       Claim.Builder claim =
           Escrow.createClaim(lock.getChange())
               .setAttemptId(lock.getAttemptId())
               .setCommitTimestamp(lock.getCommitTimestamp())
-              .setYounger(!isCommitted && LockVoter.isOlder(request, lock));
+              .setYounger(!isCommitted && lock.isYoungerThan(request));
       if (isCommitted && lock.getCommitTimestamp() < commitTimestamp) {
         // It precedes the asking attempt, which therefore cannot break its guard.
         claim.clearFloor().clearCeiling();
@@ -110,8 +108,8 @@ final class Claims {
   /** Returns the record of {@code row} with the committed updates that this owner holds. */
   static Vote.Base computeCommittedBase(LiveRow row) {
     Vote.Base.Builder base = Escrow.describeBase(row.getRecord()).toBuilder();
-    for (Lock lock : row.getLocks()) {
-      if (lock.getCommitTimestamp() == 0) {
+    for (RecordLock lock : row.getLocks()) {
+      if (!lock.isCommitted()) {
         continue;
       }
       Change change = lock.getChange();
@@ -128,18 +126,18 @@ final class Claims {
    * locks, or follow one that is. A transaction that starts later could then still be ordered
    * before both, against real time.
    */
-  static FluentIterable<Lock> getUnreadyAppends(LiveRow row, LockRequest request) {
+  static FluentIterable<RecordLock> getUnreadyAppends(LiveRow row, LockRequest request) {
     long timestamp = Records.getOfferedTimestamp(request);
     // Backups may still commit an attempt at its lowest timestamp while it confirms a later one.
     return FluentIterable.from(row.getLocks())
         .filter(
             lock ->
-                !lock.getReady()
-                    && lock.getCommitTimestamp() == 0
-                    && Records.isShared(lock.getChange())
+                !lock.isReady()
+                    && !lock.isCommitted()
+                    && lock.isShared()
                     && lock.getAttemptId() != request.getAttemptId()
-                    && (lock.getTimestamp() != timestamp
-                        ? lock.getTimestamp() < timestamp
+                    && (lock.getMinTimestamp() != timestamp
+                        ? lock.getMinTimestamp() < timestamp
                         : lock.getAttemptId() < request.getAttemptId()));
   }
 
@@ -148,13 +146,13 @@ final class Claims {
    * has all its locks and is unordered only on keys to which {@code request} appends too, because
    * its own votes on those keys cover every earlier append.
    */
-  static FluentIterable<Lock> getBlockingAppends(LiveRow row, LockRequest request) {
+  static FluentIterable<RecordLock> getBlockingAppends(LiveRow row, LockRequest request) {
     Set<ByteString> keyHashes = ImmutableSet.copyOf(request.getAppendKeyHashesList());
     return getUnreadyAppends(row, request)
         .filter(
             lock ->
-                lock.getUnorderedKeyHashesCount() == 0
-                    || !keyHashes.containsAll(lock.getUnorderedKeyHashesList()));
+                lock.getUnorderedKeyHashes().isEmpty()
+                    || !keyHashes.containsAll(lock.getUnorderedKeyHashes()));
   }
 
   /**

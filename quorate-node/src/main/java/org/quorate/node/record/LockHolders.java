@@ -22,12 +22,12 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
@@ -94,7 +94,7 @@ final class LockHolders {
   }
 
   /** Starts the wait for the outcome of a stored or merged {@code lock}, unless it has started. */
-  void watchLock(ByteString key, Lock lock, long delayMillis) {
+  void watchLock(ByteString key, RecordLock lock, long delayMillis) {
     Holder holder = addKey(lock.getTransactionId(), lock.getAttemptId(), key);
     if (holder.timer == Timer.NONE) {
       holder.scheduleOverdue(delayMillis);
@@ -140,9 +140,9 @@ final class LockHolders {
   }
 
   /** Returns a timestamp below which the attempt of {@code lock} never commits. */
-  long getMinCommitTimestamp(Lock lock) {
+  long getMinCommitTimestamp(RecordLock lock) {
     Holder holder = holdersByAttempt.get(lock.getAttemptId());
-    return Math.max(lock.getTimestamp(), holder == null ? 0 : holder.minCommitTimestamp);
+    return Math.max(lock.getMinTimestamp(), holder == null ? 0 : holder.minCommitTimestamp);
   }
 
   /** Has all decision owners recover {@code attemptId}, even if its coordinator is alive. */
@@ -372,9 +372,9 @@ final class LockHolders {
     /** Returns whether the attempt has an undecided lock on {@code key} in an active shard. */
     private boolean holdsLock(ByteString key) {
       LiveRow row = context.rows().getRow(key);
-      Lock lock = row.getLock(attemptId);
+      RecordLock lock = row.getLock(attemptId);
       return lock != null
-          && lock.getCommitTimestamp() == 0
+          && !lock.isCommitted()
           && context.roles().findActiveRole(row.getPosition()) != null;
     }
 

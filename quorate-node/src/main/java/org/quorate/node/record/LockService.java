@@ -21,6 +21,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.MessageParts;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
@@ -29,7 +30,6 @@ import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
@@ -286,7 +286,7 @@ final class LockService {
     }
 
     Vote answerOrQueue(Role role, LiveRow row) {
-      Lock stored = row.getLock(request.getAttemptId());
+      RecordLock stored = row.getLock(request.getAttemptId());
       if (LockVoter.isSuperseded(entry, stored)) {
         // The refusal leaves the attempt's current request in the queue.
         updateVote(role, row);
@@ -329,7 +329,8 @@ final class LockService {
       int undecidedCount =
           Iterables.size(
               Iterables.filter(
-                  vote.getPredecessorsList(), other -> other.getLock().getCommitTimestamp() == 0));
+                  vote.getPredecessorsList(),
+                  other -> !RecordLock.decode(other.getLock()).isCommitted()));
       boolean isChanged = !vote.equals(previous);
       if (isChanged && undecidedCount <= Records.MAX_PREDECESSOR_COUNT) {
         sendVotes(sender, message, ImmutableList.of(vote), budget);
@@ -366,7 +367,7 @@ final class LockService {
 
     /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
     private void reportWait(Role role, LiveRow row) {
-      List<Lock> blockers;
+      List<RecordLock> blockers;
       boolean needsOutcomes = vote.getKind() == Vote.Kind.WAITING;
       boolean isOverdue = entry.getOverdue();
       if (vote.getFollowsUnreadyAppend()) {
@@ -385,8 +386,8 @@ final class LockService {
               .setVoter(role.getVoter())
               .setWaiterAttemptId(request.getAttemptId())
               .setOverdue(isOverdue);
-      for (Lock lock : blockers) {
-        if (hasPriorityOver(lock) && !lock.getUnconditional()) {
+      for (RecordLock lock : blockers) {
+        if (hasPriorityOver(lock) && !lock.isUnconditional()) {
           holders.notifyCoordinator(lock.getAttemptId(), notice.build());
         }
         if (needsOutcomes) {
@@ -400,13 +401,13 @@ final class LockService {
      * have all their locks wait in timestamp order, so only a raised timestamp closes their cycles.
      * They pass an older attempt's wait on, so an attempt that still collects locks yields to them.
      */
-    private boolean hasPriorityOver(Lock lock) {
+    private boolean hasPriorityOver(RecordLock lock) {
       if (!vote.getFollowsUnreadyAppend()) {
-        return LockVoter.isOlder(request, lock);
+        return lock.isYoungerThan(request);
       }
-      return lock.getUnorderedKeyHashesCount() > 0
+      return !lock.getUnorderedKeyHashes().isEmpty()
           ? lock.getMaxTimestamp() >= Records.getOfferedTimestamp(request)
-          : request.getUnorderedKeyHashesCount() > 0 || LockVoter.isOlder(request, lock);
+          : request.getUnorderedKeyHashesCount() > 0 || lock.isYoungerThan(request);
     }
 
     private boolean isFinal() {
@@ -453,9 +454,9 @@ final class LockService {
           return outcome;
         }
       }
-      Lock own = row.getLock(request.getAttemptId());
+      RecordLock own = row.getLock(request.getAttemptId());
       Decision decision =
-          own != null && own.getCommitTimestamp() != 0
+          own != null && own.isCommitted()
               ? Records.createCommit(own.getCommitTimestamp())
               : context.recentDecisions().get(request.getAttemptId());
       return decision == null

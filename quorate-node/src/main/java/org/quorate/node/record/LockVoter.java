@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +20,13 @@ import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -70,32 +68,23 @@ final class LockVoter {
     context.peer().environment().load().setSaturationCheck(() -> isFull(/* isLarge= */ false));
   }
 
-  /** Returns whether {@code request}'s attempt has priority over {@code lock}'s. */
-  static boolean isOlder(LockRequest request, Lock lock) {
-    return createTicket(request)
-            .compareTo(new KeyQueues.Ticket(lock.getPriority(), lock.getAttemptId()))
-        < 0;
-  }
-
   static KeyQueues.Ticket createTicket(LockRequest request) {
     return new KeyQueues.Ticket(request.getPriority(), request.getAttemptId());
   }
 
   /** Returns the locks of other attempts that keep {@code entry}'s from taking effect. */
-  static List<Lock> listBlockingLocks(
+  static List<RecordLock> listBlockingLocks(
       Role role, LiveRow row, long attemptId, LockRequest.Entry entry) {
     if (!row.hasOtherLock(attemptId)) {
       return ImmutableList.of();
     }
-    Lock own = findGrantedLock(role, row, attemptId);
-    List<Lock> locks = new ArrayList<>(row.getLocks());
+    RecordLock own = findGrantedLock(role, row, attemptId);
+    List<RecordLock> locks = new ArrayList<>(row.getLocks());
     if (own != null) {
-      locks.removeIf(lock -> !own.getPredecessorIdsList().contains(lock.getAttemptId()));
+      locks.removeIf(lock -> !own.hasPredecessor(lock));
     } else {
       boolean isShared = Claims.findClaim(entry) != null;
-      locks.removeIf(
-          lock ->
-              lock.getAttemptId() == attemptId || (isShared && Records.isShared(lock.getChange())));
+      locks.removeIf(lock -> lock.getAttemptId() == attemptId || (isShared && lock.isShared()));
     }
     return locks;
   }
@@ -108,7 +97,7 @@ final class LockVoter {
   /**
    * Returns whether {@code entry} is from an earlier round than {@code lock}, or contradicts it.
    */
-  static boolean isSuperseded(LockRequest.Entry entry, @Nullable Lock lock) {
+  static boolean isSuperseded(LockRequest.Entry entry, @Nullable RecordLock lock) {
     if (lock == null || !lock.hasChange()) {
       return false;
     }
@@ -123,7 +112,7 @@ final class LockVoter {
   /** Decides the vote, and stores the lock of a grant or an acknowledgement. */
   Vote.Builder computeVote(
       Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    Lock stored = row.getLock(request.getAttemptId());
+    RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
       context.rows().removeLock(row, request.getAttemptId());
@@ -137,15 +126,15 @@ final class LockVoter {
               || Iterables.any(
                   listBlockingLocks(role, row, request.getAttemptId(), entry),
                   lock ->
-                      lock.getCommitTimestamp() == 0
-                          && !lock.getUnconditional()
-                          && !isOlder(request, lock)));
+                      !lock.isCommitted()
+                          && !lock.isUnconditional()
+                          && !lock.isYoungerThan(request)));
     }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
-      storeLock(row, createLock(row, request, entry).build());
+      storeLock(row, createLock(row, request, entry));
     } else if (kind == Vote.Kind.GRANTED) {
-      Lock lock = grantLock(role, row, request, entry);
+      RecordLock lock = grantLock(role, row, request, entry);
       if (lock.getGrantTimestamp() > request.getTimestamp()) {
         vote.setMinTimestamp(lock.getGrantTimestamp());
       }
@@ -252,14 +241,12 @@ final class LockVoter {
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
   private static boolean prefersSharedLock(LiveRow row) {
     return row.getLocks().size() >= Records.MAX_PREDECESSOR_COUNT
-        || Iterables.any(row.getLocks(), lock -> Records.isShared(lock.getChange()))
+        || Iterables.any(row.getLocks(), RecordLock::isShared)
         || row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES;
   }
 
   private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
-    int exclusiveCount =
-        Iterables.size(
-            Iterables.filter(row.getLocks(), lock -> !Records.isShared(lock.getChange())));
+    int exclusiveCount = Iterables.size(Iterables.filter(row.getLocks(), lock -> !lock.isShared()));
     if (row.getLock(request.getAttemptId()) != null
         || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
       return Vote.Kind.GRANTED;
@@ -295,7 +282,7 @@ final class LockVoter {
   }
 
   /** Deletions and their receipts pass the disk limit, because they are how users free space. */
-  private boolean isOverloaded(LiveRow row, @Nullable Lock own, Change change) {
+  private boolean isOverloaded(LiveRow row, @Nullable RecordLock own, Change change) {
     boolean addsData =
         (own == null || !own.hasChange())
             && (Records.isShared(change) || change.getReplace().hasValue());
@@ -315,14 +302,17 @@ final class LockVoter {
         || context.rows().getLockBytes() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
   }
 
-  private Lock grantLock(Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    Lock.Builder lock = createLock(row, request, entry);
+  private RecordLock grantLock(
+      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    RecordLock lock = createLock(row, request, entry);
     if (request.hasCommitTimestamp()) {
-      confirmLock(row, lock);
-    } else if (row.getLock(request.getAttemptId()) == null && Records.isShared(entry.getChange())) {
-      lock.setProvisional(Claims.isBusy(row));
+      lock = confirmLock(row, lock);
+    } else if (row.getLock(request.getAttemptId()) == null
+        && lock.isShared()
+        && Claims.isBusy(row)) {
+      lock = lock.markProvisional();
     }
-    if (lock.getGrantEpoch() != role.getId().getEpoch()) {
+    if (!lock.isGrantedIn(role.getId().getEpoch())) {
       // R6: a lock from a merge or an earlier epoch has not held this epoch's readers and rivals.
       long floor =
           Keys.isReceiptKey(row.getKey())
@@ -330,78 +320,54 @@ final class LockVoter {
               : Math.max(
                   context.readMarks().getMark(row.getPosition()),
                   ReadService.findLatestTimestamp(row, request.getAttemptId()));
-      List<Lock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
+      List<RecordLock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
       checkState(
           predecessors.isEmpty() || isRecordRead(entry),
           "the vote for attempt %s passes another lock",
           request.getAttemptId());
-      lock.setGrantEpoch(role.getId().getEpoch())
-          .setGrantTimestamp(
-              Math.max(request.getTimestamp() + (lock.getProvisional() ? 1 : 0), floor + 1))
-          .clearPredecessorIds()
-          .addAllPredecessorIds(Lists.transform(predecessors, Lock::getAttemptId));
+      long timestamp = Math.max(request.getTimestamp() + (lock.isProvisional() ? 1 : 0), floor + 1);
+      lock = lock.addGrant(role.getId().getEpoch(), timestamp, predecessors);
       // The read bound must not push these above it.
-      for (Lock predecessor : Iterables.filter(predecessors, Lock::getProvisional)) {
-        storeLock(row, confirmLock(row, predecessor.toBuilder()).build());
+      for (RecordLock predecessor : Iterables.filter(predecessors, RecordLock::isProvisional)) {
+        storeLock(row, confirmLock(row, predecessor));
       }
     }
     if (isRecordRead(entry)) {
       context.readMarks().raiseMark(row.getPosition(), request.getReadBound());
     }
-    Lock granted = lock.build();
-    storeLock(row, granted);
-    return granted;
-  }
-
-  /**
-   * Makes a provisional {@code lock} hold readers, and permit no commit below those that passed.
-   */
-  private Lock.Builder confirmLock(LiveRow row, Lock.Builder lock) {
-    if (!lock.getProvisional()) {
-      return lock;
-    }
-    long floor =
-        Math.max(context.readMarks().getMark(row.getPosition()), row.getRecord().getTimestamp());
-    return lock.setProvisional(false)
-        .setGrantTimestamp(Math.max(lock.getGrantTimestamp(), floor + 1));
-  }
-
-  /** Returns the stored lock, or a new one, with what {@code entry} adds to it. */
-  private static Lock.Builder createLock(
-      LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    Lock stored = row.getLock(request.getAttemptId());
-    Lock.Builder lock =
-        stored != null
-            ? stored.toBuilder()
-            : Lock.newBuilder()
-                .setTransactionId(request.getTransactionId())
-                .setAttemptId(request.getAttemptId())
-                .setPriority(request.getPriority());
-    lock.setTimestamp(Math.max(lock.getTimestamp(), request.getTimestamp()));
-    if (entry.hasChange()) {
-      lock.setChange(entry.getChange())
-          .setMaxTimestamp(
-              Longs.max(
-                  lock.getMaxTimestamp(), request.getTimestamp(), request.getCommitTimestamp()))
-          .setUnconditional(entry.getUnconditional())
-          .setReady(lock.getReady() || entry.getReady());
-      if (entry.getChange().hasAppend() && request.getUnorderedKeyHashesCount() > 0) {
-        lock.clearUnorderedKeyHashes()
-            .addAllUnorderedKeyHashes(request.getUnorderedKeyHashesList());
-      }
-    }
+    storeLock(row, lock);
     return lock;
   }
 
-  private void storeLock(LiveRow row, Lock lock) {
-    if (Records.isObsolete(lock, row.getRecord())) {
+  /** A provisional {@code lock} permits no commit below the readers that have passed it. */
+  private RecordLock confirmLock(LiveRow row, RecordLock lock) {
+    if (!lock.isProvisional()) {
+      return lock;
+    }
+    return lock.confirmAbove(
+        Math.max(context.readMarks().getMark(row.getPosition()), row.getRecord().getTimestamp()));
+  }
+
+  /** Returns the stored lock, or a new one, with what {@code entry} adds to it. */
+  private static RecordLock createLock(LiveRow row, LockRequest request, LockRequest.Entry entry) {
+    RecordLock stored = row.getLock(request.getAttemptId());
+    RecordLock lock =
+        stored != null
+            ? stored
+            : RecordLock.createLock(
+                request.getTransactionId(), request.getAttemptId(), request.getPriority());
+    return lock.addRequest(request, entry);
+  }
+
+  private void storeLock(LiveRow row, RecordLock lock) {
+    if (lock.isObsolete(row.getRecord())) {
       context.rows().removeLock(row, lock.getAttemptId());
     } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
       context.rows().putLock(row, lock);
     }
   }
 
-  private void describeRecord(LiveRow row, List<Lock> predecessors, Vote.Builder vote) {
+  private void describeRecord(LiveRow row, List<RecordLock> predecessors, Vote.Builder vote) {
     Record.Builder record = row.getRecord().toBuilder().clearKey();
     if (record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
       vote.setOmittedValueBytes(record.getValue().size());
@@ -409,14 +375,16 @@ final class LockVoter {
     }
     vote.setRecord(record).setExceedsDiskLimit(context.store().exceedsDiskLimit());
     int byteCount = 0;
-    for (Lock lock : predecessors) {
-      Lock description = Records.describeLock(lock);
+    for (RecordLock lock : predecessors) {
+
       // Without the change, a coordinator waits for a later vote, in which that lock has ended.
       Vote.Predecessor predecessor =
           byteCount > Network.MAX_PART_BYTES
-              ? Vote.Predecessor.newBuilder().setLock(description.toBuilder().clearChange()).build()
+              ? Vote.Predecessor.newBuilder()
+                  .setLock(lock.encodeForWaiter(/* includesChange= */ false))
+                  .build()
               : Vote.Predecessor.newBuilder()
-                  .setLock(description)
+                  .setLock(lock.encodeForWaiter(/* includesChange= */ true))
                   .addAllPositions(holders.getPositions(lock.getAttemptId()))
                   .build();
       vote.addPredecessors(predecessor);
@@ -431,8 +399,9 @@ final class LockVoter {
       return;
     }
     List<Claim> claims = Claims.listClaims(row, request, timestamp);
+    // An update that commits above the timestamp sees the asking one, and checks its own guard.
     claims.removeIf(
-        claim -> !mayPrecede(requireNonNull(row.getLock(claim.getAttemptId())), timestamp));
+        claim -> !requireNonNull(row.getLock(claim.getAttemptId())).mayPrecede(timestamp));
     Vote.Base base = Escrow.describeBase(row.getRecord());
     vote.setBase(base)
         .addAllClaims(
@@ -444,20 +413,9 @@ final class LockVoter {
             change.hasAppend() && !Claims.getBlockingAppends(row, request).isEmpty());
   }
 
-  /**
-   * Returns whether {@code lock} could commit at or below {@code timestamp}. An update that commits
-   * above it sees the asking one, and checks its own guard. The grant timestamp is no lower bound,
-   * because the votes of an earlier epoch can commit the lock below it.
-   */
-  private static boolean mayPrecede(Lock lock, long timestamp) {
-    return lock.getCommitTimestamp() != 0
-        ? lock.getCommitTimestamp() <= timestamp
-        : lock.getTimestamp() <= timestamp;
-  }
-
-  private static @Nullable Lock findGrantedLock(Role role, LiveRow row, long attemptId) {
-    Lock lock = row.getLock(attemptId);
-    return lock != null && lock.getGrantEpoch() == role.getId().getEpoch() ? lock : null;
+  private static @Nullable RecordLock findGrantedLock(Role role, LiveRow row, long attemptId) {
+    RecordLock lock = row.getLock(attemptId);
+    return lock != null && lock.isGrantedIn(role.getId().getEpoch()) ? lock : null;
   }
 
   static boolean isRecordRead(LockRequest.Entry entry) {

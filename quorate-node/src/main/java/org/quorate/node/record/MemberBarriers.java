@@ -153,6 +153,6 @@ final class MemberBarriers {
     LiveRow row = rows.getRow(key);
     long ageMillis = context.clock().getMillis() - row.getRecord().getTimestamp() / 1_000;
     return Math.abs(ageMillis) < SHARED_INTERVAL_MILLIS
-        || Iterables.any(row.getLocks(), lock -> lock.getCommitTimestamp() == 0);
+        || Iterables.any(row.getLocks(), lock -> !lock.isCommitted());
   }
 }

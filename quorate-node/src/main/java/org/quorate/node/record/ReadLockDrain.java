@@ -6,8 +6,8 @@ import java.util.List;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.PinRequest;
 
 /**
@@ -61,7 +61,7 @@ final class ReadLockDrain {
   }
 
   private boolean isDrained(PendingLock pending) {
-    Lock lock = context.rows().getRow(pending.key()).getLock(pending.attemptId());
+    RecordLock lock = context.rows().getRow(pending.key()).getLock(pending.attemptId());
     return lock == null
         || lock.hasChange()
         || context.recentDecisions().containsKey(lock.getAttemptId())

@@ -3,6 +3,7 @@ package org.quorate.node.record;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
@@ -123,7 +125,7 @@ final class ReadService {
       }
     }
     context.readMarks().raiseMark(row.getPosition(), timestamp);
-    List<Lock> locks = listHoldingLocks(row, timestamp);
+    List<RecordLock> locks = listHoldingLocks(row, timestamp);
     if (locks.isEmpty()) {
       return createAnswer(role, row, timestamp, entry.getInlineValue());
     }
@@ -142,7 +144,7 @@ final class ReadService {
     }
     ReadReply.Entry hold = describeHold(role, row, locks, timestamp);
     if (hold == null) {
-      locks.removeIf(Lock::hasChange);
+      locks.removeIf(RecordLock::hasChange);
       locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
     }
     return hold;
@@ -173,26 +175,27 @@ final class ReadService {
 
   /** Returns an answer that the reader can complete by following {@code locks}, or null. */
   private ReadReply.@Nullable Entry describeHold(
-      Role role, LiveRow row, List<Lock> locks, long timestamp) {
+      Role role, LiveRow row, List<RecordLock> locks, long timestamp) {
     boolean isSoleSmallLock =
         locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
     if (Claims.isBusy(row) || !(isSoleSmallLock || areLongReadLocks(locks))) {
       return null;
     }
+    List<Lock> descriptions =
+        Lists.transform(locks, lock -> lock.encodeForWaiter(/* includesChange= */ true));
     return createAnswer(role, row, timestamp, /* inlinesValue= */ false).toBuilder()
         .setIncomplete(true)
-        .setHoldingLock(Records.describeLock(locks.get(0)))
-        .addAllOtherHoldingLocks(
-            Iterables.transform(Iterables.skip(locks, 1), Records::describeLock))
+        .setHoldingLock(descriptions.get(0))
+        .addAllOtherHoldingLocks(Iterables.skip(descriptions, 1))
         .build();
   }
 
   /**
    * A function may hold such locks until its timeout, and a reader passes them by their progress.
    */
-  private boolean areLongReadLocks(List<Lock> locks) {
+  private boolean areLongReadLocks(List<RecordLock> locks) {
     return locks.size() <= Records.MAX_PREDECESSOR_COUNT + 1
-        && !Iterables.any(locks, Lock::hasChange)
+        && !Iterables.any(locks, RecordLock::hasChange)
         && Iterables.any(
             locks, lock -> holders.getHeldMillis(lock.getAttemptId()) > LONG_READ_LOCK_MILLIS);
   }
@@ -204,27 +207,19 @@ final class ReadService {
   private static boolean needsBarrier(LiveRow row) {
     return Claims.isBusy(row)
         || Iterables.any(
-            row.getLocks(),
-            lock -> lock.getCommitTimestamp() == 0 && lock.getUnorderedKeyHashesCount() > 0);
+            row.getLocks(), lock -> !lock.isCommitted() && !lock.getUnorderedKeyHashes().isEmpty());
   }
 
-  private static List<Lock> listHoldingLocks(LiveRow row, long timestamp) {
-    List<Lock> locks = new ArrayList<>(row.getLocks());
-    locks.removeIf(lock -> !holdsRead(row, lock, timestamp));
+  private static List<RecordLock> listHoldingLocks(LiveRow row, long timestamp) {
+    List<RecordLock> locks = new ArrayList<>(row.getLocks());
+    locks.removeIf(lock -> !lock.blocksReadAt(timestamp, row.getRecord()));
     return locks;
-  }
-
-  /** Returns whether {@code lock} could commit at or below {@code timestamp}, as the record is. */
-  private static boolean holdsRead(LiveRow row, Lock lock, long timestamp) {
-    return lock.getCommitTimestamp() == 0
-        && !lock.getProvisional()
-        && Math.max(lock.getTimestamp(), row.getRecord().getTimestamp()) <= timestamp;
   }
 
   /** Returns the highest timestamp at which a commit in {@code row} may have been acknowledged. */
   static long findLatestTimestamp(LiveRow row, long ignoredAttemptId) {
     long latest = row.getRecord().getTimestamp();
-    for (Lock lock : row.getLocks()) {
+    for (RecordLock lock : row.getLocks()) {
       if (lock.getAttemptId() != ignoredAttemptId) {
         latest = Math.max(latest, Math.max(lock.getMaxTimestamp(), lock.getCommitTimestamp()));
       }
@@ -250,13 +245,9 @@ final class ReadService {
     if (valueBytes > LargeValues.MAX_INLINE_BYTES && !inlinesValue) {
       answer.setRecord(row.getRecord().toBuilder().clearValue()).setOmittedValueBytes(valueBytes);
     }
-    for (Lock lock : row.getLocks()) {
-      if (lock.getCommitTimestamp() != 0 && lock.getCommitTimestamp() <= timestamp) {
-        answer.addUpdates(
-            Lock.newBuilder()
-                .setAttemptId(lock.getAttemptId())
-                .setCommitTimestamp(lock.getCommitTimestamp())
-                .setChange(lock.getChange()));
+    for (RecordLock lock : row.getLocks()) {
+      if (lock.isCommitted() && lock.getCommitTimestamp() <= timestamp) {
+        answer.addUpdates(lock.encodeForFold());
       }
     }
     return answer.build();
@@ -336,11 +327,11 @@ final class ReadService {
         // A handoff may have merged locks that the read's freshness check did not see.
         return true;
       }
-      Lock holdingLock = row.getLock(holdingAttemptId);
-      if (holdingLock != null && holdsRead(row, holdingLock, timestamp)) {
+      RecordLock holdingLock = row.getLock(holdingAttemptId);
+      if (holdingLock != null && holdingLock.blocksReadAt(timestamp, row.getRecord())) {
         return false;
       }
-      List<Lock> locks = listHoldingLocks(row, timestamp);
+      List<RecordLock> locks = listHoldingLocks(row, timestamp);
       if (!locks.isEmpty()) {
         holdingAttemptId = locks.get(locks.size() - 1).getAttemptId();
         return false;

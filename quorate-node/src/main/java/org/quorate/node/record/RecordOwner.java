@@ -17,6 +17,7 @@ import org.quorate.node.state.RowStore;
 import org.quorate.protocol.AttemptIds;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
@@ -26,7 +27,6 @@ import org.quorate.protocol.wire.Activity;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
@@ -90,12 +90,9 @@ public final class RecordOwner {
     }
   }
 
-  /** An earlier release stored a queued update as a shared lock with no offer, which is no vote. */
   private void dropReservations(LiveRow row) {
-    for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
-      if (Records.isShared(lock.getChange())
-          && lock.getMaxTimestamp() == 0
-          && lock.getCommitTimestamp() == 0) {
+    for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
+      if (lock.isReservation()) {
         context.rows().removeLock(row, lock.getAttemptId());
       }
     }
@@ -196,8 +193,10 @@ public final class RecordOwner {
           && Records.canReplace(record, change)
           && role != null
           && !QuorumOrigins.lacksState(role.route.wire(), entry.getLockOrigin())) {
-        Lock lock =
-            Lock.newBuilder().setAttemptId(request.getAttemptId()).setChange(change).build();
+        RecordLock lock =
+            RecordLock.createLock(
+                    request.getTransactionId(), request.getAttemptId(), request.getPriority())
+                .replaceChange(change);
         repairer.mergeOwnedRecord(Records.applyLock(record, lock, commitTimestamp));
       }
     }
@@ -277,8 +276,8 @@ public final class RecordOwner {
   /** Ends the lock of a COMMIT whose dishonest coordinator has written nothing to {@code key}. */
   private void dropUnwrittenLock(ByteString key, long attemptId) {
     LiveRow row = context.rows().getRow(key);
-    Lock lock = row.getLock(attemptId);
-    if (lock != null && lock.getCommitTimestamp() == 0) {
+    RecordLock lock = row.getLock(attemptId);
+    if (lock != null && !lock.isCommitted()) {
       new MissingWriteCheck(
               context.peer(),
               row.getRecord(),
@@ -300,7 +299,7 @@ public final class RecordOwner {
         continue;
       }
       LiveRow row = context.rows().getRow(key);
-      Lock lock = row.getLock(attemptId);
+      RecordLock lock = row.getLock(attemptId);
       Role role = context.roles().findLatestRole(row.getPosition());
       if (lock != null
           && Keys.isReceiptOf(key, lock.getTransactionId())
@@ -313,7 +312,7 @@ public final class RecordOwner {
     }
   }
 
-  private static boolean isAbortedReceipt(Lock lock) {
+  private static boolean isAbortedReceipt(RecordLock lock) {
     ByteString value = lock.getChange().getReplace().getValue();
     return Records.parseReceipt(Record.newBuilder().setValue(value).build()).getAborted();
   }
@@ -323,12 +322,12 @@ public final class RecordOwner {
     long attemptId = outcome.getAttemptId();
     Decision decision = outcome.getDecision();
     RowStore rows = context.rows();
-    Lock lock = row.getLock(attemptId);
+    RecordLock lock = row.getLock(attemptId);
     long timestamp = decision.getCommitTimestamp();
     Record record = row.getRecord();
     if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
       rows.removeLock(row, attemptId);
-    } else if (lock == null || !canApply(record, lock)) {
+    } else if (lock == null || !lock.canApplyTo(record)) {
       repairer.fetchRecord(row.getKey(), 0, timestamp, fetchDelayMillis);
       if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
         // The read lock stays, or this owner would grant the old version to the next attempt.
@@ -338,20 +337,14 @@ public final class RecordOwner {
         || (entry.hasBaseVersion() && entry.getBaseVersion() == record.getVersion())) {
       rows.removeLock(row, attemptId);
       rows.installRecord(row, Records.applyLock(record, lock, timestamp));
-    } else if (lock.getCommitTimestamp() == 0) {
-      rows.putLock(row, lock.toBuilder().setCommitTimestamp(timestamp).build());
+    } else if (!lock.isCommitted()) {
+      rows.putLock(row, lock.markCommitted(timestamp));
       repairer.scheduleFold(row);
     }
     if (Keys.isReceiptKey(row.getKey())) {
       decisions.recordDecision(row, attemptId, decision);
     }
     releaseRow(row);
-  }
-
-  /** A read lock has no change, and a damaged page may have taken the version under a lock. */
-  private static boolean canApply(Record record, Lock lock) {
-    return lock.hasChange()
-        && (Records.isShared(lock.getChange()) || Records.canReplace(record, lock.getChange()));
   }
 
   /** R10: every commit that old is applied at a quorum, so the newest record there settles it. */
@@ -398,7 +391,7 @@ public final class RecordOwner {
 
   /** Ends the read locks that have only waited for the version that their attempt committed. */
   private void removeAppliedLocks(LiveRow row) {
-    for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
+    for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
       Decision decision = context.recentDecisions().get(lock.getAttemptId());
       if (decision != null
           && !lock.hasChange()
@@ -410,8 +403,8 @@ public final class RecordOwner {
   }
 
   private void watchUndecidedLocks(LiveRow row) {
-    for (Lock lock : row.getLocks()) {
-      if (lock.getCommitTimestamp() == 0) {
+    for (RecordLock lock : row.getLocks()) {
+      if (!lock.isCommitted()) {
         boolean isDecided = context.recentDecisions().containsKey(lock.getAttemptId());
         holders.watchLock(
             row.getKey(), lock, isDecided ? 0 : OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS / 2);

@@ -13,8 +13,8 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.transaction.read.SnapshotRead;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
@@ -122,7 +122,7 @@ final class RecordRepairer {
   /** Returns the highest timestamp of a committed update that is not folded, or 0. */
   static long findNewestUpdate(LiveRow row) {
     long newest = 0;
-    for (Lock lock : row.getLocks()) {
+    for (RecordLock lock : row.getLocks()) {
       newest = Math.max(newest, lock.getCommitTimestamp());
     }
     return newest;

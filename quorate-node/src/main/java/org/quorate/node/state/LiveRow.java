@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.wire.Lock;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
@@ -19,7 +19,7 @@ public final class LiveRow {
   final ByteString storageKey;
 
   /** Shared by the rows of a key's text and of its hashed key. */
-  final Map<Long, Lock> locks;
+  final Map<Long, RecordLock> locks;
 
   final Map<Long, Register> registers = new LinkedHashMap<>(2);
   private final LargeRecordCache cache;
@@ -37,7 +37,7 @@ public final class LiveRow {
       ByteString storageKey,
       LargeRecordCache cache,
       LongUnaryOperator versionFloors,
-      Map<Long, Lock> locks) {
+      Map<Long, RecordLock> locks) {
     this.storageKey = storageKey;
     this.locks = locks;
     this.key = key;
@@ -68,11 +68,11 @@ public final class LiveRow {
   }
 
   /** Returns a view of the locks. */
-  public Collection<Lock> getLocks() {
+  public Collection<RecordLock> getLocks() {
     return locks.values();
   }
 
-  public @Nullable Lock getLock(long attemptId) {
+  public @Nullable RecordLock getLock(long attemptId) {
     return locks.get(attemptId);
   }
 
@@ -106,8 +106,8 @@ public final class LiveRow {
   public Row toRow() {
     Row.Builder row =
         Row.newBuilder().setRecord(getStoredRecord()).addAllRegisters(registers.values());
-    for (Lock lock : locks.values()) {
-      row.addLocks(lock.toBuilder().clearGrantEpoch().clearGrantTimestamp().clearPredecessorIds());
+    for (RecordLock lock : locks.values()) {
+      row.addLocks(lock.encodeForMerge());
     }
     return row.build();
   }

@@ -15,11 +15,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Row;
 
@@ -152,7 +152,8 @@ public final class PinnedRows {
   }
 
   /** Runs before {@code next} replaces {@code record}; {@code next} is null for a deletion. */
-  void handleChange(long position, Record record, Collection<Lock> locks, @Nullable Record next) {
+  void handleChange(
+      long position, Record record, Collection<RecordLock> locks, @Nullable Record next) {
     if (Keys.isReceiptKey(record.getKey())) {
       return;
     }
@@ -223,16 +224,11 @@ public final class PinnedRows {
   }
 
   /** Keeps the locks that can commit at or below the pin, without what differs between owners. */
-  private static Row copyRow(Pin pin, Record record, Collection<Lock> locks) {
+  private static Row copyRow(Pin pin, Record record, Collection<RecordLock> locks) {
     Row.Builder row = Row.newBuilder().setRecord(record);
-    for (Lock lock : locks) {
-      if (Math.max(lock.getTimestamp(), lock.getCommitTimestamp()) <= pin.timestamp()) {
-        row.addLocks(
-            lock.toBuilder()
-                .clearGrantEpoch()
-                .clearGrantTimestamp()
-                .clearPredecessorIds()
-                .clearMaxTimestamp());
+    for (RecordLock lock : locks) {
+      if (Math.max(lock.getMinTimestamp(), lock.getCommitTimestamp()) <= pin.timestamp()) {
+        row.addLocks(lock.encodeForExport());
       }
     }
     return row.build();

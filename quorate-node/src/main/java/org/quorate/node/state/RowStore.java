@@ -15,11 +15,11 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Change;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
@@ -76,7 +76,7 @@ public final class RowStore {
     this.largeRecords = new LargeRecordCache(table);
     table.loadDigests();
     for (Row stored : store.loadTable(NodeStore.Table.LOCKS, Row.parser())) {
-      Lock lock = stored.getLocks(0);
+      RecordLock lock = RecordLock.decode(stored.getLocks(0));
       addLock(getRow(stored.getRecord().getKey()), lock);
     }
     for (Row stored : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
@@ -164,27 +164,27 @@ public final class RowStore {
         && getPendingRows(region.start(), region.end()).isEmpty();
   }
 
-  public void putLock(LiveRow row, Lock lock) {
-    Lock previous = addLock(row, lock);
+  public void putLock(LiveRow row, RecordLock lock) {
+    RecordLock previous = addLock(row, lock);
     store.putTransientMessage(
         NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),
-        createStoredRow(row).addLocks(lock).build(),
+        createStoredRow(row).addLocks(lock.encodeForStore()).build(),
         /* isAbsent= */ previous == null);
   }
 
   /** Puts {@code lock} into memory, and returns the one that it replaces. */
-  private @Nullable Lock addLock(LiveRow row, Lock lock) {
+  private @Nullable RecordLock addLock(LiveRow row, RecordLock lock) {
     if (row.locks.isEmpty() && row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES) {
       lockedValueBytesByKey.put(row.storageKey, row.getRecord().getValue().size());
       lockBytes += row.getRecord().getValue().size();
     }
-    Lock previous = row.locks.put(lock.getAttemptId(), lock);
+    RecordLock previous = row.locks.put(lock.getAttemptId(), lock);
     lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
     return previous;
   }
 
   public void removeLock(LiveRow row, long attemptId) {
-    Lock lock = row.locks.remove(attemptId);
+    RecordLock lock = row.locks.remove(attemptId);
     if (lock != null) {
       Integer valueBytes =
           row.locks.isEmpty() ? lockedValueBytesByKey.remove(row.storageKey) : null;
@@ -220,8 +220,8 @@ public final class RowStore {
     largeRecords.setRecord(row, record);
     updateTwin(row);
     countLoadedBytes(record);
-    for (Lock lock : new ArrayList<>(row.locks.values())) {
-      if (Records.isObsolete(lock, record)) {
+    for (RecordLock lock : new ArrayList<>(row.locks.values())) {
+      if (lock.isObsolete(record)) {
         removeLock(row, lock.getAttemptId());
       }
     }
@@ -275,7 +275,7 @@ public final class RowStore {
       return;
     }
     LiveRow row = getRow(source.getRecord().getKey());
-    for (Lock lock : source.getLocksList()) {
+    for (RecordLock lock : RecordLock.decodeAll(source.getLocksList())) {
       mergeLock(row, lock);
     }
     if (row.getRecord().getVersion() == 0) {
@@ -312,26 +312,10 @@ public final class RowStore {
     }
   }
 
-  private void mergeLock(LiveRow row, Lock source) {
-    Lock local = row.getLock(source.getAttemptId());
-    // A shared lock replaces its attempt's skipped read lock, whose grant is no vote.
-    Lock merged =
-        local == null || (!local.hasChange() && Records.isShared(source.getChange()))
-            ? source
-            : local.toBuilder()
-                .setMaxTimestamp(Math.max(local.getMaxTimestamp(), source.getMaxTimestamp()))
-                .setProvisional(local.getProvisional() && source.getProvisional())
-                .setCommitTimestamp(
-                    Math.max(local.getCommitTimestamp(), source.getCommitTimestamp()))
-                .build();
-    if (source.hasChange() && !merged.hasChange()) {
-      merged = merged.toBuilder().setChange(source.getChange()).build();
-    }
-    if (local != null && local.getProvisional() && !merged.getProvisional()) {
-      // R6: readers have passed this owner's lock, so its grant permits no commit below them.
-      merged = merged.toBuilder().clearGrantEpoch().clearGrantTimestamp().build();
-    }
-    if (Records.isObsolete(merged, row.getRecord())) {
+  private void mergeLock(LiveRow row, RecordLock source) {
+    RecordLock local = row.getLock(source.getAttemptId());
+    RecordLock merged = local == null ? source : local.mergeLock(source);
+    if (merged.isObsolete(row.getRecord())) {
       removeLock(row, merged.getAttemptId());
     } else if (!merged.equals(local)) {
       putLock(row, merged);
@@ -435,12 +419,12 @@ public final class RowStore {
     return Row.newBuilder().setRecord(Record.newBuilder().setKey(getPreferredKey(row)));
   }
 
-  private static int getLockBytes(Lock lock) {
+  private static int getLockBytes(RecordLock lock) {
     Change change = lock.getChange();
     return ROW_OVERHEAD_BYTES
         + change.getReplace().getValue().size()
         + change.getAppend().size()
-        + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashesCount();
+        + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashes().size();
   }
 
   private void countLoadedBytes(Record record) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
@@ -27,7 +28,6 @@ import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Record;
@@ -79,7 +79,7 @@ final class PageRead {
 
   // By hashed key, because one owner's tombstone may lack the text that another's row has.
   private final Map<ByteString, Record> recordsByKey = new LinkedHashMap<>();
-  private final Map<ByteString, List<Lock>> locksByKey = new LinkedHashMap<>();
+  private final Map<ByteString, List<RecordLock>> locksByKey = new LinkedHashMap<>();
   private final Map<Long, Decision> decisionsByAttempt = new HashMap<>();
   private final Map<Long, OutcomeQuery> queriesByAttempt = new LinkedHashMap<>();
   private long pageEnd;
@@ -212,11 +212,11 @@ final class PageRead {
           continue;
         }
         mergeRecord(record);
-        for (Lock lock : row.getLocksList()) {
+        for (RecordLock lock : RecordLock.decodeAll(row.getLocksList())) {
           locksByKey
               .computeIfAbsent(Keys.hashKey(record.getKey()), key -> new ArrayList<>())
               .add(lock);
-          if (lock.getCommitTimestamp() != 0) {
+          if (lock.isCommitted()) {
             decisionsByAttempt.put(
                 lock.getAttemptId(), Records.createCommit(lock.getCommitTimestamp()));
           }
@@ -229,11 +229,11 @@ final class PageRead {
     locksByKey.forEach(
         (key, locks) -> {
           Record record = requireNonNull(recordsByKey.get(key));
-          locks.removeIf(lock -> Records.isObsolete(lock, record));
+          locks.removeIf(lock -> lock.isObsolete(record));
           if (Iterables.any(locks, this::lacksDecisionOwners) && listener.tryMarkUnsettled(key)) {
             locks.clear();
           }
-          for (Lock lock : locks) {
+          for (RecordLock lock : locks) {
             if (!decisionsByAttempt.containsKey(lock.getAttemptId())) {
               queriesByAttempt.computeIfAbsent(
                   lock.getAttemptId(),
@@ -257,16 +257,16 @@ final class PageRead {
     queriesByAttempt.values().forEach(OutcomeQuery::start);
   }
 
-  private boolean isUndecided(Lock lock) {
+  private boolean isUndecided(RecordLock lock) {
     return !decisionsByAttempt.containsKey(lock.getAttemptId());
   }
 
-  private boolean lacksDecisionOwners(Lock lock) {
+  private boolean lacksDecisionOwners(RecordLock lock) {
     return isUndecided(lock) && listener.isMissing(Keys.getReceiptKey(lock.getTransactionId()));
   }
 
   private void handleOutcomeTimeout() {
-    for (Map.Entry<ByteString, List<Lock>> entry : locksByKey.entrySet()) {
+    for (Map.Entry<ByteString, List<RecordLock>> entry : locksByKey.entrySet()) {
       if (Iterables.any(entry.getValue(), this::isUndecided)) {
         if (!listener.tryMarkUnsettled(entry.getKey())) {
           fail("a transaction had no outcome within " + timeoutMillis + " ms");
@@ -343,16 +343,16 @@ final class PageRead {
 
   private void finishPage() {
     Map<ByteString, Record> page = new LinkedHashMap<>(recordsByKey);
-    for (Map.Entry<ByteString, List<Lock>> entry : locksByKey.entrySet()) {
+    for (Map.Entry<ByteString, List<RecordLock>> entry : locksByKey.entrySet()) {
       Record record = requireNonNull(page.get(entry.getKey()));
-      Map<Long, Lock> commitsByAttempt = new HashMap<>();
-      for (Lock lock : entry.getValue()) {
+      Map<Long, RecordLock> commitsByAttempt = new HashMap<>();
+      for (RecordLock lock : entry.getValue()) {
         Decision decision = requireNonNull(decisionsByAttempt.get(lock.getAttemptId()));
         if (decision.getCommitTimestamp() > record.getTimestamp()
             && decision.getCommitTimestamp() <= pin.getRequest().getTimestamp()) {
           commitsByAttempt.merge(
               lock.getAttemptId(),
-              lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()).build(),
+              lock.markCommitted(decision.getCommitTimestamp()),
               (first, second) -> first.hasChange() ? first : second);
         }
       }
@@ -361,7 +361,7 @@ final class PageRead {
             .values()
             .removeIf(lock -> !lock.hasChange() && Keys.isMemberId(lock.getTransactionId()));
       }
-      if (!Iterables.all(commitsByAttempt.values(), Lock::hasChange)) {
+      if (!Iterables.all(commitsByAttempt.values(), RecordLock::hasChange)) {
         if (rescanCount == 1 && !hasAllChanges) {
           checkEpoch(entry.getKey());
         } else {

@@ -6,9 +6,10 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RowStore;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DeltaReply;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Row;
 
@@ -49,14 +50,14 @@ final class DeltaOutlines {
 
   private static Row createOutline(Row row) {
     Row.Builder outline = row.toBuilder().setRecord(hashValue(row.getRecord())).clearLocks();
-    for (Lock lock : row.getLocksList()) {
-      Lock.Builder copy = lock.toBuilder();
-      if (lock.getChange().hasReplace()) {
-        copy.setChange(
-            lock.getChange().toBuilder()
-                .setReplace(lock.getChange().getReplace().toBuilder().clearValue()));
-      }
-      outline.addLocks(copy);
+    for (RecordLock lock : RecordLock.decodeAll(row.getLocksList())) {
+      Change.Builder change = lock.getChange().toBuilder();
+      RecordLock copy =
+          change.hasReplace()
+              ? lock.replaceChange(
+                  change.setReplace(change.getReplace().toBuilder().clearValue()).build())
+              : lock;
+      outline.addLocks(copy.encodeForMerge());
     }
     return outline.build();
   }
@@ -73,11 +74,11 @@ final class DeltaOutlines {
   }
 
   private static boolean needsValue(LiveRow local, Row outline) {
-    for (Lock lock : outline.getLocksList()) {
-      Lock held = local.getLock(lock.getAttemptId());
+    for (RecordLock lock : RecordLock.decodeAll(outline.getLocksList())) {
+      RecordLock held = local.getLock(lock.getAttemptId());
       if (lock.getChange().hasReplace()
           && (held == null || !held.hasChange())
-          && !Records.isObsolete(lock, local.getRecord())) {
+          && !lock.isObsolete(local.getRecord())) {
         return true;
       }
     }

@@ -9,10 +9,10 @@ import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
@@ -66,7 +66,7 @@ final class CommitPages {
   }
 
   private void addLocks(LiveRow row) {
-    for (Lock lock : row.getLocks()) {
+    for (RecordLock lock : row.getLocks()) {
       addEntry(
           lock.getTransactionId(),
           Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),

@@ -10,12 +10,12 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply.Result;
@@ -131,7 +131,7 @@ public final class RevivalCompletion {
     RowStore rows = context.rows();
     for (LiveRow row :
         rows.getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
-      for (Lock lock : ImmutableList.copyOf(row.getLocks())) {
+      for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
         Change change = lock.getChange();
         if (Keys.isReceiptKey(row.getKey())
             || !change.hasReplace()
@@ -140,10 +140,7 @@ public final class RevivalCompletion {
         }
         if (Records.isSelfContained(change)) {
           rows.putLock(
-              row,
-              lock.toBuilder()
-                  .setChange(VersionFloors.raiseChange(change, previousFloor, floor))
-                  .build());
+              row, lock.replaceChange(VersionFloors.raiseChange(change, previousFloor, floor)));
         } else {
           // It would only raise the version of a value, which may be lost.
           rows.removeLock(row, lock.getAttemptId());

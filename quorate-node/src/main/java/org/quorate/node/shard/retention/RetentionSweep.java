@@ -11,10 +11,10 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.SettlementReply;
 
@@ -72,7 +72,7 @@ public final class RetentionSweep {
     long shard = role.getShard();
     for (LiveRow row :
         context.rows().getPendingRows(Shards.getStart(shard), Shards.getEnd(shard))) {
-      for (Lock lock : row.getLocks()) {
+      for (RecordLock lock : row.getLocks()) {
         settledMillis = Math.min(settledMillis, Keys.getCreationMillis(lock.getTransactionId()));
       }
     }

@@ -21,12 +21,12 @@ import org.quorate.node.state.Region;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RoleState;
 
@@ -223,7 +223,7 @@ public final class RowCollector {
         if (!Records.isUnwritten(record)) {
           records.add(record);
         }
-        for (Lock lock : row.getLocks()) {
+        for (RecordLock lock : row.getLocks()) {
           Change change = lock.getChange();
           if (Records.isShared(change) || Records.isSelfContained(change)) {
             writes.add(Records.applyLock(record, lock, lock.getCommitTimestamp()));

@@ -10,11 +10,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 
@@ -23,7 +23,7 @@ final class KeyGrants {
   private final OutcomeSubscriptions outcomes;
 
   /** All that any owner has reported of each predecessor. */
-  private final Map<Long, Lock> predecessorsByAttempt = new LinkedHashMap<>(2);
+  private final Map<Long, RecordLock> predecessorsByAttempt = new LinkedHashMap<>(2);
 
   private Record newest;
   private boolean newestLacksValue;
@@ -67,10 +67,8 @@ final class KeyGrants {
       newestLacksValue = grant.getOmittedValueBytes() > 0;
     }
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
-      predecessorsByAttempt.merge(
-          predecessor.getLock().getAttemptId(),
-          predecessor.getLock(),
-          (known, reported) -> known.toBuilder().mergeFrom(reported).build());
+      RecordLock reported = RecordLock.decode(predecessor.getLock());
+      predecessorsByAttempt.merge(reported.getAttemptId(), reported, RecordLock::addDescription);
     }
   }
 
@@ -86,7 +84,8 @@ final class KeyGrants {
   int countUndecided(Vote grant) {
     int count = 0;
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
-      Lock lock = requireNonNull(predecessorsByAttempt.get(predecessor.getLock().getAttemptId()));
+      RecordLock lock =
+          requireNonNull(predecessorsByAttempt.get(predecessor.getLock().getAttemptId()));
       count += outcomes.findDecision(lock) == null ? 1 : 0;
     }
     return count;
@@ -100,7 +99,7 @@ final class KeyGrants {
     Record record = newest;
     boolean lacksValue = newestLacksValue;
     boolean isFolded = false;
-    for (Lock commit : listUnappliedCommits()) {
+    for (RecordLock commit : listUnappliedCommits()) {
       Change change = commit.getChange();
       if (!commit.hasChange() || !canApply(change, record, lacksValue)) {
         return null;
@@ -123,15 +122,15 @@ final class KeyGrants {
   }
 
   /** Returns the committed predecessors that the newest record lacks, in their order. */
-  List<Lock> listUnappliedCommits() {
-    List<Lock> commits = new ArrayList<>();
-    for (Lock lock : predecessorsByAttempt.values()) {
+  List<RecordLock> listUnappliedCommits() {
+    List<RecordLock> commits = new ArrayList<>();
+    for (RecordLock lock : predecessorsByAttempt.values()) {
       Decision decision = outcomes.findDecision(lock);
       if (decision != null && decision.getCommitTimestamp() > newest.getTimestamp()) {
-        commits.add(lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()).build());
+        commits.add(lock.markCommitted(decision.getCommitTimestamp()));
       }
     }
-    commits.sort(Records.COMMIT_ORDER);
+    commits.sort(RecordLock.COMMIT_ORDER);
     return commits;
   }
 

@@ -13,11 +13,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.Record;
@@ -110,8 +110,8 @@ final class ReadRound extends LockRound {
     Record record = vote.getRecord().toBuilder().setKey(vote.getKey()).build();
     check.addVersion(record);
     for (Vote.Predecessor predecessor : vote.getPredecessorsList()) {
-      Lock lock = predecessor.getLock();
-      if (lock.getCommitTimestamp() != 0) {
+      RecordLock lock = RecordLock.decode(predecessor.getLock());
+      if (lock.isCommitted()) {
         check.addWriter(lock.getAttemptId());
       }
     }
@@ -195,7 +195,8 @@ final class ReadRound extends LockRound {
     for (Vote grant : target.getTally().getReplies(LockRound::isGrant)) {
       if (getGrants(target.getKey()).countUndecided(grant) <= Records.MAX_PREDECESSOR_COUNT) {
         for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
-          predecessors.subscribe(predecessor.getLock(), predecessor.getPositionsList());
+          predecessors.subscribe(
+              RecordLock.decode(predecessor.getLock()), predecessor.getPositionsList());
         }
       }
     }

@@ -5,11 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.OutcomeRequest;
 
 /** The outcomes of the other attempts that one read waits for. */
@@ -29,8 +29,8 @@ public final class OutcomeSubscriptions {
   }
 
   /** Returns the outcome of the attempt that holds {@code lock}, or null. Expired is no outcome. */
-  public @Nullable Decision findDecision(Lock lock) {
-    return lock.getCommitTimestamp() != 0
+  public @Nullable Decision findDecision(RecordLock lock) {
+    return lock.isCommitted()
         ? Records.createCommit(lock.getCommitTimestamp())
         : decisionsByAttempt.get(lock.getAttemptId());
   }
@@ -41,7 +41,7 @@ public final class OutcomeSubscriptions {
   }
 
   /** Returns a timestamp below which the attempt that holds {@code lock} never commits. */
-  public long getMinTimestamp(Lock lock) {
+  public long getMinTimestamp(RecordLock lock) {
     return minTimestampsByAttempt.getOrDefault(lock.getAttemptId(), 0L);
   }
 
@@ -50,7 +50,7 @@ public final class OutcomeSubscriptions {
   }
 
   /** Subscribes, once, to the attempt that holds {@code lock} and keys at {@code positions}. */
-  public void subscribe(Lock lock, List<Long> positions) {
+  public void subscribe(RecordLock lock, List<Long> positions) {
     if (findDecision(lock) != null
         || queriesByAttempt.containsKey(lock.getAttemptId())
         || queriesByAttempt.size() == MAX_QUERY_COUNT) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
@@ -30,7 +31,6 @@ import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
 import org.quorate.protocol.wire.Decision;
-import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.ReadReply;
@@ -347,11 +347,11 @@ public final class SnapshotRead {
     /** Returns what the owner of {@code held} will answer, or null until the reader can tell. */
     private ReadReply.@Nullable Entry completeReply(ReadReply.Entry held) {
       boolean passesOtherLocks = true;
-      for (Lock other : held.getOtherHoldingLocksList()) {
+      for (RecordLock other : RecordLock.decodeAll(held.getOtherHoldingLocksList())) {
         Decision otherDecision = followLock(other);
         passesOtherLocks &= otherDecision != null && !Records.isCommit(otherDecision);
       }
-      Lock lock = held.getHoldingLock();
+      RecordLock lock = RecordLock.decode(held.getHoldingLock());
       Decision decision = followLock(lock);
       if (decision == null || !passesOtherLocks) {
         return null;
@@ -365,8 +365,8 @@ public final class SnapshotRead {
         if (!lock.hasChange()) {
           return null;
         }
-        if (Records.isShared(lock.getChange())) {
-          reply.addUpdates(lock.toBuilder().setCommitTimestamp(decision.getCommitTimestamp()));
+        if (lock.isShared()) {
+          reply.addUpdates(lock.markCommitted(decision.getCommitTimestamp()).encodeForFold());
         } else {
           reply.setRecord(Records.applyLock(held.getRecord(), lock, decision.getCommitTimestamp()));
         }
@@ -375,7 +375,7 @@ public final class SnapshotRead {
     }
 
     /** Returns the outcome of {@code lock} for this read, or subscribes to it and returns null. */
-    private @Nullable Decision followLock(Lock lock) {
+    private @Nullable Decision followLock(RecordLock lock) {
       // An attempt that can only commit above the timestamp has no effect on this read.
       Decision decision =
           locks.getMinTimestamp(lock) > timestamp ? Records.ABANDON : locks.findDecision(lock);
@@ -425,7 +425,7 @@ public final class SnapshotRead {
       return record.getVersion()
           + Iterables.size(
               Iterables.filter(
-                  entry.getUpdatesList(),
+                  RecordLock.decodeAll(entry.getUpdatesList()),
                   update -> update.getCommitTimestamp() > record.getTimestamp()));
     }
 
@@ -491,9 +491,9 @@ public final class SnapshotRead {
           newestReply.getOmittedValueBytes() > 0
               ? downloads.getRecord(target.getKey())
               : newestReply.getRecord();
-      List<Lock> updates = new ArrayList<>();
+      List<RecordLock> updates = new ArrayList<>();
       for (ReadReply.Entry entry : target.getTally().getPositiveReplies()) {
-        updates.addAll(entry.getUpdatesList());
+        updates.addAll(RecordLock.decodeAll(entry.getUpdatesList()));
       }
       Record record = updates.isEmpty() ? newest : Records.foldUpdates(newest, updates);
       if (record.getVersion() > newest.getVersion()) {

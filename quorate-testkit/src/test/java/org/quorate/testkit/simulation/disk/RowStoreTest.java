@@ -22,6 +22,7 @@ import org.quorate.node.state.RowTotals;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Counters;
@@ -167,7 +168,8 @@ class RowStoreTest {
     LiveRow textRow = rows.getRow(KEY);
     Change deletion =
         Change.newBuilder().setReplace(Change.Replace.newBuilder().setDelete(true)).build();
-    Lock lock = Lock.newBuilder().setAttemptId(7).setChange(deletion).build();
+    RecordLock lock =
+        RecordLock.decode(Lock.newBuilder().setAttemptId(7).setChange(deletion).build());
 
     rows.putLock(rows.getRow(HASHED_KEY), lock);
 
@@ -228,7 +230,7 @@ class RowStoreTest {
 
     for (Record record : records) {
       LiveRow row = rows.getRow(record.getKey());
-      rows.putLock(row, Lock.newBuilder().setAttemptId(1).build());
+      rows.putLock(row, RecordLock.decode(Lock.newBuilder().setAttemptId(1).build()));
       loadedValues.add(new WeakReference<>(row.getRecord().getValue()));
     }
 
