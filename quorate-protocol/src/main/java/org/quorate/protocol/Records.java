@@ -189,6 +189,11 @@ public final class Records {
     return change.hasAdd() || change.hasAppend();
   }
 
+  /** Returns whether {@code entry} asks for a read lock on a record, and not on a receipt. */
+  public static boolean isRecordRead(LockRequest.Entry entry) {
+    return entry.getMode() == LockRequest.Mode.READ && !Keys.isReceiptKey(entry.getKey());
+  }
+
   /** Returns the timestamp at which {@code request} offers to commit. */
   public static long getOfferedTimestamp(LockRequest request) {
     return Math.max(request.getTimestamp(), request.getCommitTimestamp());

@@ -11,12 +11,10 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
-import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -82,7 +80,8 @@ public final class RegisterAcceptor {
           .addAllWrites(proposal.getWritesList());
       for (KeyChange write : proposal.getWritesList()) {
         if (write.getKey().equals(row.getKey())) {
-          storeReceiptLock(row, attemptId, write.getChange());
+          // An accept is also the acknowledgement of the receipt's write.
+          context.rows().getLockTable().acknowledgeReceipt(row, attemptId, write.getChange());
         } else {
           reply.addWriteIds(OutcomeProof.computeWriteId(attemptId, write.getKey()));
         }
@@ -125,19 +124,6 @@ public final class RegisterAcceptor {
             .putRegister(
                 row, register.toBuilder().setAcceptedEpoch(role.getId().getEpoch()).build());
       }
-    }
-  }
-
-  /** An accept is also the acknowledgement of the receipt's write. */
-  private void storeReceiptLock(LiveRow row, long attemptId, Change change) {
-    RecordLock stored = row.getLock(attemptId);
-    if (stored == null || !stored.hasChange()) {
-      RecordLock lock =
-          stored != null
-              ? stored
-              : RecordLock.createLock(
-                  Keys.getTransactionId(row.getKey()), attemptId, /* priority= */ 0);
-      context.rows().putLock(row, lock.replaceChange(change));
     }
   }
 }

@@ -30,21 +30,7 @@ final class Claims {
   /** Deltas within this bound cannot overflow a sum over one row's locks. */
   private static final long MAX_SUMMED_DELTA = 1L << 48;
 
-  /** With this many undecided updates, most arrive out of timestamp order, and one is an orphan. */
-  private static final int MIN_BUSY_LOCK_COUNT = 16;
-
   private Claims() {}
-
-  /** Returns whether so many updates are pending that new ones get provisional locks. */
-  static boolean isBusy(LiveRow row) {
-    int count = 0;
-    for (RecordLock lock : row.getLocks()) {
-      if (lock.isShared() && !lock.isCommitted() && ++count == MIN_BUSY_LOCK_COUNT) {
-        return true;
-      }
-    }
-    return false;
-  }
 
   /**
    * Returns a claim for each shared lock of {@code row} other than that of {@code request}'s

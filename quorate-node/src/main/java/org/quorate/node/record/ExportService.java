@@ -203,7 +203,7 @@ final class ExportService {
     long latest = pins.getHighestRecordTimestamp();
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
       if (!Keys.isReceiptKey(row.getKey())) {
-        latest = Math.max(latest, ReadService.findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+        latest = Math.max(latest, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
       }
     }
     return latest;

@@ -74,7 +74,7 @@ final class LockHolders {
         new DroppedIdLog(
             LoggerFactory.getLogger(LockHolders.class), context.peer().environment().counters());
     this.unreportedIds = new UnreportedIds(context.store());
-    context.rows().setLockRemovalListener(this::storeUndecidedId);
+    context.rows().getLockTable().setRemovalListener(this::storeUndecidedId);
   }
 
   /** Notes that {@code request} has locked {@code key}, which shows that its sender is alive. */

@@ -17,6 +17,7 @@ import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.MessageParts;
@@ -44,7 +45,7 @@ import org.quorate.protocol.wire.WaitNotice;
  */
 final class LockService {
   private final OwnerContext context;
-  private final KeyQueues queues;
+  private final LockTable locks;
   private final LockHolders holders;
   private final LockVoter voter;
   private final MemberLocks memberLocks;
@@ -53,13 +54,12 @@ final class LockService {
 
   LockService(
       OwnerContext context,
-      KeyQueues queues,
       LockHolders holders,
       LockVoter voter,
       RecordRepairer repairer,
       DecisionOwner decisions) {
     this.context = context;
-    this.queues = queues;
+    this.locks = context.rows().getLockTable();
     this.holders = holders;
     this.voter = voter;
     this.memberLocks = new MemberLocks(context, holders);
@@ -76,7 +76,7 @@ final class LockService {
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     checkArgument(
         request.getAttemptId() != 0
-            && request.getPriority() > KeyQueues.READ_PRIORITY
+            && request.getPriority() > LockTable.READ_PRIORITY
             && request.getTimestamp() > 0
             && Longs.max(
                     request.getTimestamp(), request.getCommitTimestamp(), request.getReadBound())
@@ -256,7 +256,7 @@ final class LockService {
   }
 
   /** One key of a lock request, and the vote last sent for it. */
-  private final class KeyRequest implements KeyQueues.Waiter {
+  private final class KeyRequest implements LockTable.Waiter {
     private final Peer sender;
     private final Message message;
     private final LockRequest request;
@@ -293,28 +293,32 @@ final class LockService {
         return vote;
       }
       isAdmitted =
-          queues.findWaiter(row.getKey(), LockVoter.createTicket(request))
+          locks.findWaiter(row.getKey(), LockVoter.createTicket(request))
                   instanceof KeyRequest earlier
               && earlier.isAdmitted;
-      queues.removeWaiter(row.getKey(), request.getAttemptId());
+      locks.removeWaiter(row.getKey(), request.getAttemptId());
       boolean replacesReadLock = stored != null && !stored.hasChange() && entry.hasChange();
       updateVote(role, row);
       if (replacesReadLock || (hasLock(vote) && request.hasCommitTimestamp())) {
         // Successors need the change, readers the lock's timestamp, and appends its readiness.
-        queues.retryWaiters(row);
+        locks.retryWaiters(row);
       }
       if (!isFinal()) {
-        queues.putWaiter(
+        locks.putWaiter(
             row.getKey(), LockVoter.createTicket(request), message.getSerializedSize(), this);
       }
       reportWait(role, row);
-      return hasLock(vote) || !LockVoter.isRecordRead(entry)
+      return hasLock(vote) || !Records.isRecordRead(entry)
           ? vote
           : vote.toBuilder().setQueuePosition(countOlderCommits()).build();
     }
 
     @Override
-    public boolean retry(Role role, LiveRow row) {
+    public boolean retry(LiveRow row) {
+      Role role = context.roles().findActiveRole(row.getPosition());
+      if (role == null) {
+        return false;
+      }
       if (answerIfDecided(role, row)) {
         return true;
       }
@@ -420,7 +424,7 @@ final class LockService {
 
     private FluentIterable<KeyRequest> getOlderRequests() {
       return FluentIterable.from(
-              queues.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)))
+              locks.getOlderLockWaiters(entry.getKey(), LockVoter.createTicket(request)))
           .filter(KeyRequest.class);
     }
 

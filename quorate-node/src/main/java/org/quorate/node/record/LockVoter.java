@@ -1,6 +1,5 @@
 package org.quorate.node.record;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
@@ -57,6 +57,7 @@ final class LockVoter {
   private static final int MAX_DECLINED_KEY_COUNT = 1_024;
 
   private final OwnerContext context;
+  private final LockTable locks;
   private final LockHolders holders;
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
@@ -64,12 +65,13 @@ final class LockVoter {
 
   LockVoter(OwnerContext context, LockHolders holders) {
     this.context = context;
+    this.locks = context.rows().getLockTable();
     this.holders = holders;
     context.peer().environment().load().setSaturationCheck(() -> isFull(/* isLarge= */ false));
   }
 
-  static KeyQueues.Ticket createTicket(LockRequest request) {
-    return new KeyQueues.Ticket(request.getPriority(), request.getAttemptId());
+  static LockTable.Ticket createTicket(LockRequest request) {
+    return new LockTable.Ticket(request.getPriority(), request.getAttemptId());
   }
 
   /** Returns the locks of other attempts that keep {@code entry}'s from taking effect. */
@@ -102,7 +104,7 @@ final class LockVoter {
       return false;
     }
     return switch (entry.getMode()) {
-      case READ -> isRecordRead(entry);
+      case READ -> Records.isRecordRead(entry);
       case VOTE, UPGRADE -> !entry.getChange().equals(lock.getChange());
       case WRITE -> false;
       case QUEUE, UNRECOGNIZED -> true;
@@ -115,7 +117,7 @@ final class LockVoter {
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
-      context.rows().removeLock(row, request.getAttemptId());
+      locks.removeLock(row, request.getAttemptId());
     }
     Vote.Kind kind = classifyRequest(role, row, request, entry, queue);
     Vote.Builder vote =
@@ -132,16 +134,19 @@ final class LockVoter {
     }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
-      storeLock(row, createLock(row, request, entry));
+      locks.acknowledgeWrite(row, request, entry);
     } else if (kind == Vote.Kind.GRANTED) {
-      RecordLock lock = grantLock(role, row, request, entry);
+      List<RecordLock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
+      RecordLock lock =
+          locks.grantLock(
+              row, request, entry, role.getId().getEpoch(), predecessors, context.readMarks());
       if (lock.getGrantTimestamp() > request.getTimestamp()) {
         vote.setMinTimestamp(lock.getGrantTimestamp());
       }
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
-      } else if (isRecordRead(entry)) {
-        describeRecord(row, listBlockingLocks(role, row, request.getAttemptId(), entry), vote);
+      } else if (Records.isRecordRead(entry)) {
+        describeRecord(row, predecessors, vote);
       }
     }
     return vote;
@@ -198,7 +203,7 @@ final class LockVoter {
     if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
     }
-    return isRecordRead(entry)
+    return Records.isRecordRead(entry)
         ? classifyReadLock(row, request, queue.hasOlderWaiter())
         : classifyVote(role, row, request, entry, queue);
   }
@@ -299,72 +304,7 @@ final class LockVoter {
   /** Large values leave a third of the memory for locks to the other transactions. */
   private boolean isFull(boolean isLarge) {
     return context.store().isBacklogged()
-        || context.rows().getLockBytes() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
-  }
-
-  private RecordLock grantLock(
-      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    RecordLock lock = createLock(row, request, entry);
-    if (request.hasCommitTimestamp()) {
-      lock = confirmLock(row, lock);
-    } else if (row.getLock(request.getAttemptId()) == null
-        && lock.isShared()
-        && Claims.isBusy(row)) {
-      lock = lock.markProvisional();
-    }
-    if (!lock.isGrantedIn(role.getId().getEpoch())) {
-      // R6: a lock from a merge or an earlier epoch has not held this epoch's readers and rivals.
-      long floor =
-          Keys.isReceiptKey(row.getKey())
-              ? 0
-              : Math.max(
-                  context.readMarks().getMark(row.getPosition()),
-                  ReadService.findLatestTimestamp(row, request.getAttemptId()));
-      List<RecordLock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
-      checkState(
-          predecessors.isEmpty() || isRecordRead(entry),
-          "the vote for attempt %s passes another lock",
-          request.getAttemptId());
-      long timestamp = Math.max(request.getTimestamp() + (lock.isProvisional() ? 1 : 0), floor + 1);
-      lock = lock.addGrant(role.getId().getEpoch(), timestamp, predecessors);
-      // The read bound must not push these above it.
-      for (RecordLock predecessor : Iterables.filter(predecessors, RecordLock::isProvisional)) {
-        storeLock(row, confirmLock(row, predecessor));
-      }
-    }
-    if (isRecordRead(entry)) {
-      context.readMarks().raiseMark(row.getPosition(), request.getReadBound());
-    }
-    storeLock(row, lock);
-    return lock;
-  }
-
-  /** A provisional {@code lock} permits no commit below the readers that have passed it. */
-  private RecordLock confirmLock(LiveRow row, RecordLock lock) {
-    if (!lock.isProvisional()) {
-      return lock;
-    }
-    return lock.confirmAbove(
-        Math.max(context.readMarks().getMark(row.getPosition()), row.getRecord().getTimestamp()));
-  }
-
-  /** Returns the stored lock, or a new one, with what {@code entry} adds to it. */
-  private static RecordLock createLock(LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    RecordLock stored = row.getLock(request.getAttemptId());
-    RecordLock lock =
-        stored != null
-            ? stored
-            : RecordLock.createLock(
-                request.getTransactionId(), request.getAttemptId(), request.getPriority());
-    return lock.addRequest(request, entry);
-  }
-
-  private void storeLock(LiveRow row, RecordLock lock) {
-    if (lock.isObsolete(row.getRecord())) {
-      context.rows().removeLock(row, lock.getAttemptId());
-    } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
-      context.rows().putLock(row, lock);
-    }
+        || locks.getByteCount() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
   }
 
   private void describeRecord(LiveRow row, List<RecordLock> predecessors, Vote.Builder vote) {
@@ -416,9 +356,5 @@ final class LockVoter {
   private static @Nullable RecordLock findGrantedLock(Role role, LiveRow row, long attemptId) {
     RecordLock lock = row.getLock(attemptId);
     return lock != null && lock.isGrantedIn(role.getId().getEpoch()) ? lock : null;
-  }
-
-  static boolean isRecordRead(LockRequest.Entry entry) {
-    return entry.getMode() == LockRequest.Mode.READ && !Keys.isReceiptKey(entry.getKey());
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.LockRequest;
 
@@ -35,7 +36,7 @@ final class MemberLocks {
   private boolean checkLock(LockId id, long ageMillis, long idleMillis) {
     LiveRow row = context.rows().findPendingRow(id.key());
     if (row == null || row.getLock(id.attemptId()) == null) {
-      return idleMillis < KeyQueues.EXPIRY_MILLIS
+      return idleMillis < LockTable.WAITER_EXPIRY_MILLIS
           && !context.recentDecisions().containsKey(id.attemptId());
     }
     if (ageMillis >= OwnerContext.MAX_MEMBER_ATTEMPT_MILLIS) {

@@ -12,6 +12,7 @@ import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.LockTable;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
@@ -35,25 +36,26 @@ final class ReadService {
   /** Most read locks end sooner, and a reader would download a large value that they replace. */
   private static final long LONG_READ_LOCK_MILLIS = 2_000;
 
-  private record HeldKey(ByteString key, KeyQueues.Ticket ticket) {}
+  private record HeldKey(ByteString key, LockTable.Ticket ticket) {}
 
   private final OwnerContext context;
   private final MemberQuota<HeldKey> memberReads;
-  private final KeyQueues queues;
+  private final LockTable lockTable;
   private final LockHolders holders;
 
   /** The size of the replies that wait for a sync. */
   private int unsyncedReplyBytes;
 
-  ReadService(OwnerContext context, KeyQueues queues, LockHolders holders) {
+  ReadService(OwnerContext context, LockHolders holders) {
     this.context = context;
-    this.queues = queues;
+    this.lockTable = context.rows().getLockTable();
     this.holders = holders;
     this.memberReads =
         new MemberQuota<>(
             context.peer(),
             MAX_MEMBER_HELD_COUNT,
-            (held, ageMillis, idleMillis) -> queues.findWaiter(held.key(), held.ticket()) != null);
+            (held, ageMillis, idleMillis) ->
+                lockTable.findWaiter(held.key(), held.ticket()) != null);
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -92,7 +94,7 @@ final class ReadService {
     ReadRequest request = message.getReadRequest();
     long timestamp = request.getTimestamp();
     if (request.getLatestTimestampsOnly()) {
-      return createIncompleteAnswer(role, row, findLatestTimestamp(row, /* ignoredAttemptId= */ 0));
+      return createIncompleteAnswer(role, row, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
     }
     if (timestamp == 0) {
       Record record =
@@ -106,15 +108,15 @@ final class ReadService {
           .build();
     }
     // The ID is even, so that no reader can displace an attempt from the queue.
-    KeyQueues.Ticket ticket =
-        new KeyQueues.Ticket(KeyQueues.READ_PRIORITY, message.getRequestId() << 1);
-    HeldRead earlier = (HeldRead) queues.findWaiter(row.getKey(), ticket);
+    LockTable.Ticket ticket =
+        new LockTable.Ticket(LockTable.READ_PRIORITY, message.getRequestId() << 1);
+    HeldRead earlier = (HeldRead) lockTable.findWaiter(row.getKey(), ticket);
     boolean isRenewal = earlier != null && earlier.epoch == role.getId().getEpoch();
     if (entry.getCheckFreshness() && !isRenewal) {
       // An export includes read locks that commit below it, so no later reader may pass those.
       long latest =
           Math.max(
-              findLatestTimestamp(row, /* ignoredAttemptId= */ 0),
+              row.findLatestTimestamp(/* ignoredAttemptId= */ 0),
               context.readMarks().getRaisedFloor());
       if (latest > timestamp) {
         // The next round starts after this version has committed.
@@ -136,7 +138,7 @@ final class ReadService {
         earlier == null ? context.peer().getMonotonicMillis() : earlier.arrivalMillis;
 
     if (memberReads.admitItem(sender, new HeldKey(row.getKey(), ticket), 1)) {
-      queues.putWaiter(
+      lockTable.putWaiter(
           row.getKey(),
           ticket,
           entry.getSerializedSize(),
@@ -178,7 +180,7 @@ final class ReadService {
       Role role, LiveRow row, List<RecordLock> locks, long timestamp) {
     boolean isSoleSmallLock =
         locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
-    if (Claims.isBusy(row) || !(isSoleSmallLock || areLongReadLocks(locks))) {
+    if (row.isBusy() || !(isSoleSmallLock || areLongReadLocks(locks))) {
       return null;
     }
     List<Lock> descriptions =
@@ -205,7 +207,7 @@ final class ReadService {
    * earlier one holds its lock for seconds, so a low rate of those suffices.
    */
   private static boolean needsBarrier(LiveRow row) {
-    return Claims.isBusy(row)
+    return row.isBusy()
         || Iterables.any(
             row.getLocks(), lock -> !lock.isCommitted() && !lock.getUnorderedKeyHashes().isEmpty());
   }
@@ -214,17 +216,6 @@ final class ReadService {
     List<RecordLock> locks = new ArrayList<>(row.getLocks());
     locks.removeIf(lock -> !lock.blocksReadAt(timestamp, row.getRecord()));
     return locks;
-  }
-
-  /** Returns the highest timestamp at which a commit in {@code row} may have been acknowledged. */
-  static long findLatestTimestamp(LiveRow row, long ignoredAttemptId) {
-    long latest = row.getRecord().getTimestamp();
-    for (RecordLock lock : row.getLocks()) {
-      if (lock.getAttemptId() != ignoredAttemptId) {
-        latest = Math.max(latest, Math.max(lock.getMaxTimestamp(), lock.getCommitTimestamp()));
-      }
-    }
-    return latest;
   }
 
   private ReadReply.Entry createAnswer(
@@ -237,7 +228,7 @@ final class ReadService {
             .setVoter(role.getVoter())
             .setRecord(row.getRecord())
             .setBusy(needsBarrier(row));
-    long latest = findLatestTimestamp(row, /* ignoredAttemptId= */ 0);
+    long latest = row.findLatestTimestamp(/* ignoredAttemptId= */ 0);
     if (latest > timestamp) {
       answer.setLatestTimestamp(latest);
     }
@@ -301,7 +292,7 @@ final class ReadService {
     }
   }
 
-  private final class HeldRead implements KeyQueues.Waiter {
+  private final class HeldRead implements LockTable.Waiter {
     private final Peer reader;
     private final long requestId;
     private final long timestamp;
@@ -322,7 +313,11 @@ final class ReadService {
     }
 
     @Override
-    public boolean retry(Role role, LiveRow row) {
+    public boolean retry(LiveRow row) {
+      Role role = context.roles().findActiveRole(row.getPosition());
+      if (role == null) {
+        return false;
+      }
       if (role.getId().getEpoch() != epoch) {
         // A handoff may have merged locks that the read's freshness check did not see.
         return true;

@@ -13,7 +13,7 @@ import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
-import org.quorate.node.state.RowStore;
+import org.quorate.node.state.LockTable;
 import org.quorate.protocol.AttemptIds;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -52,9 +52,9 @@ public final class RecordOwner {
   private final WriteBarriers barriers;
   private final ExportService exports;
   private final ValueCache values;
-  private final KeyQueues queues;
+  private final LockTable locks;
   private final LockVoter voter;
-  private final LockService locks;
+  private final LockService lockRequests;
   private final LockHolders holders;
   private final ReleaseReporter releases;
   private final RecordRepairer repairer;
@@ -64,10 +64,10 @@ public final class RecordOwner {
   /** Creates the record owner and the decision owner of a node. */
   public RecordOwner(OwnerContext context) {
     this.context = context;
-    queues = new KeyQueues(context);
+    locks = context.rows().getLockTable();
     holders = new LockHolders(context, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
-    reads = new ReadService(context, queues, holders);
+    reads = new ReadService(context, holders);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);
@@ -75,7 +75,7 @@ public final class RecordOwner {
     repairer = new RecordRepairer(context);
     decisions = new DecisionOwner(context, this::applyOutcome);
     voter = new LockVoter(context, holders);
-    locks = new LockService(context, queues, holders, voter, repairer, decisions);
+    lockRequests = new LockService(context, holders, voter, repairer, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.roles().addListener(this::handleRoleChange);
   }
@@ -85,16 +85,8 @@ public final class RecordOwner {
     releases.resumeReports();
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
       decisions.getAcceptor().migrateRegisters(row);
-      dropReservations(row);
+      locks.removeLocks(row, RecordLock::isReservation);
       watchUndecidedLocks(row);
-    }
-  }
-
-  private void dropReservations(LiveRow row) {
-    for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
-      if (lock.isReservation()) {
-        context.rows().removeLock(row, lock.getAttemptId());
-      }
     }
   }
 
@@ -180,7 +172,7 @@ public final class RecordOwner {
     if (decision != null && Records.isCommit(decision)) {
       applyLateRequest(request, decision.getCommitTimestamp());
     }
-    locks.handleRequest(sender, message);
+    lockRequests.handleRequest(sender, message);
   }
 
   /** Applies the writes of a request that its own COMMIT has overtaken, which saves their fetch. */
@@ -250,7 +242,7 @@ public final class RecordOwner {
             : context.peer().getSlowRoundTripMillis() / 2;
     entries.forEach(
         (key, entry) -> {
-          queues.removeWaiter(key, attemptId);
+          locks.removeWaiter(key, attemptId);
           if (context.roles().findWritableRole(context.rows().getPosition(key)) != null
               && !hasFence(key)) {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
@@ -283,7 +275,7 @@ public final class RecordOwner {
               row.getRecord(),
               attemptId,
               () -> {
-                context.rows().removeLock(context.rows().getRow(key), attemptId);
+                locks.removeLock(context.rows().getRow(key), attemptId);
                 holders.removeLock(attemptId, key);
                 handleMerge(context.rows().getRow(key));
               })
@@ -321,24 +313,14 @@ public final class RecordOwner {
       LiveRow row, AttemptOutcome outcome, AttemptOutcome.Entry entry, long fetchDelayMillis) {
     long attemptId = outcome.getAttemptId();
     Decision decision = outcome.getDecision();
-    RowStore rows = context.rows();
-    RecordLock lock = row.getLock(attemptId);
-    long timestamp = decision.getCommitTimestamp();
-    Record record = row.getRecord();
-    if (!Records.isCommit(decision) || record.getTimestamp() >= timestamp) {
-      rows.removeLock(row, attemptId);
-    } else if (lock == null || !lock.canApplyTo(record)) {
-      repairer.fetchRecord(row.getKey(), 0, timestamp, fetchDelayMillis);
+    LockTable.RemainingWork work = locks.applyDecision(row, attemptId, decision, entry);
+    if (work == LockTable.RemainingWork.FETCH) {
+      repairer.fetchRecord(row.getKey(), 0, decision.getCommitTimestamp(), fetchDelayMillis);
+      RecordLock lock = row.getLock(attemptId);
       if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
-        // The read lock stays, or this owner would grant the old version to the next attempt.
         holders.watchLock(row.getKey(), lock, MISSING_VERSION_RETRY_MILLIS);
       }
-    } else if (lock.getChange().hasReplace()
-        || (entry.hasBaseVersion() && entry.getBaseVersion() == record.getVersion())) {
-      rows.removeLock(row, attemptId);
-      rows.installRecord(row, Records.applyLock(record, lock, timestamp));
-    } else if (!lock.isCommitted()) {
-      rows.putLock(row, lock.markCommitted(timestamp));
+    } else if (work == LockTable.RemainingWork.FOLD) {
       repairer.scheduleFold(row);
     }
     if (Keys.isReceiptKey(row.getKey())) {
@@ -356,7 +338,7 @@ public final class RecordOwner {
         record -> {
           if (record != null) {
             repairer.mergeOwnedRecord(record);
-            context.rows().removeLock(context.rows().getRow(key), attemptId);
+            locks.removeLock(context.rows().getRow(key), attemptId);
           }
           handleMerge(context.rows().getRow(key));
         });
@@ -396,7 +378,7 @@ public final class RecordOwner {
       if (decision != null
           && !lock.hasChange()
           && decision.getCommitTimestamp() <= row.getRecord().getTimestamp()) {
-        context.rows().removeLock(row, lock.getAttemptId());
+        locks.removeLock(row, lock.getAttemptId());
         holders.removeLock(lock.getAttemptId(), row.getKey());
       }
     }
@@ -413,7 +395,7 @@ public final class RecordOwner {
   }
 
   private void releaseRow(LiveRow row) {
-    queues.retryWaiters(row);
+    locks.retryWaiters(row);
     watches.notifyWatchers(row);
   }
 }

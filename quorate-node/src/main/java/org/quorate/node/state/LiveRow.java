@@ -2,6 +2,7 @@ package org.quorate.node.state;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -12,8 +13,14 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
 
-/** One key's record, locks and registers in memory. Only {@link RowStore} changes them. */
+/**
+ * One key's record, locks and registers in memory. Only {@link RowStore} and {@link LockTable}
+ * change them.
+ */
 public final class LiveRow {
+  /** With this many undecided updates, most arrive out of timestamp order, and one is an orphan. */
+  private static final int MIN_BUSY_LOCK_COUNT = 16;
+
   final ByteString key;
   final long position;
   final ByteString storageKey;
@@ -69,7 +76,7 @@ public final class LiveRow {
 
   /** Returns a view of the locks. */
   public Collection<RecordLock> getLocks() {
-    return locks.values();
+    return Collections.unmodifiableCollection(locks.values());
   }
 
   public @Nullable RecordLock getLock(long attemptId) {
@@ -79,6 +86,28 @@ public final class LiveRow {
   /** Returns whether an attempt other than {@code attemptId} has a lock. */
   public boolean hasOtherLock(long attemptId) {
     return locks.size() > 1 || (locks.size() == 1 && !locks.containsKey(attemptId));
+  }
+
+  /** Returns whether so many updates are pending that new ones get provisional locks. */
+  public boolean isBusy() {
+    int count = 0;
+    for (RecordLock lock : locks.values()) {
+      if (lock.isShared() && !lock.isCommitted() && ++count == MIN_BUSY_LOCK_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the highest timestamp at which a commit of this key may have been acknowledged. */
+  public long findLatestTimestamp(long ignoredAttemptId) {
+    long latest = getRecord().getTimestamp();
+    for (RecordLock lock : locks.values()) {
+      if (lock.getAttemptId() != ignoredAttemptId) {
+        latest = Math.max(latest, Math.max(lock.getMaxTimestamp(), lock.getCommitTimestamp()));
+      }
+    }
+    return latest;
   }
 
   /** Returns the promised ballot in the register of {@code attemptId}, or 0. */

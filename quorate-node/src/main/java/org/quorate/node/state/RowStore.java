@@ -10,16 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Timer;
-import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
@@ -38,13 +35,13 @@ public final class RowStore {
   private static final long EVICTION_INTERVAL_MILLIS = 100;
   private static final long MAX_LOADED_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 400;
-  private static final int KEY_HASH_HEAP_BYTES = 64;
 
   private final Environment environment;
   private final NodeStore store;
   private final ChangeLog changeLog;
   private final PinnedRows pinnedRows;
   private final RecordTable table;
+  private final LockTable locks;
   private final LargeRecordCache largeRecords;
   private final Map<ByteString, LiveRow> rowsByKey = new LinkedHashMap<>();
 
@@ -55,16 +52,11 @@ public final class RowStore {
   /** Includes every row of rowsByKey that has neither locks nor registers. */
   private final List<LiveRow> evictionCandidates = new ArrayList<>();
 
-  /** The commit of a lock writes even an unchanged value again. */
-  private final Map<ByteString, Integer> lockedValueBytesByKey = new HashMap<>();
-
   private Consumer<LiveRow> listener = row -> {};
-  private LongConsumer lockRemovalListener = attemptId -> {};
   private LongUnaryOperator versionFloors = position -> 0;
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
   private long loadedBytes;
-  private long lockBytes;
 
   /** Loads every lock and register. */
   public RowStore(Environment environment, NodeStore store) {
@@ -74,11 +66,9 @@ public final class RowStore {
     this.pinnedRows = new PinnedRows(environment, store, this);
     this.table = new RecordTable(store);
     this.largeRecords = new LargeRecordCache(table);
+    this.locks = new LockTable(environment, store, this);
     table.loadDigests();
-    for (Row stored : store.loadTable(NodeStore.Table.LOCKS, Row.parser())) {
-      RecordLock lock = RecordLock.decode(stored.getLocks(0));
-      addLock(getRow(stored.getRecord().getKey()), lock);
-    }
+    locks.loadLocks();
     for (Row stored : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
       Register register = StoredRegisters.migrateRegister(stored.getRegisters(0));
       getRow(stored.getRecord().getKey()).registers.put(register.getAttemptId(), register);
@@ -88,11 +78,6 @@ public final class RowStore {
   /** Sets the listener that runs after a merge has changed a row in memory. */
   public void setMergeListener(Consumer<LiveRow> listener) {
     this.listener = listener;
-  }
-
-  /** Sets the listener that gets the attempt ID of each deleted lock, in the same task. */
-  public void setLockRemovalListener(LongConsumer listener) {
-    lockRemovalListener = listener;
   }
 
   /** Sets the function from a position to the version of its keys that have no record. */
@@ -112,9 +97,8 @@ public final class RowStore {
     return changeLog;
   }
 
-  /** Returns the size of all locks, and of the large values under them. */
-  public long getLockBytes() {
-    return lockBytes;
+  public LockTable getLockTable() {
+    return locks;
   }
 
   /** Returns the position of {@code key}, without reading the store. */
@@ -164,36 +148,9 @@ public final class RowStore {
         && getPendingRows(region.start(), region.end()).isEmpty();
   }
 
-  public void putLock(LiveRow row, RecordLock lock) {
-    RecordLock previous = addLock(row, lock);
-    store.putTransientMessage(
-        NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),
-        createStoredRow(row).addLocks(lock.encodeForStore()).build(),
-        /* isAbsent= */ previous == null);
-  }
-
-  /** Puts {@code lock} into memory, and returns the one that it replaces. */
-  private @Nullable RecordLock addLock(LiveRow row, RecordLock lock) {
-    if (row.locks.isEmpty() && row.getRecord().getValue().size() > LargeValues.MAX_INLINE_BYTES) {
-      lockedValueBytesByKey.put(row.storageKey, row.getRecord().getValue().size());
-      lockBytes += row.getRecord().getValue().size();
-    }
-    RecordLock previous = row.locks.put(lock.getAttemptId(), lock);
-    lockBytes += getLockBytes(lock) - (previous == null ? 0 : getLockBytes(previous));
-    return previous;
-  }
-
-  public void removeLock(LiveRow row, long attemptId) {
-    RecordLock lock = row.locks.remove(attemptId);
-    if (lock != null) {
-      Integer valueBytes =
-          row.locks.isEmpty() ? lockedValueBytesByKey.remove(row.storageKey) : null;
-      lockBytes -= getLockBytes(lock) + (valueBytes == null ? 0 : valueBytes);
-      store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
-      lockRemovalListener.accept(attemptId);
-      updateTwin(row);
-      addEvictionCandidate(row);
-    }
+  void handleLockRemoval(LiveRow row) {
+    updateTwin(row);
+    addEvictionCandidate(row);
   }
 
   public void putRegister(LiveRow row, Register register) {
@@ -220,11 +177,7 @@ public final class RowStore {
     largeRecords.setRecord(row, record);
     updateTwin(row);
     countLoadedBytes(record);
-    for (RecordLock lock : new ArrayList<>(row.locks.values())) {
-      if (lock.isObsolete(record)) {
-        removeLock(row, lock.getAttemptId());
-      }
-    }
+    locks.removeLocks(row, lock -> lock.isObsolete(record));
     removeRegisters(row);
     return true;
   }
@@ -276,7 +229,7 @@ public final class RowStore {
     }
     LiveRow row = getRow(source.getRecord().getKey());
     for (RecordLock lock : RecordLock.decodeAll(source.getLocksList())) {
-      mergeLock(row, lock);
+      locks.mergeLock(row, lock);
     }
     if (row.getRecord().getVersion() == 0) {
       for (Register register : source.getRegistersList()) {
@@ -292,7 +245,7 @@ public final class RowStore {
     LiveRow row = cached == null ? loadRow(key) : cached;
     pinnedRows.handleChange(
         row.position, replaceKey(row.getRecord(), getPreferredKey(row)), row.getLocks(), null);
-    new ArrayList<>(row.locks.keySet()).forEach(attemptId -> removeLock(row, attemptId));
+    locks.removeLocks(row, lock -> true);
     removeRegisters(row);
     table.writeRecord(row.storageKey, null);
     largeRecords.setRecord(row, Record.getDefaultInstance());
@@ -309,16 +262,6 @@ public final class RowStore {
           && period.hasPeriodOf(row.key)) {
         deleteRow(row.key);
       }
-    }
-  }
-
-  private void mergeLock(LiveRow row, RecordLock source) {
-    RecordLock local = row.getLock(source.getAttemptId());
-    RecordLock merged = local == null ? source : local.mergeLock(source);
-    if (merged.isObsolete(row.getRecord())) {
-      removeLock(row, merged.getAttemptId());
-    } else if (!merged.equals(local)) {
-      putLock(row, merged);
     }
   }
 
@@ -415,16 +358,8 @@ public final class RowStore {
     return record.getKey().equals(key) ? record : record.toBuilder().setKey(key).build();
   }
 
-  private Row.Builder createStoredRow(LiveRow row) {
+  Row.Builder createStoredRow(LiveRow row) {
     return Row.newBuilder().setRecord(Record.newBuilder().setKey(getPreferredKey(row)));
-  }
-
-  private static int getLockBytes(RecordLock lock) {
-    Change change = lock.getChange();
-    return ROW_OVERHEAD_BYTES
-        + change.getReplace().getValue().size()
-        + change.getAppend().size()
-        + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashes().size();
   }
 
   private void countLoadedBytes(Record record) {

@@ -1,6 +1,5 @@
 package org.quorate.node.shard.restart;
 
-import com.google.common.collect.ImmutableList;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -9,12 +8,8 @@ import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.Epochs;
-import org.quorate.protocol.Keys;
-import org.quorate.protocol.RecordLock;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
-import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Record;
@@ -131,21 +126,7 @@ public final class RevivalCompletion {
     RowStore rows = context.rows();
     for (LiveRow row :
         rows.getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
-      for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
-        Change change = lock.getChange();
-        if (Keys.isReceiptKey(row.getKey())
-            || !change.hasReplace()
-            || change.getReplace().getExpectedVersion() >= floor) {
-          continue;
-        }
-        if (Records.isSelfContained(change)) {
-          rows.putLock(
-              row, lock.replaceChange(VersionFloors.raiseChange(change, previousFloor, floor)));
-        } else {
-          // It would only raise the version of a value, which may be lost.
-          rows.removeLock(row, lock.getAttemptId());
-        }
-      }
+      rows.getLockTable().raiseVersions(row, previousFloor, floor);
     }
   }
 

@@ -168,12 +168,11 @@ class RowStoreTest {
     LiveRow textRow = rows.getRow(KEY);
     Change deletion =
         Change.newBuilder().setReplace(Change.Replace.newBuilder().setDelete(true)).build();
-    RecordLock lock =
-        RecordLock.decode(Lock.newBuilder().setAttemptId(7).setChange(deletion).build());
+    Lock lock = Lock.newBuilder().setAttemptId(7).setChange(deletion).build();
 
-    rows.putLock(rows.getRow(HASHED_KEY), lock);
+    mergeLock(HASHED_KEY, lock);
 
-    assertThat(textRow.getLocks()).containsExactly(lock);
+    assertThat(textRow.getLocks()).containsExactly(RecordLock.decode(lock));
     assertThat(rows.getPendingRows(0, Shards.POSITION_LIMIT)).containsExactly(textRow);
 
     rows.installRecord(
@@ -230,7 +229,7 @@ class RowStoreTest {
 
     for (Record record : records) {
       LiveRow row = rows.getRow(record.getKey());
-      rows.putLock(row, RecordLock.decode(Lock.newBuilder().setAttemptId(1).build()));
+      mergeLock(record.getKey(), Lock.newBuilder().setAttemptId(1).build());
       loadedValues.add(new WeakReference<>(row.getRecord().getValue()));
     }
 
@@ -241,13 +240,19 @@ class RowStoreTest {
       reloadCount += loadedValues.get(index).refersTo(record.getValue()) ? 0 : 1;
     }
     assertThat((records.size() - reloadCount) * 250_000).isLessThan(8 << 20);
-    assertThat(openRows().getLockBytes()).isEqualTo(rows.getLockBytes());
+    assertThat(openRows().getLockTable().getByteCount())
+        .isEqualTo(rows.getLockTable().getByteCount());
   }
 
   private List<StoredRecord> scanRegion(Region region) {
     List<StoredRecord> found = new ArrayList<>();
     rows.getTable().scanRegion(region, found::add);
     return found;
+  }
+
+  private void mergeLock(ByteString key, Lock lock) {
+    rows.mergeRow(
+        Row.newBuilder().setRecord(Record.newBuilder().setKey(key)).addLocks(lock).build());
   }
 
   private RowStore openRows() {
@@ -275,7 +280,7 @@ class RowStoreTest {
         .build();
   }
 
-  private static final class UnusedNetwork implements Network {
+  static final class UnusedNetwork implements Network {
     @Override
     public void send(Peer peer, Message message, int expectedReplyBytes) {
       throw new UnsupportedOperationException("a store sends nothing");

@@ -1,4 +1,4 @@
-package org.quorate.node.record;
+package org.quorate.node.state;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
-import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.LockTable.Ticket;
+import org.quorate.node.state.LockTable.Waiter;
 import org.quorate.protocol.runtime.CoalescedTask;
+import org.quorate.protocol.runtime.Environment;
 
 /**
  * The one queue of each key: every request that gets another answer when the key's row changes,
@@ -23,31 +23,9 @@ import org.quorate.protocol.runtime.CoalescedTask;
  * missing here is answered again when it is retransmitted.
  */
 final class KeyQueues {
-  /** Reads go before every lock request, so that a stream of locks cannot starve them. */
-  static final long READ_PRIORITY = 0;
-
   private static final int MAX_QUEUE_LENGTH = 2_048;
   private static final long MAX_QUEUED_BYTES = 12 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 400;
-
-  /** A sender retransmits well within this time, which renews its entry. */
-  static final long EXPIRY_MILLIS = 4_000;
-
-  /** A queued request. */
-  interface Waiter {
-    /** Answers anew if {@code row} allows it, and returns whether that answer was the last. */
-    boolean retry(Role role, LiveRow row);
-  }
-
-  /** A waiter's order in its queue. {@code id} is its attempt's, or its request's for a read. */
-  record Ticket(long priority, long id) implements Comparable<Ticket> {
-    @Override
-    public int compareTo(Ticket other) {
-      return priority != other.priority
-          ? Long.compare(priority, other.priority)
-          : Long.compare(id, other.id);
-    }
-  }
 
   private record Entry(Ticket ticket, int byteCount, long expiryMillis) {}
 
@@ -56,25 +34,26 @@ final class KeyQueues {
     final Map<Long, Entry> entriesById = new HashMap<>(2);
   }
 
-  private final OwnerContext context;
+  private final Environment environment;
+  private final RowStore rows;
   private final Map<ByteString, Queue> queuesByKey = new LinkedHashMap<>();
   private final CoalescedTask expiry;
   private long queuedBytes;
 
-  KeyQueues(OwnerContext context) {
-    this.context = context;
+  KeyQueues(Environment environment, RowStore rows) {
+    this.environment = environment;
+    this.rows = rows;
     this.expiry =
         new CoalescedTask(
-            context.peer().environment().scheduler(), EXPIRY_MILLIS / 4, this::expireWaiters);
+            environment.scheduler(), LockTable.WAITER_EXPIRY_MILLIS / 4, this::expireWaiters);
   }
 
-  /** Adds or renews {@code waiter}, whose request has {@code byteCount} bytes. */
   void putWaiter(ByteString key, Ticket ticket, int byteCount, Waiter waiter) {
     removeWaiter(key, ticket.id());
     Queue queue = queuesByKey.get(key);
     if (queuedBytes >= MAX_QUEUED_BYTES
         || (queue != null && queue.waiters.size() >= MAX_QUEUE_LENGTH)) {
-      context.peer().countEvent("queue_entries_shed");
+      environment.counters().increment("queue_entries_shed");
       return;
     }
     queue = queuesByKey.computeIfAbsent(key, unused -> new Queue());
@@ -82,7 +61,7 @@ final class KeyQueues {
         new Entry(
             ticket,
             byteCount + ENTRY_OVERHEAD_BYTES,
-            context.peer().getMonotonicMillis() + EXPIRY_MILLIS);
+            environment.scheduler().getMonotonicMillis() + LockTable.WAITER_EXPIRY_MILLIS);
     queue.waiters.put(ticket, waiter);
     queue.entriesById.put(ticket.id(), entry);
     queuedBytes += entry.byteCount();
@@ -106,23 +85,24 @@ final class KeyQueues {
     return queue == null ? null : queue.waiters.get(ticket);
   }
 
-  /** Returns a view of the lock requests for {@code key} that are older than {@code ticket}. */
   Collection<Waiter> getOlderLockWaiters(ByteString key, Ticket ticket) {
     Queue queue = queuesByKey.get(key);
     return queue == null
         ? ImmutableList.of()
-        : queue.waiters.subMap(new Ticket(READ_PRIORITY + 1, Long.MIN_VALUE), ticket).values();
+        : queue
+            .waiters
+            .subMap(new Ticket(LockTable.READ_PRIORITY + 1, Long.MIN_VALUE), ticket)
+            .values();
   }
 
-  /** Gives each waiter of {@code row}, oldest first, the chance of a new answer. */
   void retryWaiters(LiveRow row) {
     Queue queue = queuesByKey.get(row.getKey());
-    Role role = queue == null ? null : context.roles().findActiveRole(row.getPosition());
-    if (queue != null && role != null) {
+
+    if (queue != null) {
       new TreeMap<>(queue.waiters)
           .forEach(
               (ticket, waiter) -> {
-                if (waiter.retry(role, row)) {
+                if (waiter.retry(row)) {
                   removeWaiter(row.getKey(), ticket.id());
                 }
               });
@@ -130,7 +110,7 @@ final class KeyQueues {
   }
 
   private void expireWaiters() {
-    long nowMillis = context.peer().getMonotonicMillis();
+    long nowMillis = environment.scheduler().getMonotonicMillis();
     ImmutableMap.copyOf(queuesByKey)
         .forEach(
             (key, queue) -> {
@@ -138,7 +118,7 @@ final class KeyQueues {
               expired.removeIf(entry -> entry.expiryMillis() > nowMillis);
               expired.forEach(entry -> removeWaiter(key, entry.ticket().id()));
               if (!expired.isEmpty()) {
-                retryWaiters(context.rows().getRow(key));
+                retryWaiters(rows.getRow(key));
               }
             });
     expiry.scheduleIf(!queuesByKey.isEmpty());
