@@ -50,7 +50,7 @@ final class DelegatedIdScenarioTest extends MemberScenario {
   @EnumSource
   void settlesIfDelegateFailsBeforeItReadsRequest(Fault fault) {
     startLendingCluster(3);
-    sendRequestAndVanish(addMember("ada"), createBooking(20));
+    sendRequestAndVanish(addMember("ada"), createBooking());
 
     injectFault(fault);
 
@@ -63,7 +63,7 @@ final class DelegatedIdScenarioTest extends MemberScenario {
   void settlesIfOnlyDelegateHearsFromMember(
       @CartesianTest.Enum Step step, @CartesianTest.Enum Fault fault) {
     startLendingCluster(3);
-    sendRequestAndVanish(addMemberThatOnlyDelegates(), createBooking(20));
+    sendRequestAndVanish(addMemberThatOnlyDelegates(), createBooking());
 
     awaitMessage(
         matchSenders(delegate)
@@ -89,7 +89,7 @@ final class DelegatedIdScenarioTest extends MemberScenario {
   void settlesIfAllOwnersRestartAfterFirstRound() {
     startLendingCluster(3);
     MessageRule secondRound = dropMessages(Messages.CHANGE.or(Messages.BALLOT_ZERO));
-    sendRequestAndVanish(addMember("ada"), createBooking(20));
+    sendRequestAndVanish(addMember("ada"), createBooking());
     awaitMatches(secondRound, 1);
 
     cluster.getNodes().forEach(SimulatedNode::restart);
@@ -103,7 +103,8 @@ final class DelegatedIdScenarioTest extends MemberScenario {
   @Test
   void settlesIfDelegateRefusesAfterFirstRound() {
     startLendingCluster(3);
-    sendRequestAndVanish(addMemberThatOnlyDelegates(), createBooking(60));
+    sendRequestAndVanish(
+        addMemberThatOnlyDelegates(), createPayment(60, 60).expect(DEPOSIT, 1).build());
 
     assertSettledInTime();
     verifyChanges(Map.of());
@@ -124,8 +125,8 @@ final class DelegatedIdScenarioTest extends MemberScenario {
   }
 
   /** The blind put gives the delegate a read round, which does not lock the member's receipt. */
-  private static TransactionRequest createBooking(long amount) {
-    return createPayment(amount, amount).put(CALENDAR, "ada").build();
+  private static TransactionRequest createBooking() {
+    return createPayment(20, 20).put(CALENDAR, "ada").build();
   }
 
   private SimulatedClient addMemberThatOnlyDelegates() {
