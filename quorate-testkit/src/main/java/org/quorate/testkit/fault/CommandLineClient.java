@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -27,8 +25,7 @@ import org.quorate.testkit.cluster.Signals;
 /** The load through {@code quorate} processes, which are killed or frozen inside their commit. */
 final class CommandLineClient {
   private static final long CLIENT_NUMBER = JavaClients.CLIENT_COUNT + 1;
-  private static final int DATAGRAM_COUNT_STEP = 4;
-  private static final int DATAGRAM_COUNT_RANGE = 16;
+  private static final long LOCK_POLL_MILLIS = 20;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final RunLog log;
@@ -38,10 +35,6 @@ final class CommandLineClient {
   private final Invite invite;
   private final Duration maxFreezeDuration;
   private int transferCount;
-  private int minDatagramCount = DATAGRAM_COUNT_STEP;
-
-  /** The previous transfer, or null if its process exited before it was intercepted. */
-  private @Nullable Transfer interceptedTransfer;
 
   CommandLineClient(
       RunLog log,
@@ -64,18 +57,14 @@ final class CommandLineClient {
     Transfer transfer =
         bank.createTransfer(JavaClients.createId(invite, random), Transfer.Style.GUARDED, random);
     Bank.Call call = bank.startCall(CLIENT_NUMBER, transfer);
-    CompletableFuture<Integer> intercepted = relay.interceptNextClient(drawDatagramCount(random));
+    relay.interceptNextClient();
     Process process = startTransaction(transfer);
-    CompletableFuture.anyOf(intercepted, process.onExit()).join();
-    interceptedTransfer = intercepted.isDone() ? transfer : null;
-    if (interceptedTransfer != null) {
-      watcher.observeReceiptLock(transfer, "command_line");
-    }
-    boolean isKilled = intercepted.isDone() && transferCount++ % 2 == 0;
+    boolean isIntercepted = blockAtReceiptLock(transfer, process);
+    boolean isKilled = isIntercepted && transferCount++ % 2 == 0;
     if (isKilled) {
       process.destroyForcibly().onExit().join();
       log.addCount("clients.killed_processes", 1);
-    } else if (intercepted.isDone()) {
+    } else if (isIntercepted) {
       Signals.sendSignal(process, "STOP");
       RunLog.sleepMillis(random.nextLong(2 * maxFreezeDuration.toMillis()));
       Signals.sendSignal(process, "CONT");
@@ -92,22 +81,22 @@ final class CommandLineClient {
       case 2 -> bank.readSnapshot(CLIENT_NUMBER, transfer, this::readSnapshot);
       default -> {}
     }
-    if (!transfer.hasOutcome()) {
+    if (!transfer.isReportedCommitted()) {
       watcher.watchTransfer(transfer);
     }
   }
 
-  /**
-   * Returns the number of datagrams after which the next process is intercepted. A slow process
-   * retransmits more before it locks anything, so the range moves towards the commit.
-   */
-  private int drawDatagramCount(Random random) {
-    if (interceptedTransfer == null) {
-      minDatagramCount = Math.max(minDatagramCount - DATAGRAM_COUNT_STEP, DATAGRAM_COUNT_STEP);
-    } else if (!interceptedTransfer.hasLockedReceipt()) {
-      minDatagramCount += DATAGRAM_COUNT_STEP;
+  /** Blocks {@code process} once a quorum has locked its receipt. Returns false if it exits. */
+  private boolean blockAtReceiptLock(Transfer transfer, Process process) {
+    while (process.isAlive()) {
+      if (transfer.hasLockedReceipt()) {
+        relay.blockInterceptedClient();
+        return process.isAlive();
+      }
+      watcher.observeReceiptLock(transfer, "command_line");
+      RunLog.sleepMillis(LOCK_POLL_MILLIS);
     }
-    return minDatagramCount + random.nextInt(DATAGRAM_COUNT_RANGE);
+    return false;
   }
 
   private Process startTransaction(Transfer transfer) throws IOException {

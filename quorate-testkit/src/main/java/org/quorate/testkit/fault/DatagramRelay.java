@@ -1,5 +1,7 @@
 package org.quorate.testkit.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ final class DatagramRelay implements Closeable {
 
   /** A delay makes it likely that a fault falls inside a commit, and reorders datagrams. */
   private static final int MAX_DELAY_MILLIS = 8;
+
+  /** Long enough to observe the locks of one round before the next round arrives. */
+  private static final int INTERCEPTION_DELAY_MILLIS = 200;
+
+  /** The probes of other clients come from new ports too, but are shorter. */
+  private static final int MIN_INTERCEPTED_DATAGRAM_COUNT = 4;
 
   private static final int MAX_REPLAY_DELAY_MILLIS = 5_000;
   private static final int MAX_DELAYED_COUNT = 50_000;
@@ -64,8 +72,9 @@ final class DatagramRelay implements Closeable {
 
   private record Delayed(long dueMillis, Alias source, Alias target, ByteBuffer bytes) {}
 
+  /** {@code clientIndex} is 0 until a client after {@code newestIndex} is selected. */
   private record Interception(
-      int newestIndex, int datagramCount, CompletableFuture<Integer> client) {}
+      int newestIndex, AtomicInteger clientIndex, AtomicBoolean isBlocked) {}
 
   private final InetAddress host;
   private final Random random;
@@ -101,15 +110,15 @@ final class DatagramRelay implements Closeable {
     this.badFraction = badFraction;
   }
 
-  /**
-   * Drops what the next new client sends after its first {@code datagramCount} datagrams, until
-   * {@link #endInterception}. The future completes with the client's index at the first drop.
-   */
-  CompletableFuture<Integer> interceptNextClient(int datagramCount) {
-    Interception next =
-        new Interception(newestClientIndex.get(), datagramCount, new CompletableFuture<>());
-    interception = next;
-    return next.client();
+  /** Delays what the next new client sends, until {@link #endInterception}. */
+  void interceptNextClient() {
+    interception =
+        new Interception(newestClientIndex.get(), new AtomicInteger(), new AtomicBoolean());
+  }
+
+  /** Drops what the intercepted client sends, and its delayed datagrams. */
+  void blockInterceptedClient() {
+    requireNonNull(interception).isBlocked().set(true);
   }
 
   void endInterception() {
@@ -149,7 +158,7 @@ final class DatagramRelay implements Closeable {
         selector.selectedKeys().clear();
         while (!delayed.isEmpty() && delayed.element().dueMillis() <= nowMillis) {
           Delayed due = delayed.remove();
-          if (due.source().channel.isOpen()) {
+          if (due.source().channel.isOpen() && !isBlocked(due.source())) {
             due.source().channel.send(due.bytes(), due.target().endpoint);
           }
         }
@@ -173,9 +182,12 @@ final class DatagramRelay implements Closeable {
       }
       source.activeMillis = nowMillis;
       source.sentCount++;
-      if (!isIntercepted(source) && !partition.isBlocked(source.index, target.index)) {
+      if (!partition.isBlocked(source.index, target.index)) {
         forwardDatagram(
-            source, target, Arrays.copyOf(buffer.array(), buffer.position()), nowMillis);
+            source,
+            target,
+            Arrays.copyOf(buffer.array(), buffer.position()),
+            nowMillis + (isIntercepted(source) ? INTERCEPTION_DELAY_MILLIS : 0));
       }
     }
   }
@@ -184,11 +196,16 @@ final class DatagramRelay implements Closeable {
     Interception current = interception;
     if (current == null
         || source.index >= current.newestIndex()
-        || source.sentCount <= current.datagramCount()) {
+        || source.sentCount <= MIN_INTERCEPTED_DATAGRAM_COUNT) {
       return false;
     }
-    current.client().complete(source.index);
-    return current.client().join() == source.index;
+    current.clientIndex().compareAndSet(0, source.index);
+    return current.clientIndex().get() == source.index;
+  }
+
+  private boolean isBlocked(Alias source) {
+    Interception current = interception;
+    return current != null && current.isBlocked().get() && isIntercepted(source);
   }
 
   private void forwardDatagram(Alias source, Alias target, byte[] bytes, long nowMillis) {

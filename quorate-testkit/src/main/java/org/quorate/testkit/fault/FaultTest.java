@@ -56,6 +56,8 @@ public final class FaultTest implements Closeable {
           "results.unknown",
           "same_id_retries",
           "clients.killed_processes",
+          "locked_receipts.command_line",
+          "locked_receipts.declines",
           "locked_receipts.java",
           "locked_receipts.orphaned_commits",
           "locked_receipts.orphaned_reads");
@@ -163,6 +165,8 @@ public final class FaultTest implements Closeable {
     }
     Random orphanRandom = createRandom();
     tasks.add(new RepeatedTask(log, "orphans", () -> clients.runOrphan(orphanRandom)));
+    Random declineRandom = createRandom();
+    tasks.add(new RepeatedTask(log, "declines", () -> clients.runDecline(declineRandom)));
     Random commandRandom = createRandom();
     tasks.add(new RepeatedTask(log, "command-line", () -> commandLine.runTransfer(commandRandom)));
     return () -> {

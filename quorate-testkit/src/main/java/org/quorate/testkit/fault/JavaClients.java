@@ -104,7 +104,7 @@ final class JavaClients implements AutoCloseable {
       case 1 -> bank.resolveOutcome(otherIndex + 1L, transfer, other::resolveOutcome);
       default -> {}
     }
-    if (!transfer.hasOutcome()) {
+    if (!transfer.isReportedCommitted()) {
       watcher.watchTransfer(transfer);
     }
     if (random.nextBoolean()) {
@@ -124,6 +124,31 @@ final class JavaClients implements AutoCloseable {
         style == Transfer.Style.GUARDED
             ? transaction -> transaction.commit(transfer.createGuardedRequest())
             : transaction -> transaction.read(List.of(transfer.sourceKey), records -> {}, () -> {});
+    runObservedCall(
+        transfer,
+        body,
+        /* diesAtLock= */ true,
+        style == Transfer.Style.GUARDED ? "orphaned_commits" : "orphaned_reads");
+  }
+
+  /** Runs a coordinator that declines after a read, and dies as soon as its call has returned. */
+  void runDecline(Random random) throws IOException {
+    RunLog.sleepMillis(random.nextInt(3_000));
+    Transfer transfer =
+        bank.createTransfer(createId(orphanInvite, random), Transfer.Style.MIXED, random);
+    runObservedCall(
+        transfer,
+        transaction ->
+            transaction.read(
+                List.of(transfer.sourceKey), records -> transaction.cancel(), () -> {}),
+        /* diesAtLock= */ false,
+        "declines");
+  }
+
+  /** The votes show a receipt lock at a quorum even if it ends before any query. */
+  private void runObservedCall(
+      Transfer transfer, TransactionBody body, boolean diesAtLock, String clientKind)
+      throws IOException {
     CompletableFuture<Optional<TransactionResult>> result = new CompletableFuture<>();
     Bank.Call call = bank.startCall(-1L - transfer.number, transfer);
     try (DirectSession orphan = new DirectSession(orphanInvite)) {
@@ -136,8 +161,11 @@ final class JavaClients implements AutoCloseable {
                   && Keys.isReceiptKey(vote.getKey())
                   && votersByEpoch.put(voter.getEpoch(), voter.getIndex())
                   && votersByEpoch.get(voter.getEpoch()).size() > voter.getCount() / 2) {
-                result.complete(Optional.empty());
+                transfer.recordReceiptLock();
               }
+            }
+            if (diesAtLock && transfer.hasLockedReceipt()) {
+              result.complete(Optional.empty());
             }
             return !result.isDone();
           });
@@ -156,14 +184,10 @@ final class JavaClients implements AutoCloseable {
       result.join();
     }
     bank.finishCall(call, result.join().orElse(null));
-    if (result.join().isEmpty()) {
-      transfer.recordReceiptLock();
-      log.addCount(
-          "locked_receipts."
-              + (style == Transfer.Style.GUARDED ? "orphaned_commits" : "orphaned_reads"),
-          1);
+    if (transfer.hasLockedReceipt() && !transfer.isReportedCommitted()) {
+      log.addCount("locked_receipts." + clientKind, 1);
     }
-    if (!transfer.hasOutcome()) {
+    if (!transfer.isReportedCommitted()) {
       watcher.watchTransfer(transfer);
     }
   }
@@ -203,8 +227,8 @@ final class JavaClients implements AutoCloseable {
 
   private void runCall(int clientIndex, QuorateClient client, Transfer transfer) {
     bank.runTransfer(clientIndex + 1L, client, transfer);
-    if (!transfer.hasOutcome()) {
-      watcher.observeReceiptLock(transfer, "java");
+    if (!transfer.isReportedCommitted()) {
+      watcher.observeReceiptLock(transfer, transfer.hasOutcome() ? "java_refused" : "java");
     }
   }
 

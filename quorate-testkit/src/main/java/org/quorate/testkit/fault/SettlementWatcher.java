@@ -6,7 +6,7 @@ import org.quorate.api.Outcome;
 import org.quorate.testkit.history.Operation;
 
 /**
- * Checks that each ID with an unknown result settles within 30 seconds of reachable quorums. Until
+ * Checks that each refused or unknown ID settles within 30 seconds of reachable quorums. Until
  * then it only reads the receipt, which prompts no recovery. Thread-safe.
  */
 final class SettlementWatcher {
@@ -33,8 +33,10 @@ final class SettlementWatcher {
   void observeReceiptLock(Transfer transfer, String clientKind) {
     Runnable onLocked =
         () -> {
-          transfer.recordReceiptLock();
-          log.addCount("locked_receipts." + clientKind, 1);
+          if (!transfer.hasLockedReceipt()) {
+            transfer.recordReceiptLock();
+            log.addCount("locked_receipts." + clientKind, 1);
+          }
         };
     session
         .getLoop()
