@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation.network;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class MessageRule {
   private final Predicate<Envelope> predicate;
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private @Nullable LongSupplier delayMillis;
+  private @Nullable BiConsumer<Envelope, Runnable> copyListener;
   private int matchCount;
 
   MessageRule(SimulatedNetwork network, Action action, Predicate<Envelope> predicate) {
@@ -35,6 +37,14 @@ public final class MessageRule {
   /** Delivers each message that is held from now on after its own {@code delayMillis}. */
   public void setDelayMillis(LongSupplier delayMillis) {
     this.delayMillis = delayMillis;
+  }
+
+  /**
+   * Lets the matching messages through from now on, and passes each to {@code copyListener} with an
+   * action that delivers a copy of it.
+   */
+  public void setCopyListener(BiConsumer<Envelope, Runnable> copyListener) {
+    this.copyListener = copyListener;
   }
 
   /** Stops matching messages. Held messages stay held. */
@@ -59,6 +69,10 @@ public final class MessageRule {
       return false;
     }
     matchCount++;
+    if (copyListener != null) {
+      copyListener.accept(envelope, delivery);
+      return false;
+    }
     if (delayMillis != null) {
       network.getQueue().scheduleMillis(delayMillis.getAsLong(), delivery);
     } else if (action == Action.HOLD) {

@@ -206,6 +206,7 @@ final class FaultInjector implements MessageObserver {
       case DROPPED_MESSAGE_KIND -> applyNow(() -> networkFaults.dropMessageKinds(victim));
       case HELD_MESSAGE_KIND -> applyNow(() -> networkFaults.holdMessageKinds(victim));
       case REORDERED_ATTEMPTS -> applyNow(networkFaults::reorderAttempts);
+      case REPLAYED_ROUNDS -> networkFaults.replayRounds();
       case UNEVEN_CLIENT_LINKS -> applyNow(networkFaults::delayClientLinks);
       case RESTART_WHILE_QUEUED -> applyLater(() -> awaitsQueuedAttempt = true);
       case PAUSE -> applyNow(() -> transientFaults.pauseNodes(victim));

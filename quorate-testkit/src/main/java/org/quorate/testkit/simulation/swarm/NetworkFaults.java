@@ -1,6 +1,8 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,6 +36,8 @@ final class NetworkFaults implements LinkModel {
 
   private static final long MAX_TOLERATED_MEAN_DELAY_MICROS = 150_000;
 
+  private record AttemptAtOwner(long attemptId, SimulatedHost owner) {}
+
   private final FaultContext context;
   private final SimulatedCluster cluster;
   private final Choices choices;
@@ -41,6 +45,7 @@ final class NetworkFaults implements LinkModel {
   private double delayProbability;
   private long maxExtraDelayMicros;
   private long lastDelayedArrivalMicros;
+  private boolean isReplaying;
 
   NetworkFaults(FaultContext context) {
     this.context = context;
@@ -113,6 +118,45 @@ final class NetworkFaults implements LinkModel {
         });
     context.scheduleRepair(
         choices.random().nextLong(context.plan.faultPhaseMillis()), rule::remove);
+  }
+
+  /**
+   * Until the faults stop, follows each new lock request of an attempt with copies of its earlier
+   * ones, as delayed retransmissions would. Returns false if it does so already.
+   */
+  boolean replayRounds() {
+    if (isReplaying) {
+      return false;
+    }
+    isReplaying = true;
+    double probability = choices.drawElement(List.of(0.5, 1.0));
+    cluster.logEvent("earlier lock requests are replayed with probability " + probability);
+    Table<AttemptAtOwner, Long, Runnable> deliveries = HashBasedTable.create();
+    MessageRule rule = cluster.holdMessages(envelope -> envelope.message().hasLockRequest());
+    rule.setCopyListener(
+        (envelope, delivery) -> {
+          Map<Long, Runnable> deliveriesByRequestId =
+              deliveries.row(
+                  new AttemptAtOwner(getAttemptId(envelope.message()), envelope.recipient()));
+          if (deliveriesByRequestId.containsKey(envelope.message().getRequestId())) {
+            return;
+          }
+          for (Runnable earlier : deliveriesByRequestId.values()) {
+            if (choices.drawChance(probability)) {
+              cluster
+                  .getQueue()
+                  .scheduleMillis(choices.drawInteger(0, context.plan.maxDelayMillis()), earlier);
+            }
+          }
+          deliveriesByRequestId.put(envelope.message().getRequestId(), delivery);
+        });
+    context.scheduleRepair(
+        context.plan.faultPhaseMillis(),
+        () -> {
+          rule.remove();
+          isReplaying = false;
+        });
+    return true;
   }
 
   /** Slows the links of some clients, each by a constant of its own or each datagram by its own. */

@@ -44,6 +44,7 @@ record RunPlan(
     int maxDelayMillis = choices.drawElement(List.of(1, 6, 30, 30, 120, 300));
     boolean expires = choices.drawChance(0.12);
     long faultPhaseMillis = choices.drawLogUniform(8_000, expires ? 200_000 : 60_000);
+    WorkloadPlan workload = WorkloadPlan.drawPlan(choices, nodeCount, maxDelayMillis);
     return new RunPlan(
         nodeCount,
         maxDelayMillis,
@@ -59,8 +60,8 @@ record RunPlan(
         faultPhaseMillis / choices.drawLogUniform(2, 40),
         choices.drawLogUniform(1_000, 40_000),
         choices.drawElement(List.of(0.0, 0.5, 0.9)),
-        drawFaults(choices),
-        WorkloadPlan.drawPlan(choices, nodeCount, maxDelayMillis),
+        drawFaults(choices, workload),
+        workload,
         List.of(
             1.0,
             (double) choices.drawLogUniform(1, 4),
@@ -89,16 +90,21 @@ record RunPlan(
   }
 
   /** The faults that aim at the order of one attempt's messages are in more runs than the rest. */
-  private static List<FaultKind> drawFaults(Choices choices) {
+  private static List<FaultKind> drawFaults(Choices choices, WorkloadPlan workload) {
     List<FaultKind> allFaults = List.of(FaultKind.values());
-    Set<FaultKind> faults =
-        new LinkedHashSet<>(
-            choices.drawElements(allFaults, (int) choices.drawLogUniform(1, allFaults.size())));
+    Set<FaultKind> faults = new LinkedHashSet<>();
+    if (workload.causesDeadlocks() && choices.drawChance(0.8)) {
+      // These attempts have the most rounds, and the first kind is injected first.
+      faults.add(FaultKind.REPLAYED_ROUNDS);
+    }
+    faults.addAll(
+        choices.drawElements(allFaults, (int) choices.drawLogUniform(1, allFaults.size())));
     if (choices.drawChance(0.3)) {
       faults.addAll(
           choices.drawSubset(
               List.of(
                   FaultKind.REORDERED_ATTEMPTS,
+                  FaultKind.REPLAYED_ROUNDS,
                   FaultKind.UNEVEN_CLIENT_LINKS,
                   FaultKind.RESTART_WHILE_QUEUED)));
     }

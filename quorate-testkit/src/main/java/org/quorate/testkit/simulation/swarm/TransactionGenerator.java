@@ -75,12 +75,20 @@ final class TransactionGenerator {
 
   /**
    * Draws a function that reads some of its keys, in one or more steps, and writes most. A rerun
-   * may read other keys. The result takes an executor for each step after a read.
+   * may read, declare and write other keys. The result takes an executor for each step after a
+   * read.
    */
   BiConsumer<TransactionContext, Executor> drawFunction() {
+    return choices.drawChance(plan.redrawFraction())
+        ? (context, executor) -> drawFunctionOnFixedKeys().accept(context, executor)
+        : drawFunctionOnFixedKeys();
+  }
+
+  private BiConsumer<TransactionContext, Executor> drawFunctionOnFixedKeys() {
     List<String> keys = drawKeys();
     List<String> usualReadKeys = drawReadKeys(keys);
-    int stepSize = choices.drawChance(0.3) ? Math.max(1, keys.size() / 8) : keys.size();
+    int stepSize =
+        choices.drawChance(plan.stepwiseFraction()) ? Math.max(1, keys.size() / 8) : keys.size();
     boolean cancels = choices.drawChance(plan.declineFraction());
     List<String> declaredKeys =
         choices.drawElement(

@@ -13,6 +13,8 @@ import org.quorate.api.Limits;
  * @param skipsVersions whether writes may have a minimum version, which weakens the history check
  * @param simultaneousFraction how often an operation starts at the same time as the previous one
  * @param slowFraction how often a function waits before each of its steps
+ * @param stepwiseFraction how often a function reads in several steps
+ * @param redrawFraction how often each execution of a function has keys of its own
  * @param reachesLimits whether keys, appends and transactions have about their largest sizes
  * @param burstDeclineCount the transactions of a {@link DeclineBurst}
  */
@@ -33,11 +35,19 @@ record WorkloadPlan(
     boolean skipsVersions,
     double simultaneousFraction,
     double slowFraction,
+    double stepwiseFraction,
+    double redrawFraction,
     double declineFraction,
     boolean reachesLimits,
     int burstDeclineCount) {
   /** The costly workloads run on at most this many nodes, so that a seed stays cheap. */
   private static final int MAX_COSTLY_RUN_NODE_COUNT = 4;
+
+  private static final double DEADLOCK_STEPWISE_FRACTION = 0.9;
+
+  boolean causesDeadlocks() {
+    return stepwiseFraction >= DEADLOCK_STEPWISE_FRACTION;
+  }
 
   /** Few clients, whose simultaneous and often slow functions read and add to a few counters. */
   private static WorkloadPlan drawDeadlockPlan(Choices choices) {
@@ -47,10 +57,10 @@ record WorkloadPlan(
         /* itemCount= */ 0,
         /* counterCount= */ choices.drawInteger(2, 4),
         /* ledgerCount= */ 0,
-        /* maxKeysPerTransaction= */ 3,
+        /* maxKeysPerTransaction= */ choices.drawElement(List.of(3, 6)),
         /* maxValueBytes= */ 16,
         /* hotFraction= */ 0,
-        /* guardedFraction= */ 0.2,
+        /* guardedFraction= */ choices.drawElement(List.of(0.2, 0.4)),
         /* snapshotFraction= */ 0.1,
         /* retryFraction= */ 0,
         /* resolveFraction= */ 0,
@@ -58,6 +68,8 @@ record WorkloadPlan(
         /* skipsVersions= */ false,
         /* simultaneousFraction= */ choices.drawElement(List.of(0.8, 0.97)),
         /* slowFraction= */ choices.drawElement(List.of(0.1, 0.5)),
+        DEADLOCK_STEPWISE_FRACTION,
+        /* redrawFraction= */ choices.drawElement(List.of(0.0, 0.9, 0.9)),
         /* declineFraction= */ choices.drawElement(List.of(0.02, 0.4)),
         /* reachesLimits= */ false,
         /* burstDeclineCount= */ 0);
@@ -91,6 +103,8 @@ record WorkloadPlan(
         choices.drawChance(0.05),
         choices.drawElement(List.of(0.5, 0.5, 0.8, 0.97)),
         choices.drawElement(List.of(0.0, 0.0, 0.1, 0.5)),
+        /* stepwiseFraction= */ 0.3,
+        /* redrawFraction= */ 0.1,
         choices.drawElement(List.of(0.02, 0.02, 0.02, 0.4)),
         reachesLimits,
         // Aborts fall behind only on slow links.
