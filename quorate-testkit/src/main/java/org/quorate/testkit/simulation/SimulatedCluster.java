@@ -99,10 +99,7 @@ public final class SimulatedCluster {
     seeds = new SplittableRandom(settings.seed());
     network = new SimulatedNetwork(queue, createRandom(), settings.links());
     if (settings.checksInvariants()) {
-      agreementInvariants.add(new ConfigurationInvariant());
-      agreementInvariants.add(new DecisionInvariant(key -> isExempt.test(key)));
-      agreementInvariants.add(new VersionInvariant(key -> isExempt.test(key)));
-      agreementInvariants.forEach(network::addObserver);
+      startAgreementChecks();
       network.addObserver(durability);
     }
   }
@@ -350,9 +347,20 @@ public final class SimulatedCluster {
     return report;
   }
 
-  /** Ends the checks that nodes agree on configurations, decisions and values, as after a fork. */
+  /** Checks from now on that nodes agree on configurations, decisions and values. Idempotent. */
+  public void startAgreementChecks() {
+    if (agreementInvariants.isEmpty()) {
+      agreementInvariants.add(new ConfigurationInvariant());
+      agreementInvariants.add(new DecisionInvariant(key -> isExempt.test(key)));
+      agreementInvariants.add(new VersionInvariant(key -> isExempt.test(key)));
+      agreementInvariants.forEach(network::addObserver);
+    }
+  }
+
+  /** Ends those checks and discards what they have seen, as at the start of a fork. */
   public void stopAgreementChecks() {
     agreementInvariants.forEach(network::removeObserver);
+    agreementInvariants.clear();
   }
 
   /** Prints faults, calls and the delivered messages that match {@code filter} from now on. */

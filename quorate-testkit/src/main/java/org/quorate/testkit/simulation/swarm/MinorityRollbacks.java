@@ -1,10 +1,13 @@
 package org.quorate.testkit.simulation.swarm;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -26,9 +30,9 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.swarm.RollbackObserver.Rollback;
 
 /**
- * Rolls a minority of the nodes back to images from any earlier time, witnessed or not. R7 covers
- * that while the rest of the network is reachable. Otherwise two known issues apply, but only once
- * a restored node has resumed a role.
+ * Returns a minority of the nodes to images from any earlier time, witnessed or not. A known issue
+ * applies only once such a node has resumed a role outside the fault model; see {@link
+ * ResumptionQuorums}.
  */
 final class MinorityRollbacks implements MessageObserver {
   private static final int TIMED_BACKUP_COUNT = 6;
@@ -38,11 +42,11 @@ final class MinorityRollbacks implements MessageObserver {
   /**
    * A restored node that has not rejoined.
    *
-   * @param resumptionCount how many roles it had resumed before the rollback
-   * @param knownIssue what may follow if it resumes a role while an owner is unreachable
+   * @param routes those of the roles that its image may resume
+   * @param knownIssue what may follow if it resumes one outside the fault model
    */
   private record Victim(
-      SimulatedNode node, long resumptionCount, Rollback rollback, String knownIssue) {}
+      SimulatedNode node, List<Route> routes, Rollback rollback, String knownIssue) {}
 
   private record Backup(long captureMicros, Map<SimulatedNode, DiskImage> images) {}
 
@@ -54,7 +58,9 @@ final class MinorityRollbacks implements MessageObserver {
   private final List<Backup> backups = new ArrayList<>();
   private final Set<Long> backedUpEpochs = new HashSet<>();
   private final List<Victim> victims = new ArrayList<>();
-  private final Set<Victim> resumedVictims = new HashSet<>();
+  private final Set<Victim> triggeringVictims = new HashSet<>();
+  private final Map<SimulatedNode, Long> resumptionCounts = new HashMap<>();
+  private final ResumptionQuorums quorums;
   private boolean excludesOtherFaults;
   private boolean isPartitioned;
   private @Nullable String knownIssue;
@@ -66,9 +72,11 @@ final class MinorityRollbacks implements MessageObserver {
     this.choices = context.choices;
     this.networkFaults = networkFaults;
     this.observer = observer;
+    quorums = new ResumptionQuorums(cluster.getQueue());
     if (context.plan.faults().contains(FaultKind.MINORITY_ROLLBACK)
         || context.plan.faults().contains(FaultKind.PARTITIONED_ROLLBACK)) {
       cluster.getNetwork().addObserver(this);
+      cluster.getNetwork().addObserver(quorums);
       context.scheduleStep(0, this::captureBackup);
       for (int index = 0; index < TIMED_BACKUP_COUNT; index++) {
         context.scheduleStep(
@@ -155,10 +163,9 @@ final class MinorityRollbacks implements MessageObserver {
     }
     for (Victim victim : victims) {
       if (victim.node().getHost().equals(sender)
-          && !resumedVictims.contains(victim)
-          && countResumptions(victim.node()) > victim.resumptionCount()
-          && hasUnreachableOwner(victim)) {
-        resumedVictims.add(victim);
+          && hasNewResumption(victim.node())
+          && exceedsFaultModel(victim)
+          && triggeringVictims.add(victim)) {
         observer.recordTrigger(victim.rollback());
         if (knownIssue == null) {
           knownIssue = victim.knownIssue();
@@ -170,16 +177,17 @@ final class MinorityRollbacks implements MessageObserver {
     }
   }
 
-  /** Returns whether an intact owner was unusable for {@code victim} at some time in its wait. */
-  private boolean hasUnreachableOwner(Victim victim) {
-    long windowMillis =
-        cluster.getQueue().getMillis() - victim.rollback().erasedMicros().upperEndpoint() / 1_000;
+  private boolean hasNewResumption(SimulatedNode node) {
+    long count = countResumptions(node);
+    return count > requireNonNull(resumptionCounts.put(node, count));
+  }
+
+  private boolean exceedsFaultModel(Victim victim) {
+    List<SimulatedHost> restoredHosts = Lists.transform(victims, other -> other.node().getHost());
     return !excludesOtherFaults
-        && context.budget.listIntactOwners().stream()
+        && victim.routes().stream()
             .anyMatch(
-                owner ->
-                    context.health.hasRecentFault(owner, windowMillis)
-                        || context.health.hasRecentFault(victim.node(), windowMillis));
+                route -> !quorums.hasIntactMajority(victim.node().getHost(), route, restoredHosts));
   }
 
   private List<SimulatedNode> rollBackMinority() {
@@ -206,11 +214,12 @@ final class MinorityRollbacks implements MessageObserver {
         victims.add(
             new Victim(
                 node,
-                countResumptions(node),
+                RollbackWitnesses.listUnsealedRoutes(image),
                 new Rollback(
                     node.getHost(),
                     Range.closed(backup.captureMicros(), cluster.getQueue().getMicros())),
                 hasReplacedRoute(image) ? KnownIssues.FORK : KnownIssues.UNWITNESSED_ROLLBACK));
+        resumptionCounts.put(node, countResumptions(node));
         node.rollBackDisk(image);
         restored.add(node);
       }

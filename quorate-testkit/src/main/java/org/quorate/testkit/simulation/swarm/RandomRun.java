@@ -143,6 +143,8 @@ public final class RandomRun {
     progress.checkCommits();
     progress.checkOldClients();
     cluster.waitUntilSettled();
+    // Every fork has stopped by now.
+    cluster.startAgreementChecks();
     if (plan.hasShortRetention()) {
       progress.retryOldIds(Duration.ofMillis(2 * plan.retentionMillis()));
     }
