@@ -27,7 +27,7 @@ final class ClusterHealth {
 
   private final SimulatedCluster cluster;
   private final Multiset<SimulatedNode> impairedNodes = HashMultiset.create();
-  private final Map<SimulatedNode, Long> lastFaultMillis = new HashMap<>();
+  private final Map<SimulatedHost, Long> lastFaultMillis = new HashMap<>();
   private final Map<SimulatedNode, Integer> startCounts = new HashMap<>();
 
   /** The repaired nodes that are still in a task that began while they were impaired. */
@@ -90,7 +90,7 @@ final class ClusterHealth {
       int startCount = node.getHost().getStartCount();
       boolean restarted = requireNonNullElse(startCounts.put(node, startCount), 1) < startCount;
       if (restarted || !usable.contains(node)) {
-        lastFaultMillis.put(node, cluster.getQueue().getMillis());
+        lastFaultMillis.put(node.getHost(), cluster.getQueue().getMillis());
       }
     }
     return usable;
@@ -99,8 +99,12 @@ final class ClusterHealth {
   /** Returns whether {@code node} was unusable or restarted in the last {@code windowMillis}. */
   boolean hasRecentFault(SimulatedNode node, long windowMillis) {
     findUsableNodes();
-    return lastFaultMillis.getOrDefault(node, Long.MIN_VALUE)
-        >= cluster.getQueue().getMillis() - windowMillis;
+    return getLastFaultMillis(node.getHost()) >= cluster.getQueue().getMillis() - windowMillis;
+  }
+
+  /** Returns when {@link #findUsableNodes} last recorded a fault on {@code host}, or -infinity. */
+  long getLastFaultMillis(SimulatedHost host) {
+    return lastFaultMillis.getOrDefault(host, Long.MIN_VALUE);
   }
 
   private boolean hasWrongClock(SimulatedNode node) {

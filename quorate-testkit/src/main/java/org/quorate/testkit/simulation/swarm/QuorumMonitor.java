@@ -3,21 +3,27 @@ package org.quorate.testkit.simulation.swarm;
 import static java.util.Objects.requireNonNullElse;
 import static org.quorate.protocol.routing.Branches.getRoleId;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.StatusReply;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** Records when each part of the key space last lacked a quorum of usable, intact owners. */
 final class QuorumMonitor {
@@ -30,6 +36,7 @@ final class QuorumMonitor {
   private Map<RoleId, List<Long>> previousIncarnations = Map.of();
 
   private Set<Long> shardsWithoutQuorum = Set.of();
+  private Map<SimulatedNode, StatusReply> usableStatuses = Map.of();
 
   QuorumMonitor(SimulatedCluster cluster, ClusterHealth health, LossBudget budget) {
     this.cluster = cluster;
@@ -42,8 +49,9 @@ final class QuorumMonitor {
    * quorum. A majority that has restarted, even in turn, is an outage of no duration.
    */
   void sampleQuorums() {
+    usableStatuses = Maps.toMap(health.findUsableNodes(), SimulatedNode::getStatus);
     Map<SimulatedNode, Long> incarnations =
-        Maps.toMap(health.findUsableNodes(), node -> node.getStatus().getNode().getIncarnation());
+        Maps.transformValues(usableStatuses, status -> status.getNode().getIncarnation());
     Map<RoleId, List<Long>> incarnationsByRole = new HashMap<>();
     Set<Long> lostShards = new HashSet<>();
     shardsWithoutQuorum.forEach(this::recordOutage);
@@ -69,9 +77,28 @@ final class QuorumMonitor {
     previousIncarnations = incarnationsByRole;
   }
 
-  /** Returns the last time at which the shard of {@code position} had no quorum, or 0. */
-  long getLastOutageMillis(long position) {
-    return requireNonNullElse(outageMillisByPosition.get(position), 0L);
+  /** Returns the last time at which a shard of {@code keys} had no quorum, or 0. */
+  long getLastOutageMillis(Set<ByteString> keys) {
+    return keys.stream()
+        .mapToLong(
+            key -> requireNonNullElse(outageMillisByPosition.get(Keys.computePosition(key)), 0L))
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the last time at which the node on {@code host} was unusable or restarted, or 0. */
+  long getLastFaultMillis(SimulatedHost host) {
+    return Math.max(0, health.getLastFaultMillis(host));
+  }
+
+  /** Returns whether {@code node} was usable and served {@code key} at the last sample. */
+  boolean isActiveOwner(SimulatedNode node, ByteString key) {
+    long position = Keys.computePosition(key);
+    return Iterables.any(
+        usableStatuses.getOrDefault(node, StatusReply.getDefaultInstance()).getRolesList(),
+        role ->
+            role.getPhase() == RolePhase.ROLE_ACTIVE
+                && Shards.containsPosition(
+                    role.getConfiguration().getRoute().getShard(), position));
   }
 
   private void recordOutage(long shard) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -180,13 +179,8 @@ final class RollbackObserver implements MessageObserver {
 
   /** A delegate commits under an ID of its own, and locks the receipt of its member's ID too. */
   private void recordDelegation(LockRequest request) {
-    for (LockRequest.Entry entry : request.getEntriesList()) {
-      if (Keys.isReceiptKey(entry.getKey())
-          && !Keys.getTransactionId(entry.getKey()).equals(request.getTransactionId())) {
-        memberIdsByDelegateId.put(
-            request.getTransactionId(), Keys.getTransactionId(entry.getKey()));
-      }
-    }
+    CoordinatorObserver.findMemberId(request)
+        .ifPresent(memberId -> memberIdsByDelegateId.put(request.getTransactionId(), memberId));
   }
 
   private boolean isForked(Reply reply, List<Route> chosen) {

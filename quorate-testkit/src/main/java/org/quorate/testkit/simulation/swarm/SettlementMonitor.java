@@ -1,46 +1,48 @@
 package org.quorate.testkit.simulation.swarm;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.node.state.RecordCodec;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.simulation.SimulatedCluster;
-import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 import org.quorate.testkit.simulation.runtime.SimulationFailure;
+import org.quorate.testkit.simulation.swarm.LockGrantObserver.NodeGrant;
 
 /**
- * Checks, also during faults, that an ID whose receipt a quorum has locked has a stored outcome 30
- * s after its coordinator's last message. Only an outage of one of the ID's own shards restarts the
- * 30 s. It reads the stores, so it prompts no recovery.
+ * Checks, also during faults, that an ID has a stored outcome 30 s after its client's last message,
+ * and runs a {@link LockMonitor}. It reads the stores, so it prompts no recovery.
+ *
+ * <p>If a quorum has locked the ID's receipt, only an outage of one of its own shards restarts the
+ * 30 s. Otherwise the ID needs a node that has granted any of its locks, and a fault of that node
+ * restarts them too.
  */
 final class SettlementMonitor implements MessageObserver {
-  private static final long SETTLEMENT_BOUND_MILLIS = 30_000;
-  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+  static final long BOUND_MILLIS = 30_000;
 
-  private static final class OpenId {
-    private final Set<ByteString> keys = new HashSet<>();
-    private long lastMessageMillis;
-  }
+  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
   private final SimulatedCluster cluster;
   private final QuorumMonitor quorums;
   private final LockGrantObserver lockGrants;
+  private final CoordinatorObserver coordinators;
+  private final LockMonitor locks;
   private final Counters counters;
-  private final Map<ByteString, OpenId> openIds = new LinkedHashMap<>();
+  private final Set<ByteString> openIds = new LinkedHashSet<>();
   private Timer timer = Timer.NONE;
 
   SettlementMonitor(
@@ -52,59 +54,33 @@ final class SettlementMonitor implements MessageObserver {
     this.quorums = quorums;
     this.lockGrants = lockGrants;
     this.counters = counters;
+    coordinators = new CoordinatorObserver(cluster.getQueue(), lockGrants);
+    locks = new LockMonitor(cluster, quorums, coordinators);
   }
 
   void start() {
     cluster.getNetwork().addObserver(this);
+    cluster.getNetwork().addObserver(coordinators);
     scheduleCheck();
   }
 
   /** Lets time pass until every ID that is owed an outcome has one, and ends the checks. */
   void finish() {
-    while (openIds.keySet().stream().anyMatch(lockGrants::hasReceiptLock)) {
+    while (openIds.stream().anyMatch(this::isOwedOutcome)) {
       cluster.runFor(Duration.ofMillis(SAMPLE_INTERVAL_MILLIS));
     }
     cluster.getNetwork().removeObserver(this);
+    cluster.getNetwork().removeObserver(coordinators);
     timer.cancel();
   }
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
     if (sender.isOutboundOnly() && message.hasLockRequest()) {
-      OpenId id =
-          openIds.computeIfAbsent(
-              message.getLockRequest().getTransactionId(), unused -> new OpenId());
-      message.getLockRequest().getEntriesList().forEach(entry -> id.keys.add(entry.getKey()));
+      openIds.add(message.getLockRequest().getTransactionId());
+    } else if (message.hasDelegationRequest()) {
+      openIds.add(message.getDelegationRequest().getTransactionId());
     }
-    recordMessage(sender, message);
-  }
-
-  /** A message that the network has delayed counts from its delivery. */
-  @Override
-  public void observeDelivery(Envelope envelope) {
-    recordMessage(envelope.sender(), envelope.message());
-  }
-
-  private void recordMessage(SimulatedHost sender, Message message) {
-    OpenId id = sender.isOutboundOnly() ? openIds.get(getTransactionId(message)) : null;
-    if (id != null) {
-      id.lastMessageMillis = cluster.getQueue().getMillis();
-    }
-  }
-
-  private ByteString getTransactionId(Message message) {
-    return switch (message.getBodyCase()) {
-      case LOCK_REQUEST -> message.getLockRequest().getTransactionId();
-      case PROGRESS -> message.getProgress().getTransactionId();
-      case REGISTER_REQUEST -> message.getRegisterRequest().getTransactionId();
-      case DELEGATION_REQUEST -> message.getDelegationRequest().getTransactionId();
-      case OUTCOME_ANNOUNCEMENT -> {
-        // A release may be the first message that a node receives. It postpones no running bound.
-        ByteString id = message.getOutcomeAnnouncement().getTransactionId();
-        yield lockGrants.hasReceiptLock(id) ? ByteString.EMPTY : id;
-      }
-      default -> ByteString.EMPTY;
-    };
   }
 
   private void scheduleCheck() {
@@ -115,33 +91,29 @@ final class SettlementMonitor implements MessageObserver {
                 SAMPLE_INTERVAL_MILLIS,
                 () -> {
                   quorums.sampleQuorums();
-                  openIds.entrySet().removeIf(entry -> checkId(entry.getKey(), entry.getValue()));
+                  List<SimulatedNode> nodes = cluster.getRunningNodes();
+                  lockGrants.updateGranters(nodes);
+                  openIds.removeIf(id -> checkId(id, nodes));
+                  locks.checkLocks();
                   scheduleCheck();
                 });
   }
 
+  private boolean isOwedOutcome(ByteString id) {
+    return lockGrants.hasReceiptLock(id) || !lockGrants.listKnownGrants(id).isEmpty();
+  }
+
   /** Returns whether {@code id} needs no further check. */
-  private boolean checkId(ByteString id, OpenId state) {
-    if (!lockGrants.hasReceiptLock(id)) {
+  private boolean checkId(ByteString id, List<SimulatedNode> runningNodes) {
+    if (!isOwedOutcome(id)) {
       return false;
     }
     long nowMillis = cluster.getQueue().getMillis();
-    ByteString receiptKey = Keys.getReceiptKey(id);
-    ByteString storageKey = RecordCodec.createStorageKey(receiptKey);
-    if (cluster.getRunningNodes().stream()
+    long messageMillis = getLastMessageMillis(id);
+    ByteString storageKey = RecordCodec.createStorageKey(Keys.getReceiptKey(id));
+    if (runningNodes.stream()
         .anyMatch(node -> node.getStorage().getVisibleEntries().containsKey(storageKey))) {
-      counters.increment(
-          nowMillis - state.lastMessageMillis > SETTLEMENT_BOUND_MILLIS
-              ? "settlement_postponed"
-              : "settlement_in_time");
-      cluster
-          .getRecorder()
-          .recordOperation(
-              new Operation.Settlement(
-                  TransactionId.fromByteArray(id.toByteArray()).uuid(),
-                  0,
-                  cluster.getQueue().getMicros(),
-                  Outcome.UNKNOWN));
+      recordSettlement(id, nowMillis - messageMillis);
       return true;
     }
     if (SimulatedHost.START_EPOCH_MILLIS + nowMillis - Keys.getCreationMillis(id)
@@ -149,33 +121,74 @@ final class SettlementMonitor implements MessageObserver {
       counters.increment("settlement_expired");
       return true;
     }
-    // An ID whose calls have had no lock is owed no stored outcome until an abort locks it.
-    long startMillis = Math.max(state.lastMessageMillis, lockGrants.findUnpromptedLockMillis(id));
-    if (nowMillis - startMillis <= SETTLEMENT_BOUND_MILLIS) {
+    if (nowMillis - messageMillis <= BOUND_MILLIS) {
       return false;
     }
-    long outageMillis =
-        Stream.concat(Stream.of(receiptKey), state.keys.stream())
-            .mapToLong(key -> quorums.getLastOutageMillis(Keys.computePosition(key)))
-            .max()
-            .orElseThrow();
-    if (nowMillis - outageMillis > SETTLEMENT_BOUND_MILLIS) {
-      // The chosen chain may first hear of a fork's ID from a node that has rejoined.
-      long lockMillis = lockGrants.findChosenLockMillis(id);
-      if (nowMillis - lockMillis <= SETTLEMENT_BOUND_MILLIS) {
-        counters.increment(KnownIssues.FORKED_SETTLEMENT_COUNTER);
-        return lockMillis == Long.MAX_VALUE;
-      }
-      throw new SimulationFailure(
-          "late_settlement",
-          "%s has no outcome at %d ms; its last message was at %d ms, and its shards have had quorums since %d ms; %s"
-              .formatted(
-                  TransactionId.fromByteArray(id.toByteArray()),
-                  nowMillis,
-                  state.lastMessageMillis,
-                  outageMillis,
-                  cluster.getShardMap()));
+    long outageMillis = quorums.getLastOutageMillis(coordinators.listKeys(id));
+    if (nowMillis - outageMillis <= BOUND_MILLIS) {
+      return false;
     }
-    return false;
+    List<NodeGrant> overdueGrants =
+        lockGrants.listKnownGrants(id).stream()
+            .filter(grant -> nowMillis - quorums.getLastFaultMillis(grant.host()) > BOUND_MILLIS)
+            .toList();
+    // The quorum of an abort may be the first to hear of the ID, from a node that was cut off.
+    boolean hasOverdueQuorum =
+        lockGrants.hasReceiptLock(id)
+            && nowMillis - lockGrants.findUnpromptedLockMillis(id) > BOUND_MILLIS;
+    if (!hasOverdueQuorum && overdueGrants.isEmpty()) {
+      return false;
+    }
+    // The chosen chain may first hear of a fork's ID from a node that has rejoined.
+    long lockMillis =
+        hasOverdueQuorum
+            ? lockGrants.findChosenLockMillis(id)
+            : lockGrants.areAllForked(overdueGrants) ? Long.MAX_VALUE : 0;
+    if (nowMillis - lockMillis <= BOUND_MILLIS) {
+      counters.increment(KnownIssues.FORKED_SETTLEMENT_COUNTER);
+      return lockMillis == Long.MAX_VALUE;
+    }
+    throw new SimulationFailure(
+        "late_settlement",
+        "%s (%s) has no outcome at %d ms; its last message was at %d ms, and its shards have had quorums since %d ms; the grants are %s; %s"
+            .formatted(
+                TransactionId.fromByteArray(id.toByteArray()),
+                classifyId(id),
+                nowMillis,
+                messageMillis,
+                outageMillis,
+                Iterables.limit(overdueGrants, Shards.OWNER_COUNT),
+                cluster.getShardMap()));
+  }
+
+  /** A delegate's message counts only as far as a fault of the delegate has delayed it. */
+  private long getLastMessageMillis(ByteString id) {
+    return coordinators.getDelegateMessageMillis(id).entrySet().stream()
+        .mapToLong(entry -> Math.min(entry.getValue(), quorums.getLastFaultMillis(entry.getKey())))
+        .reduce(coordinators.getLastMessageMillis(id), Math::max);
+  }
+
+  private String classifyId(ByteString id) {
+    if (!coordinators.getDelegateMessageMillis(id).isEmpty()) {
+      return "delegated";
+    }
+    return lockGrants.hasCallQuorum(id) ? "quorum" : "minority";
+  }
+
+  private void recordSettlement(ByteString id, long durationMillis) {
+    counters.increment(
+        durationMillis > BOUND_MILLIS ? "settlement_postponed" : "settlement_in_time");
+    String kind = classifyId(id);
+    if (!kind.equals("quorum")) {
+      counters.increment("settlement_of_" + kind + "_id");
+    }
+    cluster
+        .getRecorder()
+        .recordOperation(
+            new Operation.Settlement(
+                TransactionId.fromByteArray(id.toByteArray()).uuid(),
+                0,
+                cluster.getQueue().getMicros(),
+                Outcome.UNKNOWN));
   }
 }

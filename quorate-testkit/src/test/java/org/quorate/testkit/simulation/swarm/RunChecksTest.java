@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -65,6 +67,49 @@ class RunChecksTest {
     cluster.runFor(Duration.ofSeconds(28));
 
     assertFailure("late_settlement", () -> cluster.runFor(Duration.ofSeconds(5)));
+  }
+
+  @Test
+  void rejectsLockThatOneOwnerKeepsAfterOutcome() {
+    leaveOrphan();
+    SimulatedHost owner = cluster.getNodes().get(0).getHost();
+    cluster.dropMessages(
+        envelope -> envelope.recipient().equals(owner) && !envelope.message().hasHeartbeat());
+
+    cluster.runFor(Duration.ofSeconds(28));
+
+    assertThat(counters.getCounts()).containsKey("settlement_in_time");
+    assertFailure("late_lock_release", () -> cluster.runFor(Duration.ofSeconds(5)));
+  }
+
+  @Test
+  void acceptsLockThatOwnerReleasesAfterItsOwnQuery() {
+    leaveOrphan();
+    cluster.dropMessages(MessageFilters.matchKind(Message.BodyCase.OUTCOME_ANNOUNCEMENT));
+
+    cluster.runFor(LONG_WAIT);
+
+    assertThat(cluster.countLocks()).isZero();
+  }
+
+  @Test
+  void rejectsLateSettlementOfDelegatedId() {
+    leaveDelegatedOrphan();
+    dropAborts();
+
+    cluster.runFor(Duration.ofSeconds(28));
+
+    assertFailure("late_settlement", () -> cluster.runFor(Duration.ofSeconds(4)));
+  }
+
+  @Test
+  void acceptsSettlementOfDelegatedId() {
+    leaveDelegatedOrphan();
+
+    cluster.runFor(LONG_WAIT);
+
+    assertThat(counters.getCounts())
+        .isEqualTo(Map.of("settlement_in_time", 1L, "settlement_of_delegated_id", 1L));
   }
 
   @Test
@@ -127,14 +172,38 @@ class RunChecksTest {
     cluster.waitUntilSettled();
   }
 
-  /** Starts the monitor, and a transaction whose client vanishes after its read. */
-  private void leaveOrphan() {
+  /** Starts the monitor, and a transaction whose member and delegate vanish before any proposal. */
+  private void leaveDelegatedOrphan() {
+    startMonitor();
+    SimulatedClient member = cluster.addClient(MemberWorkload.createMember("ada", "append:*"));
+    List<SimulatedHost> proposers = new ArrayList<>();
+    MessageRule proposals =
+        cluster.dropMessages(
+            envelope ->
+                envelope.message().hasRegisterRequest() && proposers.add(envelope.sender()));
+    member.startCommit(
+        member.createTransactionId(), TransactionRequest.newBuilder().append("key", "a").build());
+    cluster.waitUntil(() -> !proposers.isEmpty(), LONG_WAIT);
+    member.crash();
+    cluster.getNodes().stream()
+        .filter(node -> proposers.contains(node.getHost()))
+        .forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofMillis(50));
+    proposals.remove();
+  }
+
+  private void startMonitor() {
     startNodes(3);
     LockGrantObserver lockGrants =
         new LockGrantObserver(cluster.getQueue(), new RollbackObserver(cluster));
     cluster.getNetwork().addObserver(lockGrants);
     new SettlementMonitor(cluster, new QuorumMonitor(cluster, health, budget), lockGrants, counters)
         .start();
+  }
+
+  /** Starts the monitor, and a transaction whose client vanishes after its read. */
+  private void leaveOrphan() {
+    startMonitor();
     SimulatedClient client = cluster.addClient();
     client.startTransaction(
         client.createTransactionId(),

@@ -27,6 +27,8 @@ import org.quorate.testkit.simulation.runtime.SimulationFailure;
 class SettlementMonitorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String KEY = "key";
+  private static final Map<String, Long> POSTPONED_COUNTS =
+      Map.of("settlement_postponed", 1L, "settlement_of_minority_id", 1L);
 
   private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
   private final Counters counters = new Counters();
@@ -40,7 +42,7 @@ class SettlementMonitorTest {
     cluster.getQueue().scheduleMillis(2_000, proposals::release);
     cluster.runFor(TIMEOUT);
 
-    assertThat(counters.getCounts()).containsExactly(Map.entry("settlement_postponed", 1L));
+    assertThat(counters.getCounts()).isEqualTo(POSTPONED_COUNTS);
   }
 
   @Test
@@ -53,19 +55,37 @@ class SettlementMonitorTest {
   }
 
   @Test
-  void rejectsLateAbortIfOneOwnerHasGrantedCallLock() {
-    assertLateSettlement(
-        () -> {
-          startLateAbort(/* deliversLockRequest= */ true);
-          cluster.runFor(Duration.ofSeconds(2));
-        });
+  void countsFromReturnOfOnlyOwnerThatHasGrantedCallLock() {
+    pauseInformedOwner(/* deliversLockRequest= */ true);
+    cluster.dropMessages(envelope -> envelope.message().getLockRequest().getAbortsTransaction());
+
+    cluster.runFor(Duration.ofSeconds(28));
+
+    assertLateSettlement(() -> cluster.runFor(Duration.ofSeconds(4)));
+  }
+
+  @Test
+  void acceptsAbortAfterReturnOfOnlyOwnerThatHasGrantedCallLock() {
+    pauseInformedOwner(/* deliversLockRequest= */ true);
+
+    cluster.runFor(TIMEOUT);
+
+    assertThat(counters.getCounts()).isEqualTo(POSTPONED_COUNTS);
   }
 
   /**
-   * Pauses the only node that has heard of an ID for 35 s. Returns, once a quorum has locked the
-   * receipt for its abort, the rule that holds the abort's proposal.
+   * Returns, once a quorum has locked the receipt for an abort, the rule that holds its proposal.
    */
   private MessageRule startLateAbort(boolean deliversLockRequest) {
+    TransactionId id = pauseInformedOwner(deliversLockRequest);
+    MessageRule proposals = cluster.holdMessages(matchKind(Message.BodyCase.REGISTER_REQUEST));
+    cluster.waitUntil(
+        () -> lockGrants.hasReceiptLock(ByteString.copyFrom(id.toByteArray())), TIMEOUT);
+    return proposals;
+  }
+
+  /** Pauses the only node that has heard of the returned ID for 35 s. */
+  private TransactionId pauseInformedOwner(boolean deliversLockRequest) {
     SimulatedNode node = cluster.getNodes().get(0);
     SimulatedClient client = cluster.addClient();
     client.readSnapshot(List.of(KEY));
@@ -81,13 +101,9 @@ class SettlementMonitorTest {
     client.crash();
     node.pause();
     cluster.runFor(Duration.ofSeconds(35));
-
-    MessageRule proposals = cluster.holdMessages(matchKind(Message.BodyCase.REGISTER_REQUEST));
     partition.heal();
     node.resume();
-    cluster.waitUntil(
-        () -> lockGrants.hasReceiptLock(ByteString.copyFrom(id.toByteArray())), TIMEOUT);
-    return proposals;
+    return id;
   }
 
   private void startMonitor() {
