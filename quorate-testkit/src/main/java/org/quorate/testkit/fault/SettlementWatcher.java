@@ -6,8 +6,8 @@ import org.quorate.api.Outcome;
 import org.quorate.testkit.history.Operation;
 
 /**
- * Checks that each refused or unknown ID settles within 30 seconds of reachable quorums. Until
- * then it only reads the receipt, which prompts no recovery. Thread-safe.
+ * Checks that each refused or unknown ID settles within 30 seconds of reachable quorums. Until then
+ * it only reads the receipt, which prompts no recovery. Thread-safe.
  */
 final class SettlementWatcher {
   private static final long LIMIT_MICROS = 30_000_000;

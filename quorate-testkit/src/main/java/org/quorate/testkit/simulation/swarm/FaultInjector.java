@@ -227,8 +227,9 @@ final class FaultInjector implements MessageObserver {
       case WIPE -> permanentFaults.wipeDisk(victim);
       case CLONE -> permanentFaults.cloneNode(victim);
       case MINORITY_ROLLBACK -> !permanentFaults.hasClones() && rollbacks.rollBackNodes();
-      case PARTITIONED_ROLLBACK ->
-          !permanentFaults.hasClones() && rollbacks.rollBackNodesInPartition();
+      case PARTITIONED_ROLLBACK, PARTITIONED_RESTORE ->
+          !permanentFaults.hasClones()
+              && rollbacks.rollBackNodesInPartition(kind == FaultKind.PARTITIONED_RESTORE);
       case ROW_DAMAGE -> permanentFaults.damageRows(victim);
       case CORRUPTION -> applyLater(() -> permanentFaults.corruptDisk(victim));
       case FILE_RESTORE -> applyLater(() -> permanentFaults.restoreFilesLater(victim));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,6 +62,10 @@ final class MinorityRollbacks implements MessageObserver {
   private final Set<Victim> triggeringVictims = new HashSet<>();
   private final Map<SimulatedNode, Long> resumptionCounts = new HashMap<>();
   private final ResumptionQuorums quorums;
+
+  // Of the latest rollback.
+  private final Set<ByteString> restoredKeys = new HashSet<>();
+  private boolean restoresFiles;
   private boolean excludesOtherFaults;
   private boolean isPartitioned;
   private @Nullable String knownIssue;
@@ -74,7 +79,8 @@ final class MinorityRollbacks implements MessageObserver {
     this.observer = observer;
     quorums = new ResumptionQuorums(cluster.getQueue());
     if (context.plan.faults().contains(FaultKind.MINORITY_ROLLBACK)
-        || context.plan.faults().contains(FaultKind.PARTITIONED_ROLLBACK)) {
+        || context.plan.faults().contains(FaultKind.PARTITIONED_ROLLBACK)
+        || context.plan.faults().contains(FaultKind.PARTITIONED_RESTORE)) {
       cluster.getNetwork().addObserver(this);
       cluster.getNetwork().addObserver(quorums);
       context.scheduleStep(0, this::captureBackup);
@@ -106,7 +112,7 @@ final class MinorityRollbacks implements MessageObserver {
    * there were any.
    */
   boolean rollBackNodes() {
-    List<SimulatedNode> restored = rollBackMinority();
+    List<SimulatedNode> restored = rollBackMinority(/* restoresFiles= */ false);
     if (restored.isEmpty()) {
       return false;
     }
@@ -121,8 +127,8 @@ final class MinorityRollbacks implements MessageObserver {
   }
 
   /** Rolls back some nodes and cuts them off, while all other faults go on. */
-  boolean rollBackNodesInPartition() {
-    List<SimulatedNode> restored = rollBackMinority();
+  boolean rollBackNodesInPartition(boolean restoresFiles) {
+    List<SimulatedNode> restored = rollBackMinority(restoresFiles);
     if (restored.isEmpty()) {
       return false;
     }
@@ -182,18 +188,24 @@ final class MinorityRollbacks implements MessageObserver {
     return count > requireNonNull(resumptionCounts.put(node, count));
   }
 
+  /** Restored files are evidence, so only a restore of every owner can go unnoticed. */
   private boolean exceedsFaultModel(Victim victim) {
-    List<SimulatedHost> restoredHosts = Lists.transform(victims, other -> other.node().getHost());
+    SimulatedHost host = victim.node().getHost();
     return !excludesOtherFaults
         && victim.routes().stream()
             .anyMatch(
-                route -> !quorums.hasIntactMajority(victim.node().getHost(), route, restoredHosts));
+                route ->
+                    restoresFiles
+                        ? restoredKeys.containsAll(RollbackWitnesses.listOwnerKeys(route))
+                        : !quorums.hasIntactMajority(host, route, restoredKeys));
   }
 
-  private List<SimulatedNode> rollBackMinority() {
+  private List<SimulatedNode> rollBackMinority(boolean restoresFiles) {
     if (backups.isEmpty() || isPartitioned || !victims.isEmpty()) {
       return List.of();
     }
+    restoredKeys.clear();
+    this.restoresFiles = restoresFiles;
     Backup commonBackup = choices.drawElement(backups);
     List<SimulatedNode> nodes = listRemainingNodes();
     List<SimulatedNode> candidates = choices.drawElements(nodes, nodes.size());
@@ -220,7 +232,12 @@ final class MinorityRollbacks implements MessageObserver {
                     Range.closed(backup.captureMicros(), cluster.getQueue().getMicros())),
                 hasReplacedRoute(image) ? KnownIssues.FORK : KnownIssues.UNWITNESSED_ROLLBACK));
         resumptionCounts.put(node, countResumptions(node));
-        node.rollBackDisk(image);
+        restoredKeys.add(node.getHost().getPublicKey());
+        if (restoresFiles) {
+          node.restoreFilesInPlace(image);
+        } else {
+          node.rollBackDisk(image);
+        }
         restored.add(node);
       }
     }

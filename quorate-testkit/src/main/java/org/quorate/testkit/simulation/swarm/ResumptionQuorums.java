@@ -1,10 +1,9 @@
 package org.quorate.testkit.simulation.swarm;
 
 import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
-import java.util.List;
+import java.util.Set;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -38,10 +37,9 @@ final class ResumptionQuorums implements MessageObserver {
   }
 
   /**
-   * Returns whether {@code host} hears a majority of {@code route} outside {@code restoredHosts}.
+   * Returns whether {@code host} hears a majority of {@code route} outside {@code restoredKeys}.
    */
-  boolean hasIntactMajority(SimulatedHost host, Route route, List<SimulatedHost> restoredHosts) {
-    List<ByteString> restoredKeys = Lists.transform(restoredHosts, SimulatedHost::getPublicKey);
+  boolean hasIntactMajority(SimulatedHost host, Route route, Set<ByteString> restoredKeys) {
     long minMillis = queue.getMillis() - SILENCE_MILLIS;
     long intactCount =
         RollbackWitnesses.listOwnerKeys(route).stream()
