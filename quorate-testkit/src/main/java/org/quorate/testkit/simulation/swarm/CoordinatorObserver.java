@@ -108,6 +108,9 @@ final class CoordinatorObserver implements MessageObserver {
       case DELEGATION_REQUEST ->
           messageMillisById.put(
               message.getDelegationRequest().getTransactionId(), queue.getMillis());
+      case DELEGATION_NOTICE ->
+          messageMillisById.put(
+              message.getDelegationNotice().getTransactionId(), queue.getMillis());
       case OUTCOME_ANNOUNCEMENT -> {
         // A release may be the first message that a node receives. It postpones no running bound.
         ByteString id = message.getOutcomeAnnouncement().getTransactionId();
