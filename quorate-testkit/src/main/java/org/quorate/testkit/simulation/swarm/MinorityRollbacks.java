@@ -61,7 +61,7 @@ final class MinorityRollbacks implements MessageObserver {
   private final List<Victim> victims = new ArrayList<>();
   private final Set<Victim> triggeringVictims = new HashSet<>();
   private final Map<SimulatedNode, Long> resumptionCounts = new HashMap<>();
-  private final ResumptionQuorums quorums;
+  private final ResumptionQuorums quorums = new ResumptionQuorums();
 
   // Of the latest rollback.
   private final Set<ByteString> restoredKeys = new HashSet<>();
@@ -77,7 +77,6 @@ final class MinorityRollbacks implements MessageObserver {
     this.choices = context.choices;
     this.networkFaults = networkFaults;
     this.observer = observer;
-    quorums = new ResumptionQuorums(cluster.getQueue());
     if (context.plan.faults().contains(FaultKind.MINORITY_ROLLBACK)
         || context.plan.faults().contains(FaultKind.PARTITIONED_ROLLBACK)
         || context.plan.faults().contains(FaultKind.PARTITIONED_RESTORE)) {

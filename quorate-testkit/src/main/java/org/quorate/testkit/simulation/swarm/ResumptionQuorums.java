@@ -1,50 +1,55 @@
 package org.quorate.testkit.simulation.swarm;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
-import org.quorate.testkit.simulation.runtime.EventQueue;
 
 /**
  * Decides whether a resumption is inside the fault model: the rolled-back owners of its route and
  * the silent ones together are a minority.
  */
 final class ResumptionQuorums implements MessageObserver {
-  /** An owner is silent for a node that has received no heartbeat from it for this long. */
-  private static final long SILENCE_MILLIS = 3_000;
+  /** An owner is silent until its first heartbeat, and after this many unanswered ones. */
+  private static final int SILENT_HEARTBEAT_COUNT = 4;
 
-  private final EventQueue queue;
+  private record Link(SimulatedHost host, int startCount, ByteString peerKey) {
+    Link(SimulatedHost host, ByteString peerKey) {
+      this(host, host.getStartCount(), peerKey);
+    }
+  }
 
-  /** The last delivery, by recipient and sender. */
-  private final Table<SimulatedHost, ByteString, Long> heartbeatMillis = HashBasedTable.create();
+  private final Map<Link, Integer> unansweredCounts = new HashMap<>();
 
-  ResumptionQuorums(EventQueue queue) {
-    this.queue = queue;
+  @Override
+  public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    if (message.hasHeartbeat()) {
+      unansweredCounts.computeIfPresent(
+          new Link(sender, recipient.publicKey()), (link, count) -> count + 1);
+    }
   }
 
   @Override
   public void observeDelivery(Envelope envelope) {
     if (envelope.message().hasHeartbeat()) {
-      heartbeatMillis.put(
-          envelope.recipient(), envelope.sender().getPublicKey(), queue.getMillis());
+      unansweredCounts.put(new Link(envelope.recipient(), envelope.sender().getPublicKey()), 0);
     }
   }
 
-  /**
-   * Returns whether {@code host} hears a majority of {@code route} outside {@code restoredKeys}.
-   */
+  /** Returns whether a majority of {@code route} answers {@code host} and is not restored. */
   boolean hasIntactMajority(SimulatedHost host, Route route, Set<ByteString> restoredKeys) {
-    long minMillis = queue.getMillis() - SILENCE_MILLIS;
     long intactCount =
         RollbackWitnesses.listOwnerKeys(route).stream()
             .filter(key -> !restoredKeys.contains(key))
-            .filter(key -> heartbeatMillis.row(host).getOrDefault(key, Long.MIN_VALUE) >= minMillis)
+            .map(key -> unansweredCounts.getOrDefault(new Link(host, key), SILENT_HEARTBEAT_COUNT))
+            .filter(unansweredCount -> unansweredCount < SILENT_HEARTBEAT_COUNT)
             .count();
     return intactCount >= Shards.getQuorumSize(route.getOwnersCount());
   }

@@ -21,16 +21,16 @@ class ResumptionQuorumsTest {
     SimulatedCluster cluster = SimulatedCluster.startNodes(5, 1);
     List<SimulatedNode> nodes = cluster.getNodes();
     Route route = cluster.getShardMap().listRoutes().get(0);
-    ResumptionQuorums quorums = new ResumptionQuorums(cluster.getQueue());
+    ResumptionQuorums quorums = new ResumptionQuorums();
     cluster.getNetwork().addObserver(quorums);
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(15));
     Set<ByteString> restoredKeys =
         Set.copyOf(
             Lists.transform(
                 nodes.subList(0, restoredCount), node -> node.getHost().getPublicKey()));
 
     nodes.subList(nodes.size() - silentCount, nodes.size()).forEach(SimulatedNode::pause);
-    cluster.runFor(Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(quorums.hasIntactMajority(nodes.get(0).getHost(), route, restoredKeys))
         .isEqualTo(expected);
