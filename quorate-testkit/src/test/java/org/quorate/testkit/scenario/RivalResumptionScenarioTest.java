@@ -90,14 +90,16 @@ class RivalResumptionScenarioTest extends ConflictScenario {
 
   /** Only the fork can elect, as if it were faster, and the first reports are lost. */
   @Test
-  void forkDoesNotWinBySplitThatNodesOfNetworkMakeDue() {
+  void forkDoesNotWinBySplitAtEndOfPartition() {
     growNetworkAndCommit(7);
     startFork(nodeA, nodeB, 5);
+    removeNetworkFaults();
     dropMessages(Messages.ELECTION.and(matchRecipients(realNodes)));
     MessageRule reports = dropMessages(matchMessage(Message::hasConflictReport));
 
-    removeNetworkFaults();
-    realNodes.forEach(node -> cluster.addNode());
+    cluster.setBootstrapNodes(forkNodes);
+    List<SimulatedNode> joiners = cluster.addNodes(7);
+    waitUntil(() -> Iterables.all(joiners, node -> node.getStatus().getNode().getEligible()));
     runSeconds(5);
     reports.remove();
     runSeconds(60);
@@ -183,8 +185,10 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     assertThat(forkNodes).noneMatch(ConflictScenario::isServing);
 
     cluster.isolatePeers(forkNodes);
+    Configuration stopped = getLatestConfiguration(nodeA);
     cluster.getNodes().forEach(SimulatedNode::restart);
     runSeconds(40);
+    assertThat(getLatestConfiguration(nodeA)).isEqualTo(stopped);
     assertThat(cluster.getNodes()).noneMatch(ConflictScenario::isServing);
     assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
   }
