@@ -22,4 +22,7 @@ nodes since. These runs of 240 s had 8 cores for all nodes and clients, which ot
 
 `hot-record --guarded --scale 0.01` had no violation on acc9f95 or with those changes. Both refused about a third of the bookings.
 
+In the simulator at 9f64addc, one run of 240 s with the partition and a kill of 40% of 50 nodes had no violation in 39,199 transactions, and left no lock.
+Runs of `regional` on 100 and 400 nodes were stopped unfinished.
+
 **Test.** `SettlementReportTest` runs a kill and a partition on 20 simulated nodes. No test shows the violations on 400 nodes.
