@@ -18,13 +18,12 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
   private static final String STATES = "states";
   private static final int READER_COUNT = 64;
 
-  /** The heap of a watch with its connection and its caller's client. */
-  private static final int WATCH_BYTES = 40_000;
+  // Bytes of heap, as measured in journal/gateway-watches.md.
+  private static final int STREAM_BYTES = 13_000;
+  private static final int CALLER_CLIENT_BYTES = 28_000;
+  private static final int KEY_BYTES = 3_000;
 
-  /** The heap for each key of a watch, with a small value and without the copies of its text. */
-  private static final int KEY_BYTES = 2_000;
-
-  /** The request, the watch and the reply of each owner have a copy. */
+  /** The request has up to 3 bytes for each byte of a key, and the watch has several copies. */
   private static final int KEY_COPY_COUNT = 12;
 
   private final MemoryBudget watchBudget = new MemoryBudget(/* heapDivisor= */ 2, "watches");
@@ -49,7 +48,9 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
     MemoryBudget.Reservation reservation = watchBudget.createReservation();
     streams.add(stream);
     try {
-      reservation.setSize(estimateBytes(keys), Duration.ZERO);
+      reservation.setSize(
+          estimateBytes(keys) + (guard.hasInvite(exchange) ? CALLER_CLIENT_BYTES : 0),
+          Duration.ZERO);
       stream.startWatch();
     } finally {
       exchange.runAfterStream(
@@ -69,7 +70,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
   }
 
   private static long estimateBytes(List<String> keys) {
-    return WATCH_BYTES
+    return STREAM_BYTES
         + keys.stream()
             .mapToLong(key -> KEY_BYTES + (long) KEY_COPY_COUNT * Utf8.encodedLength(key))
             .sum();

@@ -131,6 +131,12 @@ public final class OrderedRead {
     return read.getOrigin(key);
   }
 
+  /** Frees the replies of an ended read, after which {@link #getOrigin} must not be called. */
+  public void releaseReplies() {
+    read.releaseReplies();
+    validation = null;
+  }
+
   /** Returns how often concurrent commits have made the read repeat since {@link #start}. */
   public int getRetryCount() {
     return retryCount;

@@ -66,6 +66,7 @@ public final class SnapshotRead {
   private final Set<ByteString> inlineKeys = new HashSet<>();
 
   private @Nullable Round round;
+  private long roundTimestamp;
 
   /** The rounds that an owner has found below its latest timestamp. */
   private int lateRoundCount;
@@ -172,6 +173,7 @@ public final class SnapshotRead {
     }
     context.countEvent("read_rounds");
     round = new Round(timestamp);
+    roundTimestamp = timestamp;
     round.setAdmission(admission);
     round.start();
   }
@@ -235,7 +237,12 @@ public final class SnapshotRead {
 
   /** Returns the timestamp of the latest round. Its owners grant locks only above it. */
   long getTimestamp() {
-    return round == null ? 0 : round.timestamp;
+    return roundTimestamp;
+  }
+
+  /** Frees the replies of an ended read, which have each owner's copy of the values. */
+  void releaseReplies() {
+    round = null;
   }
 
   /** Ends the read without a callback. */

@@ -286,6 +286,7 @@ public final class KeyWatch {
     Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
     isReplaced |= origins.values().removeIf(context.routes()::isReplaced);
     snapshot.keySet().forEach(key -> origins.put(key, read.getOrigin(key)));
+    read.releaseReplies();
     if (isReplaced) {
       unsubscribedKeys.addAll(encodedKeys);
     }

@@ -1,0 +1,47 @@
+# Watches without threads
+
+## Problem
+
+Each watch took a thread, and each caller's client another. The target is 10,000 watching members on one
+gateway, with no thread for each, in 512 MiB. **The first part is met, and the second is missed.**
+
+## Design
+
+Callers' clients share up to 8 event loops. A stream asks for its next event only after the previous write
+has ended, so a slow reader costs one waiting snapshot. Values above 2 KiB are read by 64 shared threads within
+a budget, and are encoded in slices. A watch reserves its estimated heap, and gets 429 past half of the heap.
+
+## Measurements
+
+`WatchingMembers` gives each member an invite and a watch of 2 keys, and then changes a record of every member.
+The gateway, 7 node processes and the benchmark shared 3 cores of a busy machine. Its limit of 20,000 file descriptors
+permitted 9,900 members. Each row is one run.
+
+| Members | Gateway's JVM | Threads | Descriptors | Peak resident | Open all | 200 B to all, twice | 4,000 B to all |
+|---|---|---|---|---|---|---|---|
+| 2,700 | `-XX:MaxRAM=512m` | 117 to 181 | 5,423 | 342 MiB | 13 s | 4.1, 3.5 s | 7.0 s |
+| 9,900, keeping read replies | `-Xmx560m -Xmn32m`, no reservation | 128 to 192 | 19,823 | 717 MiB | 40 s | 24, 14 s | 29 s |
+
+With 512 MiB and watches of 64 values of 1,000 bytes, the gateway admitted 629, refused the next, and delivered a
+change to all at 377 MiB resident.
+
+## Where the memory goes
+
+A heap dump just after 1,000 members had connected showed 47.5 kB for each:
+
+| Part | kB |
+|---|---|
+| HTTP connection and stream | 8.8 |
+| Connections to nodes, which expire after 16 s | 9.2 |
+| Socket, keys, ciphers and datagram buffers | 13.2 |
+| Replies of the latest read, now freed | 3.5 |
+| The rest of the session and the watch | 12.8 |
+
+The guess was that a few buffers would dominate, and none does. The JVM took about 160 MiB beside its heap, so the target needs
+36 kB for each member with no slack at all, and 13 kB within the present budgets.
+
+| Option, on paper | Verdict |
+|---|---|
+| Share ciphers and buffers, and shrink small maps | About 5 kB, which is not enough |
+| Watch with the gateway's own invite | About 16 kB and 1 descriptor, but the gateway needs every right, and must enforce revocations in place of the owners |
+| Use that watch only as a trigger, and read each event with a new client of the member | The owners still enforce rights, but each event costs a key agreement with every owner |
