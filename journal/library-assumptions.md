@@ -78,6 +78,12 @@ Datagrams that an unread loopback socket held, one run each:
 | A UPnP router grants a lease of 600 s | Error 725 of the IGD service means that it grants only permanent ones | **Wrong. Fixed** by `PermanentLeaseMapper`, against a mock router. |
 | portmapper 2.0.6 can ask for a permanent lease | Its source, and a run | Wrong. Narrowing its lease range to 0 sent the right request, but it then threw on its own result, and could not remove the mapping. |
 
+## Jetty
+
+| Assumption | Source | Verdict |
+|---|---|---|
+| `HttpConnection` may be extended | It is in the package `server.internal` | **Wrong. Fixed:** the [header limits](bugs/http-header-memory.md) use only `ServerConnector`, `SocketChannelEndPoint` and `HttpParser`. |
+
 ## Cipher
 
 | Assumption | Source | Verdict |

@@ -113,13 +113,15 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - H1 A retry may go to any gateway. Answers match the served openapi.json. `timeout_ms` is 1 to 60,000. (docs/http-api.md)
 - H2 200 committed, 409 conflict or aborted, 422 guard, 503 unavailable, 504 unknown, 410 expired, 400 `id_reused`; other failures are `{error, message}`. (docs/http-api.md)
 - H3 A watch stream stays open in outages, has a comment every 2 s, reports states with `states=true`, and frees its slot within 4 s. (docs/http-api.md)
-- H4 Limits: 256 requests, 256 watches (429), 8 MiB body (413), 128 KiB headers (414, 431), 30 s slow caller (408). 512 MiB suffices. (docs/http-api.md)
+- H4 Limits: 256 requests, 10,000 watches within half of the heap (429), 8 MiB body (413), 128 KiB headers (414, 431), 30 s slow caller (408). 512 MiB suffices. (docs/http-api.md)
 - H5 On SIGTERM, new requests get 503, those in flight are answered, and watches close. (docs/http-api.md)
 - H6 TypeScript applies the retry rules and reruns on conflict; an unawaited read or nested transaction rejects and commits nothing. (docs/http-api.md)
 - H7 TypeScript: `value` throws on non-UTF-8, `bytes` works, versions from 2^53 are bigints, and a lost gateway is `disconnected`. (docs/http-api.md)
 - H8 The page works offline, asks for the token, dims after 2 s, keeps departed peers a day, and calls a handoff an outage only after 10 s. Lookups never abort. (docs/monitoring.md)
 - H9 TypeScript copies its arguments, and sends long key lists with `POST`. (CHANGELOG.md, docs/http-api.md)
 - H10 The gateway works behind nginx with the supplied configuration. If its heap is exhausted, it says so and exits. (docs/http-api.md)
+- H11 A `/v1` client works with every later release. A listed origin may call with an invite, and gets 401 without one. (docs/http-api.md)
+- H12 `FallbackClient` uses HTTP after 3 s without a compatible node, and a change of transport never applies an ID twice. (docs/java-api.md)
 
 ## Export and import
 
@@ -191,7 +193,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - D10 The new secret never crosses the network; a node ignores `--invite old` once it has run with the new one. `status --json` has each node's `subject` and `secret_number`. (docs/credentials.md)
 - D11 A node's invite cannot issue or revoke credentials, learn the full invite, or pass as a member. Revocation cuts it off from other nodes. (docs/limits-and-trust.md)
 - D12 A gateway serves `Authorization: Bearer INVITE` with that invite's rights and no token. A missing right, status and metrics get 403. An expired, revoked or forged invite gets 401, and ends a watch with `event: error`. Other callers get the gateway's own access, which may be a member's. (docs/http-api.md)
-- D13 A gateway keeps 256 idle callers' clients (a thread and 3 files each), and closes the least recently used. Without a token it answers 401 to a bearer value that is no invite. TypeScript takes `invite`. (docs/http-api.md, CHANGELOG.md)
+- D13 A gateway keeps 256 idle callers' clients (one socket each), and closes the least recently used. Without a token it answers 401 to a bearer value that is no invite. TypeScript takes `invite`. (docs/http-api.md, CHANGELOG.md)
 - D14 After an adoption, credentials are issued again from the new invite. An export has every revocation made 60 s before it, and an import into that network applies them; `recover` says from what time to repeat the others. (docs/recovery.md)
 
 ## Members' rights and delegation
