@@ -1,5 +1,6 @@
 export { QuorateClient, type RunOptions } from "./client.js";
 export { type ClientOptions, GatewayError } from "./http.js";
+export { OwnedValue } from "./owned-value.js";
 export type { Transaction } from "./transaction.js";
 export type * from "./types.js";
 export type { WatchOptions, WatchState } from "./watch.js";

@@ -45,6 +45,8 @@ export type RefusalKind =
   | "version_exhausted"
   | "version_mismatch"
   | "contended"
+  | "owned_by_other"
+  | "invalid_owner_line"
   | `${"read" | "write" | "append" | "debit" | "credit"}_forbidden`;
 
 /** No request made with `id` has committed or can commit. */

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { QuorateClient } from "../src/index.js";
+import { OwnedValue, QuorateClient } from "../src/index.js";
 import { TestNetwork } from "./network.js";
 
 describe("a member's client", { timeout: 180_000 }, () => {
@@ -18,6 +18,7 @@ describe("a member's client", { timeout: 180_000 }, () => {
       "create",
       `--subject=${name}`,
       "--allow=read,write:calendar/*",
+      "--allow=read,own:slot/*",
       `--allow=debit:deposit/${name}`,
     );
     return new QuorateClient({ url: network.url, invite: `${invite}\n` });
@@ -39,6 +40,31 @@ describe("a member's client", { timeout: 180_000 }, () => {
     const raised = await bookDrill(900);
     assert.equal(raised.outcome === "refused" && raised.reason, "forbidden");
     await assert.rejects(ada.getSnapshot(["deposit/ben"]), { code: "forbidden" });
+  });
+
+  test("takes over an expired hold, but no booking", async () => {
+    const [cleo, dan] = [await createMember("cleo"), await createMember("dan")];
+    const writeSlot = async (client: QuorateClient, value: string) => {
+      const result = await client.runTransaction((transaction) => {
+        transaction.put("slot/drill", value);
+      });
+      return result.outcome === "refused" ? result.kind : result.outcome;
+    };
+
+    assert.equal(await writeSlot(cleo, OwnedValue.encodeValue("cleo", 0, "")), "committed");
+    assert.equal(await writeSlot(dan, "cleo"), "invalid_owner_line");
+    assert.equal(await writeSlot(dan, OwnedValue.encodeValue("dan", null, "")), "committed");
+    assert.equal(await writeSlot(cleo, "cleo"), "owned_by_other");
+  });
+
+  test("parses only valid owner lines", () => {
+    const expected = { subject: "zoë", expiryMs: 0, content: "a\nb" };
+    assert.deepEqual(OwnedValue.parseValue(OwnedValue.encodeValue("zoë", 0, "a\nb")), expected);
+    for (const value of [null, "", "\nada", "ada\r\n", "ada\t", "ada\t-1"]) {
+      assert.equal(OwnedValue.parseValue(value), null);
+    }
+    assert.throws(() => OwnedValue.encodeValue("ada\t1", null, ""), /subject/);
+    assert.throws(() => OwnedValue.encodeValue("ada", 1.5, ""), /expiryMs/);
   });
 
   test("loses its watch and its calls to a revocation", async () => {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "create",
     description = "Print an invite for a member or a node. Contacts no node.",
     footer = {
-      "%nRIGHTS is a comma-separated list of read, write, append, debit and credit.",
+      "%nRIGHTS is a comma-separated list of read, write, append, debit, credit and own.",
       "KEYS is one key, or a prefix that ends in *.",
       "%nExample:",
       "  quorate credential create --invite network/invite --subject ada --expires 30d \\",

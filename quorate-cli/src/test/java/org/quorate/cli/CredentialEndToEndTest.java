@@ -95,6 +95,29 @@ class CredentialEndToEndTest {
   }
 
   @Test
+  void ownRightProtectsSlotAndRejectsBypassingPermissions() throws IOException {
+    String full = writeInvite(fullInvite);
+    CommandResult created =
+        runCommand(
+            "credential", "create", full, "--subject=ada", "--allow", "own:slot/*", "read:s*");
+    String ada = writeInvite(Invite.parse(created.output()));
+    assertThat(runCommand("put", ada, "slot/1", "ada").exitCode()).isZero();
+    assertThat(runCommand("put", full, "slot/1", "bob").exitCode()).isZero();
+
+    CommandResult refused = runCommand("put", ada, "--json", "slot/1", "ada");
+
+    assertThat(refused.exitCode()).isEqualTo(ExitCodes.REFUSED);
+    assertThat(refused.output()).contains("\"kind\":\"owned_by_other\"");
+    for (String other :
+        List.of("read:slot/1*", "read,write:*", "read,append:slot/*", "read,debit:s*")) {
+      CommandResult rejected =
+          runCommand("credential", "create", full, "--subject=ada", "--allow", "own:slot/*", other);
+      assertThat(rejected.exitCode()).isEqualTo(ExitCodes.USAGE);
+      assertThat(rejected.errors()).contains("the right own on slot/*");
+    }
+  }
+
+  @Test
   void lesserInvitesManageNoCredentialsAndMemberRunsNoNode() throws IOException {
     Invite member = issuer.createMemberInvite("ada", CALENDARS, null);
 

@@ -11,6 +11,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
 import org.quorate.protocol.Credentials;
+import org.quorate.protocol.transaction.MemberRights;
 import org.quorate.transport.Issuer;
 
 /**
@@ -50,10 +51,12 @@ public final class CredentialIssuer {
    *
    * @param lifetime how long the invite is valid; null for as long as it is not revoked
    * @throws IllegalArgumentException if {@code subject} is empty or has over 256 bytes, or it and
-   *     {@code permissions} take over 1,024 bytes
+   *     {@code permissions} take over 1,024 bytes, or the right {@code own} lacks {@code read} or
+   *     overlaps another writing right
    */
   public Invite createMemberInvite(
       String subject, List<Permission> permissions, @Nullable Duration lifetime) {
+    MemberRights.checkPermissions(permissions);
     return issueInvite(Principal.Kind.MEMBER, subject, permissions, lifetime);
   }
 

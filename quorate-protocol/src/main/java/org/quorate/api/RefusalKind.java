@@ -25,7 +25,11 @@ public enum RefusalKind {
   /** A negative {@code add} lacks {@link Right#DEBIT}, or would have left a number below 0. */
   DEBIT_FORBIDDEN(RefusalReason.FORBIDDEN),
   /** A positive {@code add} lacks {@link Right#CREDIT}, or exceeds the transaction's debits. */
-  CREDIT_FORBIDDEN(RefusalReason.FORBIDDEN);
+  CREDIT_FORBIDDEN(RefusalReason.FORBIDDEN),
+  /** A record under {@link Right#OWN} has an unexpired value that does not name the member. */
+  OWNED_BY_OTHER(RefusalReason.FORBIDDEN),
+  /** A new value under {@link Right#OWN} does not name the member in its first line. */
+  INVALID_OWNER_LINE(RefusalReason.FORBIDDEN);
 
   private final RefusalReason reason;
 

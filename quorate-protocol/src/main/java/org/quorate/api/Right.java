@@ -14,7 +14,9 @@ public enum Right {
   /** Lowering a number, never below 0. */
   DEBIT,
   /** Raising numbers by at most what the same transaction debits under the same permission. */
-  CREDIT;
+  CREDIT,
+  /** Put and delete of a record that is absent, expired or the member's. See {@link OwnedValue}. */
+  OWN;
 
   /**
    * Parses the result of {@link #toString}.

@@ -230,6 +230,7 @@ public final class DelegationService {
     request.getExpectedVersions().forEach(bounded::expect);
     writes.forEach(bounded::write);
     coordinator.commitForMember(
+        member,
         memberId,
         message.getRequestFingerprint(),
         bounded.build(),

@@ -24,6 +24,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
+import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -394,6 +395,7 @@ public final class Coordinator {
 
   /** Commits {@code request} under a new ID, together with the receipt of {@code memberId}. */
   public void commitForMember(
+      Principal member,
       TransactionId memberId,
       long fingerprint,
       TransactionRequest request,
@@ -410,6 +412,11 @@ public final class Coordinator {
           @Override
           public Map<ByteString, Long> getValueHashes() {
             return valueHashes;
+          }
+
+          @Override
+          public Principal getDelegator() {
+            return member;
           }
 
           @Override

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -9,7 +10,9 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,30 @@ public final class MemberRights {
                 record ->
                     canLock(principal, record.getKey())
                         && record.getVersion() <= MAX_LOCKED_VERSION));
+  }
+
+  /**
+   * Checks that each permission with {@link Right#OWN} is readable, and that no other right
+   * bypasses it.
+   *
+   * @throws IllegalArgumentException otherwise
+   */
+  public static void checkPermissions(List<Permission> permissions) {
+    for (Permission owned :
+        Iterables.filter(permissions, entry -> entry.rights().contains(Right.OWN))) {
+      boolean isReadable = false;
+      for (Permission other : permissions) {
+        isReadable |= other.rights().contains(Right.READ) && other.coversKey(owned.keys());
+        checkArgument(
+            EnumSet.of(Right.READ, Right.OWN).containsAll(other.rights())
+                || !(other.coversKey(owned.keys()) || owned.coversKey(other.keys())),
+            "the right own on %s must not overlap another writing right, got %s",
+            owned.keys(),
+            other);
+      }
+      checkArgument(
+          isReadable, "the right own on %s needs the right read on those keys", owned.keys());
+    }
   }
 
   /** Returns whether some transactions of {@code principal} need a delegate. */
@@ -166,6 +193,11 @@ public final class MemberRights {
           RefusalKind.WRITE_FORBIDDEN,
           key,
           "the right write on key \"" + key + "\" allows neither minVersion nor a hashed key");
+    }
+    if (write instanceof Write.Put put && OwnedRecords.coversKey(member, key)) {
+      return OwnedRecords.findInvalidOwnerLine(member.subject(), key, put);
+    } else if (write instanceof Write.Delete && OwnedRecords.coversKey(member, key)) {
+      return null;
     }
     Right right = write instanceof Write.Append ? Right.APPEND : Right.WRITE;
     if (write instanceof Write.Add add) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
@@ -90,5 +91,10 @@ final class ObservedBody implements TransactionBody {
   @Override
   public void observeStep(CommitStep step) {
     body.observeStep(step);
+  }
+
+  @Override
+  public Principal getDelegator() {
+    return body.getDelegator();
   }
 }

@@ -39,6 +39,7 @@ final class RequestCommit {
   private final BodyExecution execution;
   private final TransactionRequest request;
   private final TransactionBody body;
+  private final OwnedRecords owned;
   private final Map<ByteString, Record> readRecords;
 
   // The latest upload, which a retry with the same values reuses if no attempt has used it.
@@ -57,6 +58,7 @@ final class RequestCommit {
     this.execution = execution;
     this.request = request;
     this.body = call.getBody();
+    this.owned = new OwnedRecords(body.getDelegator(), request);
     this.readRecords = execution.getReadRecords();
   }
 
@@ -86,9 +88,11 @@ final class RequestCommit {
 
   /** Makes the attempt hold the read locks that the request needs, and no others. */
   private void lockRequest() {
-    Set<ByteString> keys = execution.addReadKeys(RequestPlanner.findKeysToRead(request));
+    Set<ByteString> keys =
+        execution.addReadKeys(Sets.union(RequestPlanner.findKeysToRead(request), owned.getKeys()));
     Set<ByteString> valueKeys =
-        execution.addReadKeys(RequestPlanner.findKeysToUpdateLocally(request));
+        execution.addReadKeys(
+            Sets.union(RequestPlanner.findKeysToUpdateLocally(request), owned.getKeys()));
     Attempt attempt = attempts.getOpenAttempt();
     boolean isOptimistic = attempts.getReadMode() == ReadMode.OPTIMISTIC;
     if (isOptimistic && readRecords.keySet().containsAll(keys)) {
@@ -197,6 +201,9 @@ final class RequestCommit {
         RequestPlanner.findVersionMismatch(request, body.getValueHashes(), records);
     FailedCondition failed =
         mismatch != null ? mismatch : RequestPlanner.findBrokenGuard(request, records);
+    if (failed == null) {
+      failed = owned.findForeignValue(records, context.clock().getMillis());
+    }
     if (failed == null) {
       return false;
     }

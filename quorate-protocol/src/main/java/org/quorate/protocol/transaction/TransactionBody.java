@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Change;
@@ -55,4 +56,9 @@ public interface TransactionBody {
 
   /** Reports a step of the commit protocol, for measurement and fault injection. */
   default void observeStep(CommitStep step) {}
+
+  /** Returns the member for whom this node commits; an administrator unless it is a delegate. */
+  default Principal getDelegator() {
+    return Principal.ADMINISTRATOR;
+  }
 }
