@@ -85,7 +85,18 @@ class RunChecksTest {
   @Test
   void acceptsLockThatOwnerReleasesAfterItsOwnQuery() {
     leaveOrphan();
-    cluster.dropMessages(MessageFilters.matchKind(Message.BodyCase.OUTCOME_ANNOUNCEMENT));
+    SimulatedHost owner = cluster.getNodes().get(0).getHost();
+    cluster.dropMessages(
+        envelope ->
+            envelope.recipient().equals(owner)
+                && !envelope.message().hasHeartbeat()
+                && !envelope.message().hasOutcomeReply());
+    // Its own recovery or abort would be answered with the outcome too.
+    cluster.dropMessages(
+        envelope ->
+            envelope.sender().equals(owner)
+                && (envelope.message().hasRegisterRequest()
+                    || envelope.message().hasLockRequest()));
 
     cluster.runFor(LONG_WAIT);
 
