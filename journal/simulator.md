@@ -14,7 +14,7 @@ seeds, and faults that stay inside what the design promises, so that a failure m
 - **Crashes at task boundaries.** The store keeps an undo log. A crash keeps a random prefix of the
   unsynced tasks, and a sync covers no task after the one that asked for it. A crash inside a task
   equals one before it, because the storage contract makes a task's writes atomic.
-- **Swarm runs.** Each seed draws a subset of 34 kinds of fault. Some strike just after a vote, an
+- **Swarm runs.** Each seed draws a subset of 36 kinds of fault. Some strike just after a vote, an
   accept or a handoff message leaves the victim, since a random instant rarely falls in a handoff.
 - **Invariants on messages** (one configuration per epoch, one decision per attempt, one value per
   version, nothing vouched for before it is durable) stop a run at the message that shows the bug.
@@ -105,7 +105,8 @@ the first failing seed is an upper bound. Any change of the protocol or the work
 | `old-epoch-quorum` | The code before 651c13a | 186 | `old_epoch_read` |
 | `declines-delay-settlement` | Its mutations | 587 | `late_settlement` |
 | `lost-add-after-restart` | The code before 651c13a | 153 before the deadlocking workload was added, and none up to 1,774 with it | `history_stale_read` |
-| `lost-add` | da1d1ec | None of 408 runs among 22,888 seeds | |
+| `lost-add` | da1d1ec, without replayed rounds | None of 408 runs among 22,888 seeds | |
+| `lost-add` | The two edits below, with replayed rounds | 14; 10 of 51 runs up to seed 568 | `lock_became_shared` |
 
 Four were found only after the runs had been aimed at them.
 
@@ -119,6 +120,11 @@ Four were found only after the runs had been aimed at them.
 `lost-add` needs an attempt that queues with an addition and votes with a version check. A workload of deadlocking
 functions had one in 88 of those runs, but in three runs that were examined the vote was nearly always stale or waiting.
 `LockInvariant` would stop a run at the reordered request. Holding each request until its successor had arrived found nothing in 79 runs.
+
+Most such runs now replay an attempt's earlier lock requests after each new one. The fix can no longer be reverted, so two edits put the bug
+back: a late queue request overwrites the change of an exclusive lock, and a coordinator queues with an addition for a key that it has read.
+The second makes such attempts more frequent than at da1d1ec, which was not rerun. With the first alone, 55 runs had no such attempt. With
+the optimistic retries of da1d1ec in place of the second, 103 runs had three and no failure, even when most functions declined.
 
 ## Wrong guesses
 

@@ -23,6 +23,31 @@ The simulator's checks are below. `RunChecksTest`, `CheckReportTest` and `SeedSu
 | Clients that could not reconnect were replaced | None is replaced, and each must read after the faults. One that knows no running node gets new addresses, as from host names. |
 | A rollback ended all other faults | A second kind of rollback comes with a partition, and other faults go on. |
 | A wrong shrink lowered the loss budget | A shrink that no injected fault explains fails the run, and a suspicion counts only beside such a fault. |
+| Locks were counted only after the workload | `LockMonitor` reads the stores each second. An active owner may hold no undecided lock 30 s after the last message of its client. |
+| A delegate's or a minority's ID had no bound during faults | One grant by a usable node starts the 30 s, as does a delegate's receipt lock at a quorum. |
+| Any fault of any owner excused a rollback | `ResumptionQuorums` excuses it only if rolled-back and silent owners are no minority of a configuration in the image. |
+| No files were restored to an early image in a partition | `PARTITIONED_RESTORE` does that. Only a restore of every owner excuses it. |
+| No run found `lost-add` | `REPLAYED_ROUNDS` follows each lock request with copies of the earlier ones; see [the simulator](../simulator.md#known-bugs-as-a-test-of-the-runs). |
+
+`mutations/run-checks.toml` breaks the three bounds on locks and IDs. Random runs found the late lock release at seed 25. They did
+not find a missing timer for a member's ID in 33 runs with members, nor one for a register without a lock in 38 runs.
+The scenario passes without that first timer too. The first three mutations all survived, because other paths settle the same IDs and locks.
+
+A first rule took an owner for silent after 3 s without a heartbeat. Idle owners send one every 14 s, so it could excuse healthy
+clusters. It now counts unanswered heartbeats.
+
+Seeds 1 to 200 at 03398b1b all passed, and none needed a known issue:
+
+| Reached | Seeds | Events |
+|---|---|---|
+| A delegated ID settled | 45 | 906 |
+| A minority's ID settled | 168 | 2,525 |
+| Files restored in a partition | 21 | 24 |
+| Files restored at another time | 10 | 25 |
+| A block-level rollback in a partition | 14 | 16 |
+| A rollback witnessed | 43 | 90 |
+| A resumption outside the fault model | 2 | 2 |
+| A conflict stored | 2 | 12 |
 
 A shard has an outage while no majority of its intact owners is in the largest connected group of unimpaired nodes that
 `ClusterHealth` finds. All shards have one while over 10% of the datagrams are lost, delays add over 150 ms on average,
@@ -37,14 +62,15 @@ The fault test's checks are below. Each patch was temporary, in a run of 3 nodes
 | No read had to succeed, and 10 commits by any clients sufficed | Snapshots must also return, and every Java client must commit and read within the 30 s. | With reads patched to fail. The old test passed with 1 of 45 snapshots. |
 | CI corrupted no store | A second run has `CORRUPT`, which flips a byte in every page of one store. A node must report the damage. | The first run's count of such reports is 0. |
 | A rollback never met another fault | `RESTORE_IN_PARTITION` restores part of a minority while the rest is cut off. | No patch was tried. |
+| No refused ID was watched | All are. One client declines after a read and vanishes, and its votes show its lock. | No patch was tried. One run saw the locks of 286 refused IDs. |
+| Few killed or frozen commands held a lock | The relay delays a command, and blocks it once a quorum has locked its receipt. | No patch was tried. It stopped 7 of 10 commands; letting datagrams through in steps stopped 1 of 9. |
 
-**Still weak.**
+**Limits.**
 
-- During faults, the simulator bounds neither the release of locks, nor the outcome of an ID that only a minority or a
-  delegate has locked. It checks locks and a minority's IDs 30 s after the workload has ended.
-- Once a restored node has resumed a role while it or an owner was cut off, the invariants on agreement stop. The history is
-  then checked [without the answers that a known issue discards](../known-issue-attribution.md).
-- No random run has found `lost-add`; see [the simulator](../simulator.md#known-bugs-as-a-test-of-the-runs).
-- The fault test misses a receipt lock that has ended before its query, and watches no refused ID. Few of the commands
-  that it kills or freezes hold a lock.
+- The invariants on agreement pause from a rollback outside the fault model until the cluster has settled. That part of the
+  history is checked [without the answers that a known issue discards](../known-issue-attribution.md).
+- `simulate` makes no operator's call. `RandomRevivalTest` (12 seeds) revives shards, and `RandomConflictScenarioTest`
+  (20 seeds) forks a majority. Both run without the invariants on messages.
+- The monitor does not bound an ID that only a member's notice has reported, or whose delegate has locked nothing at a quorum.
+- The fault test sees the receipt lock of a public Java client only by a query after its call, so it misses one that has ended.
 - It allows 2 minutes for shards to regain their owners, because no time is promised.
