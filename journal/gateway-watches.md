@@ -20,6 +20,7 @@ permitted 9,900 members. Each row is one run.
 | Members | Gateway's JVM | Threads | Descriptors | Peak resident | Open all | 200 B to all, twice | 4,000 B to all |
 |---|---|---|---|---|---|---|---|
 | 2,700 | `-XX:MaxRAM=512m` | 117 to 181 | 5,423 | 342 MiB | 13 s | 4.1, 3.5 s | 7.0 s |
+| 9,900 | `-XX:MaxRAM=2g` | 127 to 191 | 19,823 | 727 MiB | 37 s | 15, 13 s | 24 s |
 | 9,900, keeping read replies | `-Xmx560m -Xmn32m`, no reservation | 128 to 192 | 19,823 | 717 MiB | 40 s | 24, 14 s | 29 s |
 
 With 512 MiB and watches of 64 values of 1,000 bytes, the gateway admitted 629, refused the next, and delivered a
