@@ -69,3 +69,9 @@ member knows it.
 ## Not solved
 
 Clients know no revocations, so a revoked node can deceive a client that still contacts it.
+
+## A node's invite
+
+Any volunteer could export and change every record with the released command. A credential that only stores is impossible here: recovery delivers writes that
+no receiver can verify, and a delegate reads any key. So the client refuses calls on records, and owners refuse scans, export pins, watches and commit lists, which no node sends.
+A revival still works with such an invite, because an adopted directory may have no other. It then lists no transactions, and says so before it asks.

@@ -53,7 +53,7 @@ final class CredentialCreateCommand extends ClientCommand {
         isNode || !permissions.isEmpty(), "pass --allow RIGHTS:KEYS for a member, or --node");
     checkArgument(
         !isNode || permissions.isEmpty(),
-        "--node takes no --allow, because a node reads and writes every record");
+        "--node takes no --allow, because that invite only runs nodes");
     CredentialIssuer issuer = new CredentialIssuer(inviteOption.getInvite());
     printInvite(
         isNode

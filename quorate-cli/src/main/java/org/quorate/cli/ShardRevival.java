@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.api.Principal;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
@@ -73,6 +74,10 @@ record ShardRevival(
         return;
       }
 
+      if (invite.getPrincipal().kind() == Principal.Kind.NODE) {
+        output.println(
+            "With a node's invite, no transaction is listed. Use the full invite to get that list.");
+      }
       List<Long> mergedShards = plans.isEmpty() ? List.of() : confirmPlans(client, plans, failures);
       failures.addAll(settleShards(client, mergedShards, /* skipsBarrier= */ false));
       if (!failures.isEmpty()) {

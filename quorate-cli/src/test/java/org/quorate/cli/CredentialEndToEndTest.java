@@ -118,6 +118,29 @@ class CredentialEndToEndTest {
   }
 
   @Test
+  void nodeInviteGetsStatusButNoRecords() throws IOException {
+    String node = writeInvite(nodes.get(1).getInvite());
+    Path lines = Files.writeString(directory.resolve("lines"), "{\"key\":\"a\",\"value\":\"b\"}\n");
+
+    assertThat(
+            List.of(
+                runCommand("get", node, KEY),
+                runCommand("put", node, KEY, "ada"),
+                runCommand("watch", node, KEY),
+                runCommand("export", node),
+                runCommand("import", node, lines.toString())))
+        .allSatisfy(
+            result -> {
+              assertThat(result.errors()).contains("only runs nodes");
+              assertThat(result.exitCode()).isEqualTo(ExitCodes.REFUSED);
+            });
+    assertThat(runCommand("gateway", node, "--listen=127.0.0.1:0").exitCode())
+        .isEqualTo(ExitCodes.USAGE);
+    assertThat(runCommand("status", node).exitCode()).isZero();
+    assertThat(runCommand("locate", node, KEY).exitCode()).isZero();
+  }
+
+  @Test
   void lesserInvitesManageNoCredentialsAndMemberRunsNoNode() throws IOException {
     Invite member = issuer.createMemberInvite("ada", CALENDARS, null);
 
@@ -250,7 +273,7 @@ class CredentialEndToEndTest {
 
     for (Invite ended : List.of(fullInvite, oldMember, issuer.createNodeInvite("thief", null))) {
       try (QuorateClient client = QuorateClient.connect(ended)) {
-        assertRejected(() -> client.getRecord(KEY), Reason.REPLACED);
+        assertRejected(() -> client.locate(KEY), Reason.REPLACED);
       }
     }
     assertThat(

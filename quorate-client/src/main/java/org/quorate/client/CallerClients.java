@@ -89,7 +89,7 @@ public final class CallerClients implements AutoCloseable {
       QuorateClient client, TransactionId id, @Nullable TransactionRequest request) {
     UdpTransport transport = client.getTransport();
     CallDeadline deadline = new CallDeadline(client.getTimeoutMillis());
-    transport.checkCallable();
+    transport.checkRecordAccess();
     transport.checkOwnId(id, deadline.getRemainingMillis());
     RequestBody body = new RequestBody(request, /* isFromFunction= */ true);
     TransactionResult result =
@@ -130,7 +130,7 @@ public final class CallerClients implements AutoCloseable {
       int maxValueBytes,
       Executor workers,
       Consumer<Map<String, VersionedValue>> listener) {
-    client.getTransport().checkCallable();
+    client.getTransport().checkRecordAccess();
     List<String> distinctKeys = TransportClient.checkKeys(keys);
     return new Watch(
         client.getTransport(),

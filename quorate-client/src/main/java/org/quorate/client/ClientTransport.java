@@ -139,4 +139,9 @@ public interface ClientTransport {
 
   /** Ends the calls in flight, and waits up to {@code timeoutMillis} for the disk. Idempotent. */
   void close(long timeoutMillis);
+
+  /** Like {@link #checkCallable}, for a call that reads or changes records or outcomes. */
+  default void checkRecordAccess() {
+    checkCallable();
+  }
 }

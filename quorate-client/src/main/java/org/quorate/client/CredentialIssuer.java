@@ -61,8 +61,8 @@ public final class CredentialIssuer {
   }
 
   /**
-   * Returns an invite that runs nodes, and so reads and writes every record, but that can be
-   * revoked and cannot issue credentials.
+   * Returns an invite that runs nodes, and can be revoked. It allows no call on records, but
+   * modified code can read and write them all.
    *
    * @param lifetime how long the invite is valid; null for as long as it is not revoked
    */

@@ -60,6 +60,12 @@ final class FallbackTransport implements ClientTransport {
   }
 
   @Override
+  public void checkRecordAccess() {
+    checkCallable();
+    MemberRights.checkRecordAccess(principal);
+  }
+
+  @Override
   public boolean canRead(String key) {
     return MemberRights.canRead(principal, Keys.encodeKey(key));
   }

@@ -97,7 +97,7 @@ public final class QuorateClient extends TransportClient {
    */
   public @Nullable Map<String, VersionedValue> findSmallSnapshot(
       Collection<String> keys, int maxValueBytes) {
-    connection.checkCallable();
+    transport.checkRecordAccess();
     Map<String, VersionedValue> records =
         ClientConnection.waitForResult(
             transport.startSnapshot(checkKeys(keys), maxValueBytes, getTimeoutMillis()));
@@ -148,6 +148,7 @@ public final class QuorateClient extends TransportClient {
       BiConsumer<String, VersionedValue> consumer,
       Runnable onRestart) {
     connection.checkUnrestricted("an export");
+    transport.checkRecordAccess();
     return RecordExporter.exportWithRestarts(
         connection, exportOptions, getTimeoutMillis(), consumer, onRestart);
   }
@@ -191,6 +192,7 @@ public final class QuorateClient extends TransportClient {
       Consumer<ImportCounts> progressListener,
       Consumer<String> skippedKeyListener) {
     connection.checkUnrestricted("an import");
+    transport.checkRecordAccess();
     ClientOptions workerOptions =
         ClientOptions.DEFAULT
             .withTimeout(getTimeout())

@@ -33,7 +33,7 @@ final class TransactionCalls {
   /** Returns the blocking part of a call, which creates its own ID if {@code id} is null. */
   Supplier<TransactionResult> prepareFunction(
       @Nullable TransactionId id, TransactionFunction function) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     TransactionRunner runner =
         new TransactionRunner(
             transport,
@@ -69,7 +69,7 @@ final class TransactionCalls {
   }
 
   void checkRequest(TransactionRequest request) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     Objects.requireNonNull(request, "request");
     FunctionScope.captureCheck(transport).accept(listKeys(request));
   }

@@ -204,7 +204,7 @@ public abstract class TransportClient implements RecordClient {
 
   @Override
   public final Map<String, VersionedValue> getSnapshot(Collection<String> keys) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     return ClientConnection.waitForResult(
         transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
   }
@@ -212,14 +212,14 @@ public abstract class TransportClient implements RecordClient {
   @Override
   public final CompletableFuture<Map<String, VersionedValue>> getSnapshotAsync(
       Collection<String> keys) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     return asyncCalls.startCall(() -> transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
   }
 
   @Override
   public final Watch watch(
       Collection<String> keys, Consumer<Map<String, VersionedValue>> listener) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     List<String> distinctKeys = checkKeys(keys);
     checkArgument(!distinctKeys.isEmpty(), "a watch needs at least 1 key");
     return new Watch(
@@ -236,13 +236,13 @@ public abstract class TransportClient implements RecordClient {
 
   @Override
   public final Outcome resolveOutcome(TransactionId id) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     return calls.runResolution(id);
   }
 
   @Override
   public final CompletableFuture<Outcome> resolveOutcomeAsync(TransactionId id) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     return outbox == null
         ? asyncCalls.startCall(() -> transport.startResolution(id, getTimeoutMillis()))
         : asyncCalls.runCall(() -> calls.runResolution(id));
@@ -250,7 +250,7 @@ public abstract class TransportClient implements RecordClient {
 
   @Override
   public final Optional<Outcome> tryPeekOutcome(TransactionId id) {
-    transport.checkCallable();
+    transport.checkRecordAccess();
     return ClientConnection.waitForResult(transport.startOutcomeRead(id, getTimeoutMillis()));
   }
 

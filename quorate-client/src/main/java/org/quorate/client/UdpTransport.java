@@ -50,6 +50,12 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
+  public void checkRecordAccess() {
+    checkCallable();
+    MemberRights.checkRecordAccess(connection.getInvite().getPrincipal());
+  }
+
+  @Override
   public boolean canRead(String key) {
     return MemberRights.canRead(connection.getInvite().getPrincipal(), Keys.encodeKey(key));
   }

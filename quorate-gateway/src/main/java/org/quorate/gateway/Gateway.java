@@ -1,5 +1,7 @@
 package org.quorate.gateway;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Suppliers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionResult;
@@ -51,6 +54,10 @@ public final class Gateway implements AutoCloseable {
    * @throws IOException if the address cannot be bound
    */
   public Gateway(QuorateClient client, GatewayConfig config) throws IOException {
+    checkArgument(
+        client.getPrincipal().kind() != Principal.Kind.NODE,
+        "the invite of %s cannot run a gateway; use a member's or the full invite",
+        client.getPrincipal().describeHolder());
     this.client = client;
     callers = new CallerPool(client);
     guard = new AccessGuard(config);

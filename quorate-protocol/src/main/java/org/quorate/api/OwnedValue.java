@@ -85,9 +85,9 @@ public final class OwnedValue {
     return expiry;
   }
 
-  /** Returns whether this is a hold that has ended by {@code networkTime}. */
-  public boolean isExpired(Instant networkTime) {
-    return expiry != null && !networkTime.isBefore(expiry);
+  /** Returns whether this is a hold that has ended by the network time {@code networkMillis}. */
+  public boolean isExpired(long networkMillis) {
+    return expiry != null && networkMillis >= expiry.toEpochMilli();
   }
 
   /** Returns a copy of the bytes after the owner line. */

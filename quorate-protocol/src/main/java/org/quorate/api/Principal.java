@@ -34,7 +34,9 @@ public record Principal(
   public enum Kind {
     /** A full invite, which also issues and revokes credentials. */
     ADMINISTRATOR,
-    /** Runs nodes, and so reads and writes every record. */
+    /**
+     * Runs nodes. A client with it gets no records, but modified code reads and writes them all.
+     */
     NODE,
     /** A client with the listed permissions only. */
     MEMBER

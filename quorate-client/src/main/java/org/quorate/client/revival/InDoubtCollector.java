@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Peer;
@@ -67,7 +68,11 @@ final class InDoubtCollector {
   }
 
   void start(List<NodeStatus> nodes) {
-    nodes.stream().filter(NodeStatus::isReachable).forEach(node -> waitingNodes.add(node.peer()));
+    if (context.environment().network().getLocalPrincipal().kind() == Principal.Kind.NODE) {
+      omissions.add("every transaction, because only the full invite may list them");
+    } else {
+      nodes.stream().filter(NodeStatus::isReachable).forEach(node -> waitingNodes.add(node.peer()));
+    }
     startNodes();
   }
 

@@ -97,10 +97,11 @@ public final class AccessPolicy {
 
   /** Returns false if {@code message} is forbidden, which it answers, or exceeds a quota. */
   public boolean admitMessage(Peer sender, Message message) {
-    if (!sender.principal().isMember()) {
-      return true;
-    }
     try {
+      if (!sender.principal().isMember()) {
+        checkTrustedMessage(sender.principal(), message);
+        return true;
+      }
       checkMessage(sender.principal(), message);
     } catch (DeniedException exception) {
       context.countEvent("messages_forbidden");
@@ -112,6 +113,20 @@ public final class AccessPolicy {
       return false;
     }
     return chargeQuotas(sender, message);
+  }
+
+  /** Refuses to a node's credential the requests that no node sends. */
+  private static void checkTrustedMessage(Principal sender, Message message)
+      throws DeniedException {
+    boolean isClientRequest =
+        switch (message.getBodyCase()) {
+          case SCAN_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST -> true;
+          case PIN_REQUEST -> message.getPinRequest().getStep() != PinRequest.Step.FLOOR;
+          default -> false;
+        };
+    if (isClientRequest && sender.kind() == Principal.Kind.NODE) {
+      throw new DeniedException("a node may not send " + message.getBodyCase());
+    }
   }
 
   private void checkMessage(Principal member, Message message) throws DeniedException {

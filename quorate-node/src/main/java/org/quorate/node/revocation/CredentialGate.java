@@ -3,7 +3,6 @@ package org.quorate.node.revocation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -104,9 +103,9 @@ public final class CredentialGate extends ForwardingNetwork {
     return expiryMillis - EXPIRY_NOTICE_MILLIS > clock.getMillis()
         ? ImmutableList.of()
         : ImmutableList.of(
-            "This node's credential expires at "
-                + Instant.ofEpochSecond(expiryMillis / 1_000)
-                + ", and the node then stops. Restart it with a new invite.");
+            "This node's credential expires in "
+                + TimeUnit.MILLISECONDS.toHours(expiryMillis - clock.getMillis())
+                + " h, and the node then stops. Restart it with a new invite.");
   }
 
   /** Returns why this node's own credential has ended, or null. */

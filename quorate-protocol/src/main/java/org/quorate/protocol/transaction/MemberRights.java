@@ -108,6 +108,21 @@ public final class MemberRights {
     }
   }
 
+  /**
+   * Checks that a client of {@code principal} may use records at all.
+   *
+   * @throws ForbiddenException if it has a node's invite
+   */
+  public static void checkRecordAccess(Principal principal) {
+    if (principal.kind() == Principal.Kind.NODE) {
+      throw new ForbiddenException(
+          "the invite of "
+              + principal.describeHolder()
+              + " only runs nodes; use a member's or the full invite for records",
+          /* key= */ null);
+    }
+  }
+
   /** Returns whether {@code principal} may read {@code key}. A member names a key by its text. */
   public static boolean canRead(Principal principal, ByteString key) {
     return !principal.isMember()

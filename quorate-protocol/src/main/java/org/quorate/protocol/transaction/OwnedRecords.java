@@ -1,7 +1,6 @@
 package org.quorate.protocol.transaction;
 
 import com.google.protobuf.ByteString;
-import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -63,8 +62,7 @@ final class OwnedRecords {
       }
       OwnedValue value = OwnedValue.parseValue(record.getValue().toByteArray());
       if (value == null
-          || !(value.getSubject().equals(subject)
-              || value.isExpired(Instant.ofEpochMilli(networkMillis)))) {
+          || !(value.getSubject().equals(subject) || value.isExpired(networkMillis))) {
         return new FailedCondition(
             RefusalKind.OWNED_BY_OTHER,
             key.toStringUtf8(),

@@ -116,7 +116,7 @@ final class CredentialExpiryScenarioTest extends Scenario {
     assertThat(nodeC.getStatus().getWarningsList())
         .singleElement()
         .asString()
-        .contains("credential expires at");
+        .contains("credential expires in 143 h");
   }
 
   private static Principal createPrincipal(
