@@ -1,6 +1,6 @@
 # After an interrupted handoff, a shard resumes twice
 
-Fixed. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
+Open in part. **Found by** the simulator's random runs: seeds 101390 and 103587 at ead7aac0 (`not_resumed`).
 
 **How it showed.** The three owners of a shard restarted after they had accepted a successor, and before they
 learned of its election. One owner never returned, and another had a new address. Nothing committed within 30 s of
@@ -27,3 +27,13 @@ The scenario's first commit then took 28.0 to 30.5 s. Since the handoff of a res
 
 **Tests.** `InterruptedHandoffScenarioTest.resumesWithinBoundWithAcceptedSuccessor`, and `successorWaitsForItsSilentNewOwner`
 for the limit of the rule. `resumesWithinBoundWithAcceptedSuccessorOnSlowestLinks` has the slowest links.
+
+## With many locks
+
+Seed 401542 at 7a2fded3 lost power while one owner was adding two, with 11 pages of locks pending. The new owners fetch those pages to resume, to join, and for the
+next epoch, and each page cost one or two round trips. The shard looked stalled for over 30 s.
+
+**Fix.** During a resumption and its handoff, `DeltaPull` fetches the pages after the first from 8 ranges in parallel. The seed passes with that change alone.
+The scenario takes 25.9 to 27.0 s with five seeds on links of 150 to 300 ms. If every link has 300 ms it fell from 61.4 to 34.5 s, and is expected to fail.
+
+**Not tried.** A joining owner could activate from its resumption's merge, which would save one fetch.

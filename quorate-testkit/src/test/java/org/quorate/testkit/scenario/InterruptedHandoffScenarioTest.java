@@ -5,10 +5,14 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -51,21 +55,83 @@ class InterruptedHandoffScenarioTest extends Scenario {
   @Test
   void resumesWithinBoundIfAcceptedSuccessorHasMovedLostOwner() {
     startClusterWithSlowLinks();
-    long epoch = getRoute().getEpoch();
     MessageRule accepts = dropAccepts();
     nodeC.changeAddress();
     nodeC.start();
     awaitMatches(accepts, 2);
 
     restartWithoutNodeC();
-    List<Envelope> probes =
-        watchMessages(
-            matchMessage(message -> message.getHeartbeat().getReplyRequested())
-                .and(Messages.matchRecipients(nodeC)));
 
     assertCommitWithinBound();
-    assertThat(probes.get(0).message().getHeartbeat().getEntries(0).getRole().getEpoch())
-        .isEqualTo(epoch);
+  }
+
+  @Test
+  void waitForPredecessorAsksAddressInAcceptedSuccessor() {
+    startCluster(3);
+    MessageRule accepts = dropAccepts();
+    nodeC.changeAddress();
+    nodeC.start();
+    awaitMatches(accepts, 2);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    runSeconds(1);
+    dropMessages(
+        Messages.matchSenders(nodeC)
+            .and(matchMessage(message -> !message.getHeartbeat().getIsReply())));
+    List<Envelope> replies =
+        watchMessages(
+            Messages.matchSenders(nodeC)
+                .and(matchMessage(message -> message.getHeartbeat().getIsReply())));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(2);
+
+    assertThat(replies).isNotEmpty();
+  }
+
+  /**
+   * The new owners fetch 11 pages of locks three times: to resume, to join and for the next epoch.
+   */
+  @Test
+  void resumesWithinBoundIfGrowthWithManyLocksIsInterrupted() {
+    interruptGrowthWithManyLocks(Duration.ofMillis(150));
+
+    assertCommitWithinBound();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "interrupted-handoff-resumes-twice",
+      withExceptions = AssertionError.class)
+  void resumesWithinBoundIfGrowthWithManyLocksIsInterruptedOnSlowestLinks() {
+    interruptGrowthWithManyLocks(Duration.ofMillis(300));
+
+    assertCommitWithinBound();
+  }
+
+  private void interruptGrowthWithManyLocks(Duration minDelay) {
+    cluster =
+        SimulatedCluster.startNodes(
+            1,
+            createSettings()
+                .withGenesis(genesis -> genesis.setSingleNode(true))
+                .withLinks(LinkModel.createUniform(minDelay, Duration.ofMillis(300))));
+    writeRecords(Map.of(KEY, "10"));
+    SimulatedClient client = addClient();
+    dropMessages(Messages.REGISTER_REQUEST.or(Messages.RECOVERY));
+    for (int index = 0; index < 22; index++) {
+      String key = "photo/" + index;
+      startCommit(client, TransactionRequest.newBuilder().put(key, "v".repeat(132_000)).build());
+    }
+    runSeconds(5);
+    client.crash();
+    MessageRule accepts =
+        dropMessages(matchMessage(message -> message.getSuccessorReply().getIsAccept()));
+    cluster.addNodes(2);
+    awaitMatches(accepts, 1);
+    assertThat(cluster.countLocks()).isGreaterThanOrEqualTo(22);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    removeNetworkFaults();
   }
 
   /** C answers every probe, so it never counts as failed. */

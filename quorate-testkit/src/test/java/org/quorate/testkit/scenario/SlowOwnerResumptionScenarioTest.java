@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
@@ -150,6 +151,35 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     removeNetworkFaults();
 
     verifyRecord(2, LARGE_VALUE);
+  }
+
+  @Test
+  void resumesOnlyWithLocksOfEveryPage() {
+    startCluster(3);
+    long epoch = getRoute().getEpoch();
+    SimulatedClient client = addClient();
+    nodeC.crash();
+    dropMessages(Messages.REGISTER_REQUEST.or(Messages.RECOVERY).or(ELECTION));
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "photo/" + index).toList();
+    keys.forEach(
+        key ->
+            startCommit(
+                client, TransactionRequest.newBuilder().put(key, "v".repeat(100_000)).build()));
+    keys.forEach(key -> awaitLocks(key, 1, nodeA, nodeB));
+    runSeconds(2);
+    client.crash();
+    MessageRule lastRange =
+        holdMessages(matchMessage(message -> message.getDeltaRequest().getShard() == 0b1111));
+
+    nodeB.crash();
+    nodeA.restart();
+    nodeC.start();
+    runSeconds(15);
+    assertThat(getPhase(nodeC, epoch)).isEqualTo(RolePhase.ROLE_SUSPENDED);
+    lastRange.release();
+    awaitPhase(epoch, RolePhase.ROLE_ELECTING, nodeC);
+
+    assertThat(keys).allMatch(key -> NodeState.countStoredLocks(nodeC, key) > 0);
   }
 
   @Test
