@@ -68,6 +68,19 @@ that could not elect would no longer serve.
 `ForkGuard.mayHaveDiverged` was expected to go too. It remains for two cases: a role that an earlier release resumed has served, and
 the chosen route may have dropped the entry of a role's branch.
 
+Seconds from the last node's bound socket to the end of the first `quorate put` that commits, after SIGKILL of all nodes. These are real processes on loopback and
+four shared cores, three alternating runs each, and they include the start of the command.
+
+| Owners that return | a37714e0 | With the election |
+|---|---|---|
+| 3 of 3 | 5.4, 6.3, 6.5 | 6.3, 7.6, 9.3 |
+| 7 of 7 | 6.6, 6.9, 7.0 | 7.7, 7.8, 8.6 |
+| 2 of 3 | 12.0, 12.3, 13.2 | 12.8, 13.6, 15.3 |
+| 4 of 7 | 12.4, 12.5, 13.1 | 13.1, 13.4, 14.0 |
+
+The election costs about a second. The target of 10 s is missed if an owner of a small configuration is silent, because the wait for it is 10.5 s.
+An upgrade from a37714e0 took 16.8 s with 2 of 3 owners, and 15.9 s with 4 of 7.
+
 ## Revival and adoption
 
 Receipts no longer list their keys, so the list of transactions in doubt selects by time: every lock,
