@@ -67,6 +67,8 @@ class RestoredFilesProcessTest {
     cluster.pauseNode(0);
     runShell(0, "cp -a . ../backup");
     cluster.resumeNode(0);
+    // rsync skips a file whose modification time is in the same second.
+    TimeUnit.SECONDS.sleep(1);
     writeValue("ada");
     killAllNodes();
 

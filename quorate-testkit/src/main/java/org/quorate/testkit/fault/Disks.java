@@ -59,8 +59,7 @@ final class Disks implements Closeable {
    * Replaces the node's files with its backup.
    *
    * @param isInPlace whether the store's directory and its sequence file keep their inodes, so that
-   *     only a co-owner can detect the restore. Otherwise the directory's inode is certain to
-   *     change.
+   *     the store may be only suspect. Otherwise the directory's inode is certain to change.
    */
   void restoreNode(int index, boolean isInPlace) throws IOException {
     Path directory = layout.getNodeDirectory(index);

@@ -100,11 +100,12 @@ class ForkedReadScenarioTest extends ForkScenario {
         matchSenders(forkClient)
             .and(matchRecipients(nodeA, nodeB).negate())
             .and(matchMessage(message -> !message.hasPinRequest() && !message.hasScanRequest())));
-    MessageRule pins =
-        holdMessages(matchMessage(Message::hasPinReply).and(matchSenders(nodeA, nodeB)));
+    MessageRule pins = holdMessages(matchMessage(Message::hasPinReply).and(matchSenders(nodeB)));
 
     var pendingExport = forkClient.startExport(List.of(), () -> 0);
-    awaitMatches(pins, 2);
+    awaitMatches(pins, 1);
+    // A's reply arrives, so that B's completes the quorum.
+    cluster.runFor(Duration.ofMillis(100));
     forkClient.getSession().getRouteCache().addRoute(firstRoute);
     pins.release();
     runSeconds(2);
