@@ -11,4 +11,5 @@ time a year ahead, and a third owner was slow. One of ten calls was refused as a
 **Fix.** A `LATE` vote on the receipt restarts a running timer, like a grant. The 30 s run from the coordinator's
 last message, so the bound is unchanged. There is no other cost.
 
-**Test.** `CorrectedClockScenarioTest.commitsAfterDelayOfThirdOwner`.
+**Test.** `CorrectedClockScenarioTest.commitsAfterDelayOfThirdOwner`. It requires that no abort starts, because the
+other owners now [refuse one](one-cut-off-owner-aborts-running-call.md).

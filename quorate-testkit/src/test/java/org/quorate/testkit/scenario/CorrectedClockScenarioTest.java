@@ -33,6 +33,8 @@ class CorrectedClockScenarioTest extends Scenario {
   void commitsAfterDelayOfThirdOwner(boolean keepsClientTime) {
     assertThat(countCommits(commitAfterCorrection(/* delaysOwner= */ true, keepsClientTime)))
         .isEqualTo(CALL_COUNT);
+    // The other owners would refuse an abort, so only the counter shows that none has started.
+    assertThat(cluster.sumCounters()).doesNotContainKey("receipts_resolved_unprompted");
   }
 
   /** All faults end 12 s after the calls start, which is within their timeout of 20 s. */

@@ -80,7 +80,10 @@ class LostShardScenarioTest extends ShardedScenario {
     waitUntil(() -> decisionOwners.stream().allMatch(node -> node.getStatus().getLockCount() > 0));
     SimulatedClient client = cluster.addClient();
     client.createTransactionId();
+    // A client only resolves a bound ID that it has not created.
+    client.getSession().getCoordinator().adoptUnusedId(id);
     installUnsplitRoute(client);
+    List<Envelope> unlockedVotes = watchMessages(Messages.matchVote(Vote.Kind.UNLOCKED));
     List<Envelope> waits = watchMessages(Messages.matchVote(Vote.Kind.WAITING));
     List<Envelope> grants =
         watchMessages(
@@ -89,6 +92,7 @@ class LostShardScenarioTest extends ShardedScenario {
     startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
     runSeconds(2);
 
+    assertThat(unlockedVotes).isNotEmpty();
     assertThat(waits).isNotEmpty();
     assertThat(grants).isEmpty();
   }
