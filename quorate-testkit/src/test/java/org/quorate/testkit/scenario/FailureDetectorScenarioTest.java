@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
 import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 
 import com.google.common.collect.Lists;
@@ -11,6 +12,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,20 +23,43 @@ import org.quorate.api.TransactionResult;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
-import org.quorate.testkit.simulation.swarm.RandomRun;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Which owners are replaced, and which are not (R11). */
 @Tag("slow")
 class FailureDetectorScenarioTest extends Scenario {
-  /** In this seed, a node loses its store and at first rejoins only two of its four shards. */
+  /** The heartbeats of the shard that the node has rejoined keep it healthy for every co-owner. */
   @Test
   void probesOwnerWithNewIncarnationInAnotherShard() {
-    assertThat(new RandomRun(3_004_346).execute().failure()).isNull();
+    long shard = startTwoShardsWithSameOwners();
+    SimulatedNode proposer = findOwner(0);
+    SimulatedNode wiped = findOwner(6);
+    // Only the proposer learns of the absent roles, and it can replace only one of them.
+    dropMessages(matchElectionsOutsideShard(shard).and(matchSenders(proposer)));
+    MessageRule absenceReports =
+        dropMessages(
+            matchMessage(
+                    message ->
+                        message.getHeartbeat().getEntriesList().stream()
+                            .anyMatch(entry -> entry.getPhase() != RolePhase.ROLE_ACTIVE))
+                .and(matchSenders(wiped))
+                .and(matchRecipients(proposer).negate()));
+    wiped.wipeDisk();
+    wiped.start();
+    waitUntil(() -> cluster.getOwners(KEY).contains(wiped));
+    cluster.runFor(Duration.ofMillis(50));
+    assertThat(cluster.getShardMap().isFullyReplicated(7)).isFalse();
+
+    absenceReports.remove();
+
+    waitUntil(() -> cluster.getShardMap().isFullyReplicated(7));
+    verifyRecord(1, "10");
   }
 
   @ParameterizedTest
@@ -163,21 +188,14 @@ class FailureDetectorScenarioTest extends Scenario {
 
   @Test
   void replacesDeadCopyWhoseOriginalRunsInAnotherShard() {
-    startCluster(8);
-    // Both shards get the same owners, so every co-owner hears from the original.
-    nodeC.crash();
-    cluster.waitUntilSettled();
-    long shard = getRoute().getShard();
+    // Every co-owner hears from the original.
+    long shard = startTwoShardsWithSameOwners();
     SimulatedNode original =
         cluster.getOwners(KEY).stream()
             .filter(node -> node.getStatus().getRolesCount() == 2)
             .findFirst()
             .orElseThrow();
-    dropMessages(
-        matchMessage(
-            message ->
-                message.hasSuccessorRequest()
-                    && message.getSuccessorRequest().getRole().getShard() != shard));
+    dropMessages(matchElectionsOutsideShard(shard));
     original.pause();
     SimulatedNode copy = cluster.cloneNode(original);
     waitUntil(() -> cluster.getOwners(KEY).contains(copy));
@@ -243,6 +261,19 @@ class FailureDetectorScenarioTest extends Scenario {
     nodeB.setDiskFull(false);
     runSeconds(1);
     assertThat(cluster.addClient().getNetworkStatus().isAvailable()).isTrue();
+  }
+
+  /** Returns the shard of {@link #KEY}. */
+  private long startTwoShardsWithSameOwners() {
+    startCluster(8);
+    nodeC.crash();
+    cluster.waitUntilSettled();
+    return getRoute().getShard();
+  }
+
+  private static Predicate<Envelope> matchElectionsOutsideShard(long shard) {
+    return Messages.ELECTION.and(
+        matchMessage(message -> message.getSuccessorRequest().getRole().getShard() != shard));
   }
 
   private void commitForSeconds(int seconds) {
