@@ -58,7 +58,10 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
     assertThat(listArchivedValues(cluster.getNodes())).doesNotContain("first", "second");
     keepBranchOf(nodeC);
     assertOneChainServes("second");
-    assertThat(cluster.getOwners(KEY)).hasSize(3 + addedNodeCount);
+    assertThat(cluster.getOwners(KEY))
+        .hasSize(3 + addedNodeCount)
+        .extracting(owner -> getStoredRecord(owner, KEY).getValue().toStringUtf8())
+        .containsOnly("second");
     assertThat(listArchivedValues(firstNodes)).contains("first");
   }
 

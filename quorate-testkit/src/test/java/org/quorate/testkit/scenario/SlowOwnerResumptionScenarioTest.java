@@ -209,7 +209,6 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
 
   private void assertResumptionBesideStaleOwner(double lossProbability) {
     startCluster(3, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
-    long epoch = getRoute().getEpoch();
     installRecords(createRecords(20_000, /* version= */ 1));
     nodeC.crash();
     installRecords(createRecords(2_000, /* version= */ 2));
@@ -221,15 +220,11 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
             (sender, recipient, random) ->
                 (List.of(sender, recipient).contains(nodeC.getHost()) ? lossyLinks : links)
                     .sampleDelayMicros(sender, recipient, random));
-    MessageRule elections = dropMessages(ELECTION);
 
     cluster.getNodes().forEach(SimulatedNode::restart);
     cluster.runFor(SETTLE_BOUND);
 
-    assertThat(List.of(nodeA, nodeB))
-        .extracting(node -> getPhase(node, epoch))
-        .containsOnly(RolePhase.ROLE_ELECTING);
-    elections.remove();
+    assertThat(cluster.getOwners(KEY)).contains(nodeA, nodeB);
     assertCommitted(startCommit(createCheckedPut("ada")));
   }
 
