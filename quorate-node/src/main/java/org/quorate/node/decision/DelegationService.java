@@ -26,6 +26,7 @@ import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.MemberRights;
@@ -88,6 +89,7 @@ public final class DelegationService {
   /** Answers with a ticket, or with the state of a delegation that it starts if it is new. */
   public void handleRequest(Peer sender, Message message) {
     DelegationRequest request = message.getDelegationRequest();
+    SheddingRanks.checkRank(request.getSheddingRank());
     if (maxTicket == 0) {
       maxTicket = context.peer().environment().createId() >>> 2 | 1;
       minTicket = maxTicket;
@@ -184,10 +186,9 @@ public final class DelegationService {
         memberId,
         request,
         message,
-        result -> {
+        reply -> {
           running.remove(id);
           runningBytes -= byteCount;
-          DelegationReply reply = DelegationCodec.encodeResult(result);
           results.put(id, new Result(startNumber, reply));
           if (results.size() > MAX_RESULT_COUNT) {
             Result oldest = requireNonNull(results.remove(results.keySet().iterator().next()));
@@ -210,7 +211,7 @@ public final class DelegationService {
       TransactionId memberId,
       TransactionRequest request,
       DelegationRequest message,
-      Consumer<TransactionResult> callback) {
+      Consumer<DelegationReply> callback) {
     FailedCondition violation = MemberRights.findViolation(member, request);
     Set<String> debitKeys = MemberRights.findUnboundedDebits(member, request);
     Map<String, Write> writes = new LinkedHashMap<>(request.getWrites());
@@ -223,7 +224,8 @@ public final class DelegationService {
     }
     if (violation != null) {
       context.peer().countEvent("messages_forbidden");
-      callback.accept(violation.createRefusal(memberId));
+      callback.accept(
+          DelegationCodec.encodeResult(violation.createRefusal(memberId), /* limit= */ null));
       return;
     }
     TransactionRequest.Builder bounded = TransactionRequest.newBuilder();
@@ -235,8 +237,11 @@ public final class DelegationService {
         message.getRequestFingerprint(),
         bounded.build(),
         DelegationCodec.decodeValueHashes(message.getEntriesList()),
+        message.getSheddingRank(),
         Longs.constrainToRange(message.getTimeoutMillis(), 0, MAX_TIMEOUT_MILLIS),
-        result -> callback.accept(explainResult(member, debitKeys, result)));
+        (result, limit) ->
+            callback.accept(
+                DelegationCodec.encodeResult(explainResult(member, debitKeys, result), limit)));
   }
 
   /** Names the right behind an imposed minimum, and hides the values of unreadable keys. */

@@ -53,10 +53,11 @@ public final class Admission {
   private final PeerContext context;
   private final int firstRank;
   private final long maxWaitMillis;
-  private final Runnable onRefused;
+  private Runnable onRefused = () -> {};
   private State state;
   private long startMillis;
   private boolean wasDeferred;
+  private boolean isDelegated;
   private @Nullable AdmissionLimit rejection;
   private Collection<ByteString> keys = ImmutableList.of();
   private @Nullable Runnable step;
@@ -68,21 +69,40 @@ public final class Admission {
    * Creates the admission of a new call.
    *
    * @param firstRank from {@link SheddingRanks#computeRank}, or exempt
-   * @param onRefused runs in place of the waiting step if the call is shed
    */
-  public Admission(PeerContext context, int firstRank, long timeoutMillis, Runnable onRefused) {
+  public Admission(PeerContext context, int firstRank, long timeoutMillis) {
     this.context = context;
     this.firstRank = firstRank;
     this.maxWaitMillis =
         firstRank == SheddingRanks.EXEMPT ? 0 : Math.min(timeoutMillis / 4, MAX_WAIT_MILLIS);
-    this.onRefused = onRefused;
     this.startMillis = context.getMonotonicMillis();
     this.state = firstRank == SheddingRanks.EXEMPT ? State.EXEMPT : State.NEW;
   }
 
   /** Returns the admission of a call that never waits and is never rejected. */
   public static Admission createExempt(PeerContext context) {
-    return new Admission(context, SheddingRanks.EXEMPT, 0, () -> {});
+    return new Admission(context, SheddingRanks.EXEMPT, /* timeoutMillis= */ 0);
+  }
+
+  /**
+   * Returns the admission of a delegate's call, whose member has waited and has {@code rank}. The
+   * first rejection refuses it; see {@link #findRejection}.
+   */
+  public static Admission createDelegated(PeerContext context, int rank) {
+    Admission admission = new Admission(context, rank, /* timeoutMillis= */ 0);
+    admission.isDelegated = true;
+    admission.state =
+        switch (rank) {
+          case SheddingRanks.EXEMPT -> State.EXEMPT;
+          case SheddingRanks.ADMITTED -> State.ADMITTED;
+          default -> State.RANKED;
+        };
+    return admission;
+  }
+
+  /** Sets what runs in place of the waiting step if the call is shed. */
+  public void setRefusalHandler(Runnable handler) {
+    onRefused = handler;
   }
 
   /** Runs {@code next}, which sends requests for {@code nextKeys}, now or once it is admitted. */
@@ -126,13 +146,16 @@ public final class Admission {
 
   /** Makes the next step wait, because some owners had no room for the call's locks. */
   public void recordFullOwners() {
-    // No mean limit justifies a longer wait, as the locks may never fit.
-    int meanMaxRank = getAgeMillis() < maxWaitMillis / 2 ? SheddingRanks.MAX_RANK : 0;
-    recordRejection(AdmissionLimit.newBuilder().setMeanMaxRank(meanMaxRank).build());
+    recordRejection(AdmissionLimit.newBuilder().setIsFull(true).build());
+  }
+
+  /** Returns the limit that has ended a delegate's call, or null. */
+  public @Nullable AdmissionLimit findRejection() {
+    return rejection;
   }
 
   /** Returns the rank of a request that is sent now. */
-  int getRank() {
+  public int getRank() {
     return switch (state) {
       case EXEMPT -> SheddingRanks.EXEMPT;
       case ADMITTED -> SheddingRanks.ADMITTED;
@@ -142,8 +165,8 @@ public final class Admission {
   }
 
   /** Makes the next step wait, because owners with {@code limit} have rejected a round. */
-  void recordRejection(AdmissionLimit limit) {
-    if (firstRank != SheddingRanks.EXEMPT) {
+  public void recordRejection(AdmissionLimit limit) {
+    if (firstRank != SheddingRanks.EXEMPT && !isDelegated) {
       context.requester().getPolicy().setOverloaded(true);
     }
     state = State.RANKED;
@@ -167,9 +190,11 @@ public final class Admission {
   }
 
   private void checkLimit() {
-    if (state == State.RANKED && rejection != null) {
+    if (isDelegated && rejection != null) {
+      refuseCall();
+    } else if (state == State.RANKED && rejection != null) {
       deferStep(rejection);
-    } else if (state == State.RANKED && context.requester().hasRecentOverload()) {
+    } else if (state == State.RANKED && !isDelegated && context.requester().hasRecentOverload()) {
       queryOwners();
     } else {
       runStep();
@@ -205,15 +230,25 @@ public final class Admission {
     }
   }
 
-  /** A pause of the owners lowers their limit at once, so only its mean justifies a refusal. */
+  /**
+   * A pause of the owners lowers their limit at once, so only its mean justifies a refusal. Locks
+   * that do not fit may never fit, so their wait is shorter.
+   */
+  private boolean isWaitTooLong(AdmissionLimit limit, long ageMillis) {
+    if (limit.getIsFull()) {
+      return ageMillis >= maxWaitMillis / 2;
+    }
+    return ageMillis >= 2 * maxWaitMillis
+        || computeRank(Math.max(ageMillis, maxWaitMillis))
+            > Math.max(limit.getMaxRank(), limit.getMeanMaxRank());
+  }
+
   private void deferStep(AdmissionLimit limit) {
     recordDeferral();
     rejection = null;
     windowTimer.cancel();
     long ageMillis = getAgeMillis();
-    if (ageMillis >= 2 * maxWaitMillis
-        || computeRank(Math.max(ageMillis, maxWaitMillis))
-            > Math.max(limit.getMaxRank(), limit.getMeanMaxRank())) {
+    if (isWaitTooLong(limit, ageMillis)) {
       long delayMillis =
           Math.min(MIN_REFUSAL_MILLIS + context.drawDelayMillis(MIN_REFUSAL_MILLIS), maxWaitMillis);
       wait = context.schedule(Math.max(delayMillis - ageMillis, 0), this::refuseCall);

@@ -76,9 +76,6 @@ final class BodyExecution implements TransactionContext {
     if (refuseIfForbidden(MemberRights.findUnreadableKey(principal, keys))) {
       return;
     }
-    if (MemberRights.hasPartialRights(principal)) {
-      delegation.selectDelegate();
-    }
     if (!Iterables.all(
         Sets.union(allKeys, declaredKeys), key -> MemberRights.canLock(principal, key))) {
       attempts.stopLocking();
@@ -92,7 +89,15 @@ final class BodyExecution implements TransactionContext {
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
-    call.runAdmittedStep(CallState.READING, allKeys, () -> readKeys(allKeys, deliverRecords));
+    call.runAdmittedStep(
+        CallState.READING,
+        allKeys,
+        () -> {
+          if (MemberRights.hasPartialRights(principal)) {
+            delegation.selectDelegate();
+          }
+          readKeys(allKeys, deliverRecords);
+        });
   }
 
   @Override

@@ -43,6 +43,7 @@ import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
+import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
@@ -140,8 +141,8 @@ public final class Coordinator {
     }
     Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
     Admission admission =
-        new Admission(
-            context, computeSheddingRank(keys.hashCode()), timeoutMillis, deadline::expire);
+        new Admission(context, computeSheddingRank(keys.hashCode()), timeoutMillis);
+    admission.setRefusalHandler(deadline::expire);
     OrderedRead read =
         new OrderedRead(
             context,
@@ -352,7 +353,8 @@ public final class Coordinator {
         };
     TransactionCall call =
         new TransactionCall(context, id, isFirstUse, timeoutMillis, observedBody, onResult);
-    call.setSheddingRank(computeSheddingRank(Arrays.hashCode(id.toByteArray())));
+    int rank = computeSheddingRank(Arrays.hashCode(id.toByteArray()));
+    call.setAdmission(new Admission(context, rank, timeoutMillis));
     TransactionCall firstCall = isFirstUse ? firstCalls.put(id, call) : firstCalls.remove(id);
     if (firstCall != null) {
       firstCall.markShared();
@@ -393,15 +395,19 @@ public final class Coordinator {
     runTransaction(id, timeoutMillis, transaction -> transaction.commit(request), callback);
   }
 
-  /** Commits {@code request} under a new ID, together with the receipt of {@code memberId}. */
+  /**
+   * Commits {@code request} under a new ID, together with the receipt of {@code memberId}. If
+   * overloaded owners reject {@code sheddingRank}, {@code callback} also gets their limit.
+   */
   public void commitForMember(
       Principal member,
       TransactionId memberId,
       long fingerprint,
       TransactionRequest request,
       Map<ByteString, Long> valueHashes,
+      int sheddingRank,
       long timeoutMillis,
-      Consumer<TransactionResult> callback) {
+      BiConsumer<TransactionResult, @Nullable AdmissionLimit> callback) {
     TransactionBody body =
         new TransactionBody() {
           @Override
@@ -432,16 +438,17 @@ public final class Coordinator {
                     Receipt.newBuilder().setRequestFingerprint(fingerprint)));
           }
         };
-    TransactionId id = ids.createDelegateId(memberId);
-    ids.openId(id);
-    startCall(
-        id,
-        timeoutMillis,
-        body,
-        result -> {
-          ids.closeId(id);
-          callback.accept(result);
-        });
+    Admission admission = Admission.createDelegated(context, sheddingRank);
+    TransactionCall call =
+        new TransactionCall(
+            context,
+            ids.createDelegateId(memberId),
+            /* isOnlyUse= */ true,
+            timeoutMillis,
+            body,
+            result -> callback.accept(result, admission.findRejection()));
+    call.setAdmission(admission);
+    connect(ImmutableList.of(), timeoutMillis, call::start);
   }
 
   /**

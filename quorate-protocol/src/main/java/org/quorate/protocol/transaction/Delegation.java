@@ -20,6 +20,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.ProbedCall;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -82,10 +83,19 @@ final class Delegation {
             .build();
   }
 
-  /** Starts to select a delegate, unless that has started. It overlaps with the call's reads. */
+  ByteString getReceiptKey() {
+    return Keys.getReceiptKey(ticketRequest.getTransactionId());
+  }
+
+  /** Starts to select a delegate, unless that has started. It overlaps with an admitted read. */
   void selectDelegate() {
+    requestTicket(Admission.createExempt(context));
+  }
+
+  private void requestTicket(Admission admission) {
     if (delegate == null && (ticketCall == null || ticketCall.isClosed())) {
       ticketCall = new TicketCall();
+      ticketCall.setAdmission(admission);
       ticketCall.start();
     }
   }
@@ -155,6 +165,7 @@ final class Delegation {
   void submitRequest(
       TransactionRequest request,
       Map<ByteString, Record> readRecords,
+      Admission admission,
       long deadlineMillis,
       Consumer<TransactionResult> callback) {
     long fingerprint =
@@ -166,9 +177,9 @@ final class Delegation {
         ticketRequest.toBuilder()
             .setRequestFingerprint(fingerprint)
             .addAllEntries(DelegationCodec.encodeRequest(request, readRecords));
-    submission = new Submission(message, deadlineMillis, callback);
+    submission = new Submission(message, admission, deadlineMillis, callback);
     if (delegate == null) {
-      selectDelegate();
+      requestTicket(admission);
     } else {
       submission.sendRequest();
     }
@@ -189,6 +200,7 @@ final class Delegation {
 
   private final class Submission {
     private final DelegationRequest.Builder request;
+    private final Admission admission;
     private final long deadlineMillis;
     private final Consumer<TransactionResult> callback;
     private final long delegationId =
@@ -199,9 +211,11 @@ final class Delegation {
 
     Submission(
         DelegationRequest.Builder request,
+        Admission admission,
         long deadlineMillis,
         Consumer<TransactionResult> callback) {
       this.request = request.setDelegationId(delegationId);
+      this.admission = admission;
       this.deadlineMillis = deadlineMillis;
       this.callback = callback;
     }
@@ -214,6 +228,7 @@ final class Delegation {
       long reserveMillis = Math.min(remainingMillis / 4, context.getSlowRoundTripMillis());
       request
           .setTicket(ticket)
+          .setSheddingRank(admission.getRank())
           .setTimeoutMillis(Ints.saturatedCast(remainingMillis - reserveMillis));
       // A small request is abandoned after one reply timeout. The second covers the offset's error.
       long validityMillis =
@@ -294,6 +309,11 @@ final class Delegation {
           && refused.key() != null
           && (refused.key().isEmpty() || hasUnansweredRequest())) {
         readReceipt(refused);
+      } else if (reply.hasLimit()) {
+        admission.recordRejection(reply.getLimit());
+        // The ticket may expire during the wait.
+        delegate = null;
+        finish(new TransactionResult.Unknown(id));
       } else if (mayBeIsolated(result)) {
         hasReplacedUnavailableDelegate = true;
         delegate = null;
@@ -314,7 +334,7 @@ final class Delegation {
 
     /** The cause of {@code refused} may be a commit of this ID. */
     private void readReceipt(TransactionResult.Refused refused) {
-      ByteString key = Keys.getReceiptKey(request.getTransactionId());
+      ByteString key = getReceiptKey();
       SnapshotRead read =
           new SnapshotRead(
               context,
@@ -354,10 +374,7 @@ final class Delegation {
 
   private final class TicketCall extends QuorumCall<Boolean> {
     TicketCall() {
-      super(
-          Delegation.this.context,
-          ImmutableList.of(Keys.getReceiptKey(ticketRequest.getTransactionId())),
-          reply -> false);
+      super(Delegation.this.context, ImmutableList.of(getReceiptKey()), reply -> false);
     }
 
     @Override
@@ -376,6 +393,16 @@ final class Delegation {
       if (submission != null) {
         submission.sendRequest();
       }
+    }
+
+    @Override
+    protected boolean completesAdmission() {
+      return false;
+    }
+
+    @Override
+    protected void handleOverload() {
+      requireNonNull(submission).finish(new TransactionResult.Unknown(id));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -20,6 +21,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
@@ -79,13 +81,17 @@ public final class DelegationCodec {
   }
 
   /** Returns the reply that reports {@code result}. */
-  public static DelegationReply encodeResult(TransactionResult result) {
+  public static DelegationReply encodeResult(
+      TransactionResult result, @Nullable AdmissionLimit limit) {
     DelegationReply.Builder reply = DelegationReply.newBuilder();
     if (result instanceof TransactionResult.Refused refused) {
       reply
           .setState(DelegationReply.State.REFUSED)
           .setReason(refused.reason().name())
           .setDetail(refused.detail());
+      if (limit != null) {
+        reply.setLimit(limit);
+      }
       if (refused.kind() != null) {
         reply.setKind(refused.kind().name()).setKey(requireNonNull(refused.key()));
       }

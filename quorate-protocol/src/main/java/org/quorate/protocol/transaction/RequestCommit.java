@@ -64,13 +64,14 @@ final class RequestCommit {
 
   void start() {
     if (!delegateIfRestricted(readRecords)) {
-      Set<String> keys =
-          Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
-      call.runAdmittedStep(
-          CallState.COMMITTING,
-          execution.addReadKeys(Collections2.transform(keys, Keys::encodeKey)),
-          this::lockRequest);
+      call.runAdmittedStep(CallState.COMMITTING, listKeys(), this::lockRequest);
     }
+  }
+
+  private Set<ByteString> listKeys() {
+    Set<String> keys =
+        Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
+    return execution.addReadKeys(Collections2.transform(keys, Keys::encodeKey));
   }
 
   /** Passes the request to a node, and returns true, unless this client may coordinate it. */
@@ -81,7 +82,7 @@ final class RequestCommit {
     }
     if (!refuseIfCheckFails(readRecords)) {
       attempts.stopLocking();
-      call.delegateRequest(request, readRecords);
+      call.delegateRequest(request, listKeys(), readRecords);
     }
     return true;
   }

@@ -3,6 +3,8 @@ package org.quorate.protocol.transaction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
@@ -95,10 +97,9 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   /** Lets overloaded owners reject the first requests of this call. */
-  void setSheddingRank(int rank) {
-    attempts.setAdmission(
-        new Admission(
-            context, rank, deadlineMillis - context.getMonotonicMillis(), this::refuseOverloaded));
+  void setAdmission(Admission admission) {
+    admission.setRefusalHandler(this::refuseOverloaded);
+    attempts.setAdmission(admission);
   }
 
   /** Records that another call of this client uses the same ID. */
@@ -198,11 +199,15 @@ final class TransactionCall implements Attempt.Listener {
     upload.start();
   }
 
-  void delegateRequest(TransactionRequest request, Map<ByteString, Record> readRecords) {
+  void delegateRequest(
+      TransactionRequest request, Set<ByteString> keys, Map<ByteString, Record> readRecords) {
     Consumer<TransactionResult> onResult = result -> handleDelegated(result, readRecords.keySet());
-    runStep(
+    runAdmittedStep(
         CallState.DELEGATING,
-        () -> delegation.submitRequest(request, readRecords, deadlineMillis, onResult));
+        Sets.union(ImmutableSet.of(delegation.getReceiptKey()), keys),
+        () ->
+            delegation.submitRequest(
+                request, readRecords, attempts.getAdmission(), deadlineMillis, onResult));
   }
 
   private void renewId() {

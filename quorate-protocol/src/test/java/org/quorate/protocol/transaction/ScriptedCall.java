@@ -11,6 +11,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.ScriptedOwners;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ValueOfferReply;
@@ -51,7 +52,7 @@ final class ScriptedCall {
                     result instanceof TransactionResult.Refused refused
                         ? "Refused(" + refused.reason() + ")"
                         : result.getClass().getSimpleName()));
-    call.setSheddingRank(SheddingRanks.MIN_RANK);
+    call.setAdmission(new Admission(owners.getContext(), SheddingRanks.MIN_RANK, TIMEOUT_MILLIS));
   }
 
   TransactionContext getExecution() {

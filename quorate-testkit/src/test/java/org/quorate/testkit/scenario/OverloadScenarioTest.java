@@ -14,6 +14,7 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchTransac
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -32,6 +34,8 @@ import org.quorate.testkit.simulation.network.MessageRule;
 class OverloadScenarioTest extends Scenario {
   private static final Duration LONG_DELAY = Duration.ofMillis(500);
   private static final int CALL_INTERVAL_MILLIS = 20;
+  private static final TransactionRequest APPEND =
+      TransactionRequest.newBuilder().append("ledger", "booked").build();
 
   private final List<SimulatedClient> loadClients = new ArrayList<>();
   private int keyCount;
@@ -184,6 +188,59 @@ class OverloadScenarioTest extends Scenario {
     assertThat(calls.subList(0, calls.size() - 50))
         .allSatisfy(OverloadScenarioTest::assertOverloaded);
     assertThat(requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedMemberOpensNoIdAndThenRequestsNoTicket(boolean hasRead) {
+    startLoadedCluster();
+    SimulatedClient member = addMember();
+    TransactionBody body =
+        hasRead ? createReadAndCommit(KEY, APPEND) : transaction -> transaction.commit(APPEND);
+    startSustainedOverload();
+    List<Envelope> notices = watchMessages(sent -> sent.message().hasDelegationNotice());
+
+    Call first = startTransaction(member, body);
+    runLoad(600);
+    List<Envelope> tickets = watchMessages(sent -> sent.message().hasDelegationRequest());
+    Call second = startTransaction(member, body);
+    runLoad(600);
+
+    assertThat(List.of(first, second))
+        .allMatch(call -> call.result().isDone())
+        .allSatisfy(OverloadScenarioTest::assertOverloaded);
+    assertThat(notices).isEmpty();
+    assertThat(tickets).isEmpty();
+  }
+
+  @Test
+  void delegateReturnsRejectionAndMemberSubmitsAgain() {
+    startLoadedCluster();
+    SimulatedClient member = addMember();
+    MessageRule submissions =
+        holdMessages(sent -> sent.message().getDelegationRequest().getEntriesCount() > 0);
+    Call call = startCommit(member, APPEND);
+    awaitMatches(submissions, 1);
+    setQueueDelay(cluster.getNodes(), LONG_DELAY);
+    runLoad(500);
+    List<Envelope> queries = watchMessages(sent -> sent.message().hasAdmissionRequest());
+
+    submissions.release();
+    runLoad(500);
+    setQueueDelay(cluster.getNodes(), Duration.ZERO);
+    runLoad(5_000);
+
+    assertCommitted(call);
+    assertThat(queries).anyMatch(matchSenders(member)).noneMatch(FROM_NODE);
+    verifyRecords(Map.of("ledger", createValue(1, "booked")));
+  }
+
+  /** Returns a member that has to delegate {@link #APPEND}. */
+  private SimulatedClient addMember() {
+    SimulatedClient member =
+        cluster.addClient(MemberScenario.createMember("ada", "read:stock/*", "append:ledger"));
+    member.createTransactionId();
+    return member;
   }
 
   private void startLoadedCluster() {
