@@ -196,8 +196,15 @@ class OvertakenRevivalScenarioTest extends Scenario {
     newOwner = isNodeAOwner ? nodeA : nodeB;
     source = isNodeAOwner ? nodeB : nodeA;
     MessageRule heldRequests = holdMessages(matchStep(heldStep));
+    // A source that knew the revived route would redirect the clients of the lost chain.
+    MessageRule revivedRoute =
+        dropMessages(
+            Messages.matchSenders(newOwner)
+                .and(matchRecipients(source))
+                .and(envelope -> ConflictScenario.isServing(newOwner)));
     revival = operator.startRevival(plan);
     awaitMatches(heldRequests, 1);
+    revivedRoute.remove();
     elections.remove();
     return heldRequests;
   }
