@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ReleaseReporter {
   /**
-   * Decision owners that first hear of an ID from a report wait another 8 s before they abort it.
-   * That leaves 8 s of the 30 s of promise 4 for the report, a recovery and the abort.
+   * Decision owners that first hear of an ID from a report wait 8 s before they abort it, and up to
+   * 15 s if it is postdated. This is the shortest delay that leaves a running call its 15 s.
    */
-  private static final long DELAY_MILLIS = 14_000;
+  private static final long DELAY_MILLIS = 7_000;
 
   private static final int MAX_REPORT_COUNT = 16_384;
   private static final int MAX_RUNNING_COUNT = 32;

@@ -7,8 +7,11 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -16,8 +19,33 @@ import org.quorate.testkit.simulation.network.LinkModel;
 
 /** A client reaches only a former owner, which is the one node that hears of its ID. */
 class ReleasedIdScenarioTest extends Scenario {
-  @Test
-  void settlesWithinBoundOfReleaseOnSlowLinks() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 14, 600})
+  void settlesWithinBoundOfReleaseOnSlowLinks(int postdatedSeconds) {
+    TransactionId id = releaseIdOnFormerOwner(Duration.ofSeconds(postdatedSeconds));
+
+    cluster.runFor(SETTLE_BOUND.minusSeconds(1));
+
+    verifyAborted(id);
+  }
+
+  /** The owner crashes {@code crashSeconds} after the release, and starts 10 s later. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6, 7, 8, 9, 10, 13, 14, 15})
+  void settlesWithinBoundIfFormerOwnerIsBrieflyDown(int crashSeconds) {
+    TransactionId id = releaseIdOnFormerOwner(Duration.ZERO);
+
+    runSeconds(crashSeconds - 1);
+    nodeA.crash();
+    runSeconds(10);
+    nodeA.start();
+    cluster.runFor(SETTLE_BOUND.minusSeconds(crashSeconds + 10));
+
+    verifyAborted(id);
+  }
+
+  /** Returns 1 s after the release of an ID that is dated {@code idOffset} after network time. */
+  private TransactionId releaseIdOnFormerOwner(Duration idOffset) {
     Duration delay = Duration.ofMillis(300);
     startCluster(4, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
     SimulatedClient client = addClient();
@@ -27,21 +55,27 @@ class ReleasedIdScenarioTest extends Scenario {
         watchMessages(
             matchSenders(client)
                 .and(matchMessage(message -> message.getOutcomeAnnouncement().getNeedsReport())));
+    long idMillis = getCreationMillis(client.createTransactionId()) + idOffset.toMillis();
+    TransactionId id =
+        new TransactionId(
+            TransactionIdTag.createBoundTag(/* networkId= */ "")
+                .drawUuid(idMillis, cluster.createRandom()));
+    client.getSession().getCoordinator().adoptUnusedId(id);
     client.setTimeout(Duration.ofSeconds(3));
-    Call call = startCommit(client, createBlindPut("0"));
-    assertRefused(call, RefusalReason.UNAVAILABLE);
+    assertRefused(startCommit(client, id, createBlindPut("0")), RefusalReason.UNAVAILABLE);
     assertThat(releases).isNotEmpty();
     client.crash();
     runSeconds(1);
 
     cluster.getNetwork().healPartitions();
     dropMessages(matchMessage(Message::hasStageRequest).and(matchRecipients(nodeA)));
-    cluster.runFor(SETTLE_BOUND.minusSeconds(1));
+    return id;
+  }
 
+  private void verifyAborted(TransactionId id) {
     assertThat(cluster.getOwners(KEY))
         .doesNotContain(nodeA)
-        .allMatch(
-            owner -> NodeState.getStoredRecord(owner, getReceiptKey(call.id())).getVersion() == 1);
+        .allMatch(owner -> NodeState.getStoredRecord(owner, getReceiptKey(id)).getVersion() == 1);
     verifyRecord(1, "10");
   }
 }
