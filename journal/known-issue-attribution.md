@@ -16,8 +16,11 @@ final routes continue from a resumption of that configuration.
 - If the rest is valid, the run is `fork-deletes-commits`. If it is valid only without the erased replies too, it is `unwitnessed-rollback`.
   Otherwise the run fails with the violations that remain.
 - Two other violations let the run go on: an ID that only a fork has locked has no receipt (`settlement_forked`), and a fork's result of a member's
-  payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass. No other kind of failure is attributed.
+  payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass.
 - If the chosen chain locks such an ID later, its 30 s start no earlier than that.
+- A run in which nothing commits after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two unsplit chains
+  have stopped each other, unless the older one alone is independent. `ConflictObserver` decides that from heartbeats, not from the configurations' own lists.
+  The history is still checked, with the older chain as the chosen one. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
 `ForkedLockCheck` and `OldEpochCheck` cover two such cases.
@@ -25,4 +28,4 @@ final routes continue from a resumption of that configuration.
 **What it does not attribute.** Half of a transaction that has reached a fork of one shard and the real owners of another. That follows from the
 known issue, but the run fails, so that somebody reads it.
 
-**Tests.** `KnownIssuesTest` builds both issues, and adds violations that must not be attributed.
+**Tests.** `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage.

@@ -88,6 +88,18 @@ class RivalResumptionScenarioTest extends ConflictScenario {
         .contains(keepsFork ? "ada" : "eve");
   }
 
+  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = AssertionError.class)
+  @Test
+  void forkWithMajorityOfNewNodesDoesNotStopNetwork() {
+    growNetworkAndCommit(5);
+    startFork(nodeA, nodeB, 3);
+
+    removeNetworkFaults();
+    runSeconds(30);
+
+    assertThat(realNodes).anyMatch(ConflictScenario::isServing);
+  }
+
   /** Only the fork can elect, as if it were faster, and the first reports are lost. */
   @Test
   void forkDoesNotWinBySplitAtEndOfPartition() {

@@ -12,6 +12,7 @@ import org.quorate.testkit.simulation.swarm.RollbackObserver.Answer;
 final class KnownIssues {
   static final String FORK = "fork-deletes-commits";
   static final String UNWITNESSED_ROLLBACK = "unwitnessed-rollback";
+  static final String CONFLICT = "independent-fork-stops-shard";
 
   /** Counts the checks in which an ID that only a fork has locked had no outcome in time. */
   static final String FORKED_SETTLEMENT_COUNTER = "settlement_forked";

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.Counters;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.history.check.Unchecked;
@@ -28,6 +29,7 @@ public final class RandomRun {
   private final SimulatedCluster cluster;
   private final Counters counters = new Counters();
   private final RollbackObserver rollbacks;
+  private final ConflictObserver conflicts;
   private final FaultInjector faults;
   private final ForkedLockCheck forkedLocks = new ForkedLockCheck();
   private long outageEndMicros = Operation.NEVER;
@@ -41,6 +43,7 @@ public final class RandomRun {
     cluster = new SimulatedCluster(plan.createSettings(seeds.nextLong()));
     cluster.getQueue().setMaxEventCount(MAX_EVENT_COUNT);
     rollbacks = new RollbackObserver(cluster);
+    conflicts = new ConflictObserver(cluster);
     faults = new FaultInjector(cluster, plan, rollbacks, counters);
   }
 
@@ -62,10 +65,20 @@ public final class RandomRun {
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
+    Throwable conflictOutage = null;
+    Route stoppedRoute = isOutageAfterFork(failure) ? conflicts.findStoppedRoute() : null;
+    if (stoppedRoute != null) {
+      rollbacks.setStoppedRoute(stoppedRoute);
+      conflictOutage = failure;
+      failure = null;
+    }
     try {
       // A wrong answer outranks a lack of progress, which it may have caused.
-      forkedLocks.checkCommits(cluster.getShardMap().listRoutes());
-      checkHistory();
+      forkedLocks.checkCommits(rollbacks.listChosenRoutes());
+      CheckReport report = checkHistory();
+      if (conflictOutage == null) {
+        addHistoryCounters(report);
+      }
     } catch (RuntimeException | AssertionError thrown) {
       if (failure == null) {
         failure = thrown;
@@ -78,7 +91,10 @@ public final class RandomRun {
         knownIssue = null;
       }
     }
-    if (failure == null) {
+    if (failure == null && conflictOutage != null) {
+      failure = conflictOutage;
+      knownIssue = KnownIssues.CONFLICT;
+    } else if (failure == null) {
       failure = KnownIssues.findCountedViolation(counters);
       knownIssue = failure == null ? null : KnownIssues.FORK;
     }
@@ -92,11 +108,18 @@ public final class RandomRun {
         seed, cluster.getQueue().getEventCount(), counters.getCounts(), failure, knownIssue);
   }
 
+  private boolean isOutageAfterFork(@Nullable Throwable failure) {
+    return faults.getKnownIssue() != null
+        && failure instanceof SimulationFailure outage
+        && outage.getKind().equals(ProgressCheck.NOT_RESUMED);
+  }
+
   private void runPhases() {
 
     RandomWorkload workload = new RandomWorkload(cluster, plan, counters);
     LockGrantObserver lockGrants = new LockGrantObserver(cluster.getQueue(), rollbacks);
     cluster.getNetwork().addObserver(rollbacks);
+    cluster.getNetwork().addObserver(conflicts);
     cluster.getNetwork().addObserver(lockGrants);
     cluster.getNetwork().addObserver(forkedLocks);
     cluster.setCpuSlowdowns(plan.cpuSlowdowns());
@@ -161,16 +184,18 @@ public final class RandomRun {
     order.checkFinalState();
   }
 
-  private void checkHistory() {
+  private CheckReport checkHistory() {
     // The history does not say which clients were cut off; SettlementMonitor checks this period.
     cluster.getRecorder().recordOperation(new Operation.Outage(0, outageEndMicros));
-    CheckReport report;
     try {
-      report = cluster.checkHistory();
+      return cluster.checkHistory();
     } catch (SimulationFailure violations) {
       knownIssue = KnownIssues.attributeViolations(cluster, rollbacks);
       throw violations;
     }
+  }
+
+  private void addHistoryCounters(CheckReport report) {
     counters.add("history_commits", report.commitCount());
     counters.add("history_unknown_results", report.unknownCount());
     counters.add("history_transactions", report.transactionCount());

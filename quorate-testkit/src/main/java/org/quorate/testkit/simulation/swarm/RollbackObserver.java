@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -53,6 +54,7 @@ final class RollbackObserver implements MessageObserver {
   private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
   private long triggerReplyIndex = Long.MAX_VALUE;
+  private @Nullable Route stoppedRoute;
 
   RollbackObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -62,6 +64,15 @@ final class RollbackObserver implements MessageObserver {
   void recordTrigger(Rollback rollback) {
     triggerReplyIndex = Math.min(triggerReplyIndex, order.getReplyCount());
     replyCountsByRollback.put(rollback, order.getReplyCount());
+  }
+
+  /** Takes the chain of {@code route} for the chosen one, although a conflict has stopped it. */
+  void setStoppedRoute(Route route) {
+    stoppedRoute = route;
+  }
+
+  List<Route> listChosenRoutes() {
+    return stoppedRoute == null ? cluster.getShardMap().listRoutes() : List.of(stoppedRoute);
   }
 
   /** Numbers a reply that {@code voter} sends now, for {@link #areAllForked}. */
@@ -100,13 +111,13 @@ final class RollbackObserver implements MessageObserver {
 
   /** Returns whether a fork has sent all of {@code replies}. The fork must have stopped. */
   boolean areAllForked(Collection<Reply> replies) {
-    List<Route> chosen = cluster.getShardMap().listRoutes();
+    List<Route> chosen = listChosenRoutes();
     return replies.stream().allMatch(reply -> isForked(reply, chosen));
   }
 
   /** Returns the answers of forks, which must have stopped. */
   List<Answer> listForkedAnswers() {
-    List<Route> chosen = cluster.getShardMap().listRoutes();
+    List<Route> chosen = listChosenRoutes();
     return answers.stream().filter(answer -> isForked(answer.reply(), chosen)).toList();
   }
 
@@ -115,7 +126,7 @@ final class RollbackObserver implements MessageObserver {
    * chain continues. None needs a quorum, since the loss of one voter breaks it.
    */
   List<Answer> listErasedAnswers() {
-    List<Route> chosen = cluster.getShardMap().listRoutes();
+    List<Route> chosen = listChosenRoutes();
     List<Answer> erased = new ArrayList<>();
     replyCountsByRollback.forEach(
         (rollback, replyCount) -> {

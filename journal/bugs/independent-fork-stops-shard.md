@@ -1,0 +1,18 @@
+# A fork with a majority of new nodes stops a healthy shard
+
+Open by design. Random seeds 410137 and 410445 at 145fe175 failed with `not_resumed`. No record was lost.
+
+**Symptom.** The founder of a network of nine nodes was restored to its image from before the first handoff, and cut off with nodes that
+had never owned data. They formed a configuration of three. When the partition healed, both it and the network's five owners stopped until `recover --keep`.
+
+**Cause.** Both chains had resumed epoch 1, neither had split, and each had a majority that had run only there. That is a [conflict](../conflicts.md).
+
+**Why no rule keeps the network serving.** These runs give every node the same store and messages:
+
+1. The founder is restored by mistake, and the other owners hold the commits that users need.
+2. The other owners are given up for lost, the founder is restored on purpose, and users commit on its chain. Then the other owners return.
+
+A rule that keeps the first chain in run 1 sets the acknowledged commits of run 2 aside. Stopping both loses none.
+
+**Test.** `RivalResumptionScenarioTest.forkWithMajorityOfNewNodesDoesNotStopNetwork` is expected to fail.
+A random run has no operator, so it ends there; see [how a run is attributed](../known-issue-attribution.md).

@@ -1,0 +1,94 @@
+package org.quorate.testkit.simulation.swarm;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.wire.Heartbeat;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
+import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.network.MessageObserver;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+
+/**
+ * Decides whether a fork was entitled to stop the network (R7). It finds each chain's nodes in
+ * their heartbeats, and does not use the participants that the configurations list.
+ */
+final class ConflictObserver implements MessageObserver {
+  private final SimulatedCluster cluster;
+
+  /** The roles are in the order of their first heartbeats. */
+  private final SetMultimap<RoleId, ByteString> nodeKeysByRole = LinkedHashMultimap.create();
+
+  ConflictObserver(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    for (Heartbeat.Entry entry : message.getHeartbeat().getEntriesList()) {
+      // A member's client may forge heartbeats.
+      if (!sender.isOutboundOnly()
+          && (entry.getPhase() == RolePhase.ROLE_ACTIVE
+              || entry.getPhase() == RolePhase.ROLE_JOINING)) {
+        nodeKeysByRole.put(entry.getRole(), sender.getPublicKey());
+      }
+    }
+  }
+
+  /**
+   * Returns the last route of the older chain if two conflicting chains have stopped the whole key
+   * space. Returns null otherwise, or if only the older one is independent and so had to prevail.
+   */
+  @Nullable Route findStoppedRoute() {
+    List<Route> routes =
+        cluster.getRunningNodes().stream()
+            .flatMap(node -> node.getStatus().getRivalRoutesList().stream())
+            .filter(route -> route.getShard() == Shards.ROOT)
+            .sorted(Comparator.comparingLong(Route::getEpoch).reversed())
+            .toList();
+    Route rival = Iterables.find(routes, route -> Branches.isConflict(route, routes.get(0)), null);
+    return rival == null || !cluster.getShardMap().getEntries().isEmpty()
+        ? null
+        : findStoppableRoute(routes.get(0), rival);
+  }
+
+  /** Returns the route of the older chain, or null if that chain alone is independent. */
+  @Nullable Route findStoppableRoute(Route first, Route second) {
+    if (findFirstRoleIndex(second, first) < findFirstRoleIndex(first, second)) {
+      return findStoppableRoute(/* first= */ second, /* second= */ first);
+    }
+    return isIndependent(first, second) && !isIndependent(second, first) ? null : first;
+  }
+
+  private int findFirstRoleIndex(Route own, Route rival) {
+    return Iterables.indexOf(nodeKeysByRole.keySet(), role -> isOnlyInChain(role, own, rival));
+  }
+
+  private boolean isIndependent(Route own, Route rival) {
+    List<ByteString> ownerKeys = new ArrayList<>(RollbackWitnesses.listOwnerKeys(own));
+    ownerKeys.retainAll(listNodeKeys(own, rival));
+    ownerKeys.removeAll(listNodeKeys(rival, own));
+    return ownerKeys.size() >= Shards.getQuorumSize(own.getOwnersCount());
+  }
+
+  private Collection<ByteString> listNodeKeys(Route own, Route rival) {
+    return Multimaps.filterKeys(nodeKeysByRole, role -> isOnlyInChain(role, own, rival)).values();
+  }
+
+  private static boolean isOnlyInChain(RoleId role, Route own, Route rival) {
+    return Branches.mayDescendFrom(own, role) && !Branches.mayDescendFrom(rival, role);
+  }
+}
