@@ -28,7 +28,7 @@ No clock is involved. The price is that a revival needs a quorum of every other 
 - The list of transactions in doubt grouped commits by timestamp, which several can share. It now uses the attempt ID too. A record does not name its last guarded update.
 - A full list kept its 200,000 earliest commits. It starts 5 minutes before the loss, so above about 670 commits a second it would have omitted all that mattered.
 
-Two revivals that share no survivor can still choose one floor.
+A tester then found [repeated floors](bugs/restore-lowers-versions.md).
 
 ## Two leads
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.wire.Route;
 
 /**
  * The {@link VersionFloors} of one batch of an import, from the routes that have served its read.
@@ -15,32 +16,36 @@ final class ImportFloors {
   private final ClientConnection connection;
   private final List<String> keys;
   private final long timeoutMillis;
-  private Map<String, Long> floorsByKey;
+  private Map<String, Route> routesByKey;
 
   ImportFloors(ClientConnection connection, List<String> keys, long timeoutMillis) {
     this.connection = connection;
     this.keys = keys;
     this.timeoutMillis = timeoutMillis;
-    this.floorsByKey = readCachedFloors();
+    this.routesByKey = readCachedRoutes();
   }
 
-  /** Returns the floor of {@code key}, which a read has just returned with {@code version}. */
-  long findFloor(String key, long version) {
-    if (version % VersionFloors.STEP == 0 && version > floorsByKey.getOrDefault(key, 0L)) {
+  /** Returns the route of {@code key}, which a read has just returned with {@code version}. */
+  Route findRoute(String key, long version) {
+    if (version % VersionFloors.ALIGNMENT == 0 && version > getCachedRoute(key).getVersionFloor()) {
       // The owners' replies may have arrived without their newer route.
       ClientConnection.waitForResult(
           connection.<ShardRoute>startOptionalOperation(
               timeoutMillis,
               (session, callback) ->
                   session.refreshRoute(computePosition(key), timeoutMillis, callback)));
-      floorsByKey = readCachedFloors();
+      routesByKey = readCachedRoutes();
     }
-    return floorsByKey.getOrDefault(key, 0L);
+    return getCachedRoute(key);
   }
 
-  private Map<String, Long> readCachedFloors() {
+  private Route getCachedRoute(String key) {
+    return routesByKey.getOrDefault(key, Route.getDefaultInstance());
+  }
+
+  private Map<String, Route> readCachedRoutes() {
     return ClientConnection.waitForResult(
-        connection.<Map<String, Long>>startOperation(
+        connection.<Map<String, Route>>startOperation(
             ImmutableMap.of(),
             (session, callback) ->
                 callback.accept(
@@ -49,7 +54,7 @@ final class ImportFloors {
                         key -> {
                           ShardRoute route =
                               session.getRouteCache().findRoute(computePosition(key));
-                          return route == null ? 0 : route.wire().getVersionFloor();
+                          return route == null ? Route.getDefaultInstance() : route.wire();
                         }))));
   }
 

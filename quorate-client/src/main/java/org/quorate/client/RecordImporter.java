@@ -40,6 +40,7 @@ import org.quorate.protocol.bulk.Batches;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.transaction.ImportPreparation;
 import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.protocol.wire.Route;
 
 /**
  * Implements {@link QuorateClient#importRecords}. It takes the input one window at a time, groups a
@@ -62,8 +63,8 @@ final class RecordImporter {
     }
 
     /** Returns the version in a shard with {@code floor}, or 0 if the item has none. */
-    long raiseVersion(long floor) {
-      return getVersion() == 0 ? 0 : VersionFloors.raiseVersion(getVersion(), floor);
+    long raiseVersion(Route route) {
+      return getVersion() == 0 ? 0 : VersionFloors.raiseVersion(getVersion(), route);
     }
 
     int getSize() {
@@ -264,9 +265,9 @@ final class RecordImporter {
     return stored;
   }
 
-  private boolean shouldWrite(Item item, VersionedValue current, long floor) {
-    boolean isNewer = item.raiseVersion(floor) > current.getVersion();
-    if (mode == ImportMode.OVERWRITE || current.getVersion() <= floor) {
+  private boolean shouldWrite(Item item, VersionedValue current, Route route) {
+    boolean isNewer = item.raiseVersion(route) > current.getVersion();
+    if (mode == ImportMode.OVERWRITE || current.getVersion() <= route.getVersionFloor()) {
       return isNewer || !item.hasValueOf(current);
     }
     return mode == ImportMode.OVERWRITE_OLDER && isNewer;
@@ -288,8 +289,8 @@ final class RecordImporter {
               client.getConnection(), Lists.transform(batch, Item::key), timeoutMillis);
       for (Item item : batch) {
         VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
-        long floor = floors.findFloor(item.key(), current.getVersion());
-        if (shouldWrite(item, current, floor)) {
+        Route route = floors.findRoute(item.key(), current.getVersion());
+        if (shouldWrite(item, current, route)) {
           if (item.getVersion() > 0) {
             checkReadiness(writeReadiness);
           }
@@ -299,8 +300,8 @@ final class RecordImporter {
               .write(
                   item.key(),
                   value == null
-                      ? new Write.Delete(item.raiseVersion(floor))
-                      : new Write.Put(value, item.raiseVersion(floor)));
+                      ? new Write.Delete(item.raiseVersion(route))
+                      : new Write.Put(value, item.raiseVersion(route)));
         } else if (!item.hasValueOf(current)) {
           if (item.getVersion() > 0 && mayBeForeign) {
             // A retry of an exported transaction may have written the stored record.

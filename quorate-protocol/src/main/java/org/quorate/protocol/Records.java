@@ -111,7 +111,7 @@ public final class Records {
   /** Returns whether {@code record} stands for a key without a row. See {@link VersionFloors}. */
   public static boolean isUnwritten(Record record) {
     return record.getTimestamp() == 0
-        && record.getVersion() % VersionFloors.STEP == 0
+        && record.getVersion() % VersionFloors.ALIGNMENT == 0
         && !record.hasValue();
   }
 

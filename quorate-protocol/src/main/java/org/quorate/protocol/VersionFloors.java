@@ -1,6 +1,8 @@
 package org.quorate.protocol;
 
+import com.google.common.primitives.Longs;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.Route;
 
 /**
  * Arithmetic on the versions of a revived shard. Clients may have seen versions that no survivor
@@ -8,38 +10,69 @@ import org.quorate.protocol.wire.Change;
  * version, and a record keeps its distance from the floor.
  */
 public final class VersionFloors {
-  /** Every floor is a multiple of this. */
-  public static final long STEP = 1L << 40;
+  /** Every floor is a multiple of this, which is about one second in microseconds. */
+  public static final long ALIGNMENT = 1L << 20;
 
   /** Only an import reaches this version. A floor above it could exhaust a whole shard. */
   public static final long MIN_IGNORED_VERSION = 1L << 60;
 
+  /** A floor is at least this far above every known version. */
+  public static final long MIN_GAP = 1L << 39;
+
+  private static final int MAX_EARLIER_FLOOR_COUNT = 16;
+
+  /** The start of 2026 as a timestamp. Counting from it keeps floors far below 2^53. */
+  private static final long ORIGIN_TIMESTAMP = 1_767_225_600_000_000L;
+
   private VersionFloors() {}
 
-  /** Returns the lowest floor that is more than half a step above {@code highestVersion}. */
-  public static long computeFloorAbove(long highestVersion) {
-    return ((highestVersion + STEP / 2) / STEP + 1) * STEP;
+  /**
+   * Returns a floor above {@code highestVersion}, whatever the clock. It also rises with {@code
+   * timestamp}, because a restored backup holds no evidence of a later revival.
+   *
+   * @param unknownFloorCount how many successive floors lost owners may have chosen since
+   */
+  public static long computeFloor(long highestVersion, int unknownFloorCount, long timestamp) {
+    long elapsedMicros =
+        Longs.constrainToRange(timestamp - ORIGIN_TIMESTAMP, 0, MIN_IGNORED_VERSION / 2);
+    long clockFloor = elapsedMicros - elapsedMicros % ALIGNMENT;
+    long minFloor = (highestVersion / MIN_GAP + 2) * MIN_GAP;
+    return Math.max(clockFloor, minFloor + clockFloor % MIN_GAP) + 3 * MIN_GAP * unknownFloorCount;
   }
 
-  /** Returns what {@code version} becomes when {@code floor} replaces {@code previousFloor}. */
-  public static long raiseVersion(long version, long previousFloor, long floor) {
-    if (version >= floor) {
+  /** Gives {@code route} the higher {@code floor}, and lists the present one as earlier. */
+  public static void replaceFloor(Route.Builder route, long floor) {
+    if (route.getVersionFloor() > 0) {
+      long[] earlier = Longs.toArray(route.getEarlierVersionFloorsList());
+      route
+          .clearEarlierVersionFloors()
+          .addEarlierVersionFloors(route.getVersionFloor())
+          .addAllEarlierVersionFloors(
+              Longs.asList(earlier)
+                  .subList(0, Math.min(earlier.length, MAX_EARLIER_FLOOR_COUNT - 1)));
+    }
+    route.setVersionFloor(floor);
+  }
+
+  /** Returns what a stored or exported {@code version} becomes under the floor of {@code route}. */
+  public static long raiseVersion(long version, Route route) {
+    if (version >= route.getVersionFloor()) {
       return version;
     }
-    return floor + (version >= previousFloor ? version - previousFloor : version % STEP);
-  }
-
-  /** Like the other overload, for an exported {@code version}, whose own floor is not known. */
-  public static long raiseVersion(long version, long floor) {
-    return raiseVersion(version, floor, floor);
+    for (long earlier : route.getEarlierVersionFloorsList()) {
+      if (version >= earlier) {
+        return route.getVersionFloor() + version - earlier;
+      }
+    }
+    return route.getVersionFloor() + version;
   }
 
   /** Returns {@code change}, which is version-checked, with both of its versions raised. */
-  public static Change raiseChange(Change change, long previousFloor, long floor) {
+  public static Change raiseChange(Change change, Route route) {
     Change.Replace.Builder replace = change.getReplace().toBuilder();
-    replace.setExpectedVersion(raiseVersion(replace.getExpectedVersion(), previousFloor, floor));
+    replace.setExpectedVersion(raiseVersion(replace.getExpectedVersion(), route));
     if (replace.getNewVersion() > 0) {
-      replace.setNewVersion(raiseVersion(replace.getNewVersion(), previousFloor, floor));
+      replace.setNewVersion(raiseVersion(replace.getNewVersion(), route));
     }
     return Change.newBuilder().setReplace(replace).build();
   }

@@ -220,10 +220,11 @@ public record RevivalPlan(
           latestEpoch = held.getRoute().getEpoch();
           configuration
               .setAwaitsImport(held.getAwaitsImport())
-              .setPreviousVersionFloor(held.getPreviousVersionFloor())
               .setRoute(
                   configuration.getRoute().toBuilder()
-                      .setVersionFloor(held.getRoute().getVersionFloor()));
+                      .setVersionFloor(held.getRoute().getVersionFloor())
+                      .clearEarlierVersionFloors()
+                      .addAllEarlierVersionFloors(held.getRoute().getEarlierVersionFloorsList()));
         }
         // A watermark of 0 is not kept, because the holder may have missed an import.
         long importMillis = held.getRoute().getImportWatermarkMillis();

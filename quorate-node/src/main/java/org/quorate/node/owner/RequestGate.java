@@ -120,11 +120,14 @@ public final class RequestGate {
     if (!configuration.getAwaitsImport()) {
       return configuration.getAwaitsOwners();
     }
-    if ((message.getIsImport() && !sender.principal().isMember())
-        || Iterables.any(role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()))) {
-      return false;
-    }
-    return usesRecords(message, position);
+    // Owners read and forward values to repair each other. They lock records only as delegates.
+    boolean isRepair =
+        !message.hasLockRequest()
+            && Iterables.any(
+                role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()));
+    return !isRepair
+        && !(message.getIsImport() && !sender.principal().isMember())
+        && usesRecords(message, position);
   }
 
   private static boolean isWriteDelivery(Peer sender, Message message) {

@@ -180,7 +180,7 @@ final class LockService {
             && change.hasReplace()
             && change.getReplace().getExpectedVersion() == 0
             && !Keys.isReceiptKey(entry.getKey())
-        ? entry.toBuilder().setChange(VersionFloors.raiseChange(change, floor, floor)).build()
+        ? entry.toBuilder().setChange(VersionFloors.raiseChange(change, role.route.wire())).build()
         : entry;
   }
 

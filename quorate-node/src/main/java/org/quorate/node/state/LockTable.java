@@ -23,6 +23,7 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Row;
 
 /**
@@ -233,17 +234,17 @@ public final class LockTable {
     updateLock(row, local == null ? source : local.mergeLock(source));
   }
 
-  /** Moves the writes of {@code row} above the version {@code floor} of a revived shard. */
-  public void raiseVersions(LiveRow row, long previousFloor, long floor) {
+  /** Moves the writes of {@code row} above the version floor of the revived {@code route}. */
+  public void raiseVersions(LiveRow row, Route route) {
     for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
       Change change = lock.getChange();
       if (Keys.isReceiptKey(row.key)
           || !change.hasReplace()
-          || change.getReplace().getExpectedVersion() >= floor) {
+          || change.getReplace().getExpectedVersion() >= route.getVersionFloor()) {
         continue;
       }
       if (Records.isSelfContained(change)) {
-        writeLock(row, lock.replaceChange(VersionFloors.raiseChange(change, previousFloor, floor)));
+        writeLock(row, lock.replaceChange(VersionFloors.raiseChange(change, route)));
       } else {
         // It would only raise the version of a value, which may be lost.
         removeLock(row, lock.getAttemptId());

@@ -136,6 +136,6 @@ public final class HistoryRecorder {
   }
 
   long convertVersion(long version) {
-    return subtractsVersionFloors ? version % VersionFloors.STEP : version;
+    return subtractsVersionFloors ? version % VersionFloors.ALIGNMENT : version;
   }
 }

@@ -76,7 +76,7 @@ class AdoptionScenarioTest extends Scenario {
     startNodes(List.of(nodeC));
 
     assertThat(cluster.getOwners(KEY)).contains(nodeC);
-    assertThat(readKey()).isEqualTo(createValue(FLOOR + 2, NEW_VALUE));
+    assertThat(readKey()).isEqualTo(createValue(getFloor() + 2, NEW_VALUE));
   }
 
   @Test

@@ -153,7 +153,7 @@ class ClonedNodeScenarioTest extends ConflictScenario {
     // The revived shard grows to the largest odd owner count that the survivors allow.
     int expectedOwnerCount = (ownerCount - lostCount - 1) | 1;
     waitUntil(() -> cluster.getOwners(KEY).size() == expectedOwnerCount);
-    verifyRecord(FLOOR + 1, "10");
+    verifyRecord(getFloor() + 1, "10");
   }
 
   /** The two owners see what the clone and C see in {@link #cloneInPartitionDoesNotResume}. */

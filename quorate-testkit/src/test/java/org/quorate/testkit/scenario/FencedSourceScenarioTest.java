@@ -85,7 +85,7 @@ class FencedSourceScenarioTest extends Scenario {
             call.client(),
             TransactionRequest.newBuilder()
                 .expect(LATE_KEY, 0)
-                .write(LATE_KEY, new Write.Put(new byte[1], 2 * FLOOR))
+                .write(LATE_KEY, new Write.Put(new byte[1], HIGH_VERSION))
                 .build()));
     runSeconds(1);
     lostOwners.forEach(SimulatedNode::crash);

@@ -325,7 +325,7 @@ class ForkedLockScenarioTest extends ForkScenario {
 
     acceptCommit(client, id, getCreationMillis(laterId), origin);
 
-    assertChosenRecord(FLOOR + 1, "10");
+    assertChosenRecord(getFloor() + 1, "10");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 
@@ -341,7 +341,7 @@ class ForkedLockScenarioTest extends ForkScenario {
 
     acceptCommit(addClient(), id, getCreationMillis(id), origin, readVersion);
 
-    assertChosenRecord(FLOOR + 2, "ada");
+    assertChosenRecord(getFloor() + 2, "ada");
     assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
   }
 

@@ -82,7 +82,7 @@ class FormerOwnerScenarioTest extends Scenario {
     startCluster(3, createSettings().withoutInvariantChecks());
     nodeC.crash();
     // A version below the revived one would keep the lock by itself.
-    Write imported = new Write.Put(new byte[] {'8'}, 2 * FLOOR);
+    Write imported = new Write.Put(new byte[] {'8'}, HIGH_VERSION);
     assertCommitted(startCommit(TransactionRequest.newBuilder().write(KEY, imported).build()));
     runSeconds(1);
     dropMessages(envelope -> envelope.message().hasOutcomeAnnouncement());

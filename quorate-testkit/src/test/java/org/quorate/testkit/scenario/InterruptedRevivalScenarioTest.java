@@ -53,7 +53,7 @@ class InterruptedRevivalScenarioTest extends Scenario {
     }
 
     repeatRecovery();
-    verifyRecord(FLOOR + 1, "10");
+    verifyRecord(getFloor() + 1, "10");
   }
 
   @Test
@@ -66,8 +66,7 @@ class InterruptedRevivalScenarioTest extends Scenario {
     SimulatedClient operator = startRecovery(keys);
     SimulatedNode owner =
         findNode(awaitMessage(matchMessage(Point.FLOOR_ELECTION.predicate)).sender());
-    cluster.waitUntil(
-        () -> getStoredRecord(owner, keys.get(600)).getVersion() > FLOOR, SETTLE_BOUND);
+    cluster.waitUntil(() -> getStoredRecord(owner, keys.get(600)).getVersion() > 3, SETTLE_BOUND);
     assertThat(getStoredRecord(owner, Iterables.getLast(keys)).getVersion()).isEqualTo(3);
 
     operator.crash();
@@ -76,7 +75,7 @@ class InterruptedRevivalScenarioTest extends Scenario {
     repeatRecovery();
     assertThat(keys)
         .extracting(key -> getStoredRecord(owner, key).getVersion())
-        .containsOnly(FLOOR + 3);
+        .containsOnly(getFloor() + 3);
   }
 
   @Test
@@ -93,7 +92,7 @@ class InterruptedRevivalScenarioTest extends Scenario {
     owner.crash();
 
     repeatRecovery();
-    verifyRecord(2 * FLOOR + 1, "10");
+    verifyRecord(getFloor() + 1, "10");
   }
 
   /** Gives {@code keys} version 3, loses 3 of 5 owners, and returns the operator. */

@@ -15,6 +15,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -115,7 +116,7 @@ final class LedgerLoad {
   }
 
   private long chooseExpectedVersion(VersionedValue record) {
-    boolean isUnwritten = record.getVersion() % Scenario.FLOOR == 0;
+    boolean isUnwritten = record.getVersion() % VersionFloors.ALIGNMENT == 0;
     return isUnwritten && random.nextBoolean() ? 0 : record.getVersion();
   }
 

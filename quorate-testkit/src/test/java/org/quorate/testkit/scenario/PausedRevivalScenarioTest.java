@@ -60,7 +60,7 @@ class PausedRevivalScenarioTest extends Scenario {
     removeNetworkFaults();
     recoverShards();
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
+        .containsEntry(KEY, createValue(getFloor() + 1, "10"));
   }
 
   private void startFinalLossCheck() {

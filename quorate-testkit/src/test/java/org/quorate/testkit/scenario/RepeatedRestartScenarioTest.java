@@ -187,7 +187,7 @@ class RepeatedRestartScenarioTest extends Scenario {
     assertThat(nodeA.getStatus().getRolesList())
         .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
+        .containsEntry(KEY, createValue(getFloor() + 1, "10"));
   }
 
   /** Returns a client that knows a later epoch than the restored network has reached. */

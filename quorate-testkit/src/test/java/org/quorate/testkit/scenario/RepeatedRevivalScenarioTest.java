@@ -155,7 +155,7 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
     toNodeC.heal();
     fromNodeC.heal();
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(2 * FLOOR + 2, "second"));
+        .containsEntry(KEY, createValue(getFloor() + 2, "second"));
   }
 
   /** Revives the shard on A and B, which have version 3. Returns the rule for stage requests. */

@@ -105,7 +105,7 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
                 true, Set.of(call.id()), Set.of(Keys.encodeKey(key), Keys.encodeKey(otherKey))));
     assertThat(cluster.getOwners(key)).containsAll(keyOwners.subList(4, 7));
     outcomes.remove();
-    long version = FLOOR + (hasRow ? 2 : 1);
+    long version = getFloor() + (hasRow ? 2 : 1);
     awaitLocks(key, 0, cluster.getOwners(key).toArray(SimulatedNode[]::new));
     assertThat(cluster.getOwners(key))
         .extracting(owner -> getStoredRecord(owner, key).getVersion())
@@ -231,7 +231,7 @@ class RevivalSettlementScenarioTest extends ShardedScenario {
 
     assertThat(report.openedShards()).containsExactly(plan.getShard());
     assertThat(operator.readSnapshot(List.of(findUnwrittenKey())).values())
-        .containsExactly(new VersionedValue(FLOOR, null));
+        .containsExactly(new VersionedValue(getFloor(), null));
     decisionOwners.forEach(SimulatedNode::resume);
     runSeconds(60);
     assertThat(cluster.readRecords(List.of(KEY, otherKey)))

@@ -117,7 +117,7 @@ class RevivalSourceScenarioTest extends Scenario {
     List.of(nodeA, nodeB).forEach(node -> node.setArchiveFailing(false));
     runSeconds(120);
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(FLOOR + 2, "ada"));
+        .containsEntry(KEY, createValue(getFloor() + 2, "ada"));
     assertThat(nodeA.getArchivedRecords())
         .anyMatch(record -> record.getValue().toStringUtf8().equals("fork"));
   }

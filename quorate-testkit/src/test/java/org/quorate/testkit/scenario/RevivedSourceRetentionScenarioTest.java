@@ -35,7 +35,7 @@ class RevivedSourceRetentionScenarioTest extends Scenario {
     assertThat(getStoredRecord(source, KEY).getVersion()).isEqualTo(1);
     reviveShard();
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(3 * FLOOR + 1, "10"));
+        .containsEntry(KEY, createValue(getFloor() + 1, "10"));
   }
 
   private void reviveShard() {

@@ -100,7 +100,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
 
     assertThat(snapshot)
         .isEqualTo(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(FLOOR + 1, "10"));
+        .containsEntry(KEY, createValue(getFloor() + 1, "10"));
   }
 
   private void assertLateWriteReplacesNoCommit(int laggingOwnerCount) {
@@ -125,7 +125,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
     List<SimulatedNode> laggingOwners = cluster.getOwners(KEY).subList(0, laggingOwnerCount);
     MessageRule lag = dropMessages(matchValue("revived").and(matchRecipients(laggingOwners)));
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(FLOOR + 3, "delayed"));
+        .containsEntry(KEY, createValue(getFloor() + 3, "delayed"));
     assertCommitted(startCommit(createBlindPut("revived")));
     deliveries.deliverHeldMessages();
     runSeconds(30);

@@ -63,8 +63,8 @@ abstract class Scenario {
   static final Duration RETENTION = Duration.ofSeconds(40);
   static final String KEY = "stock/drill";
 
-  /** The version floor of a shard after its first revival. */
-  static final long FLOOR = VersionFloors.STEP;
+  /** An imported version above every floor that the simulated date gives. */
+  static final long HIGH_VERSION = 1L << 50;
 
   /** A key with this many pending guarded updates is busy. */
   static final int BUSY_LOCK_COUNT = 16;
@@ -163,8 +163,8 @@ abstract class Scenario {
   }
 
   /** Like {@link #createCheckedPut}, after a revival has raised version 1. */
-  static TransactionRequest createRevivedPut(String value) {
-    return TransactionRequest.newBuilder().expect(KEY, FLOOR + 1).put(KEY, value).build();
+  final TransactionRequest createRevivedPut(String value) {
+    return TransactionRequest.newBuilder().expect(KEY, getFloor() + 1).put(KEY, value).build();
   }
 
   /** Returns a request that starts with a read round, which read-locks its key. */
@@ -328,6 +328,12 @@ abstract class Scenario {
   final Configuration getConfiguration(ByteString key) {
     waitUntil(() -> cluster.getShardMap().findEntry(key).isPresent());
     return cluster.getShardMap().findEntry(key).orElseThrow().configuration();
+  }
+
+  /** Returns the version floor of the shard of {@link #KEY}, which must have been revived. */
+  final long getFloor() {
+    assertThat(getRoute().getVersionFloor()).isGreaterThan(VersionFloors.MIN_GAP);
+    return getRoute().getVersionFloor();
   }
 
   final Route getRoute() {

@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -25,12 +28,12 @@ import org.quorate.protocol.wire.Repair;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The versions of a revived shard lie above those that only its lost owners had. */
 class VersionFloorScenarioTest extends MemberScenario {
   private static final String LOST_KEY = "calendar/lost";
-  private static final VersionedValue UNWRITTEN = new VersionedValue(FLOOR, null);
 
   @Test
   void watchSeesNoVersionFall() {
@@ -45,7 +48,11 @@ class VersionFloorScenarioTest extends MemberScenario {
     assertThat(snapshots)
         .containsExactly(
             Map.of(KEY, createValue(2, "lost"), LOST_KEY, createValue(1, "lost")),
-            Map.of(KEY, createValue(FLOOR + 1, "10"), LOST_KEY, UNWRITTEN));
+            Map.of(
+                KEY,
+                createValue(getFloor() + 1, "10"),
+                LOST_KEY,
+                new VersionedValue(getFloor(), null)));
   }
 
   @Test
@@ -61,13 +68,13 @@ class VersionFloorScenarioTest extends MemberScenario {
 
   @CartesianTest
   void createsKeyOnce(
-      @CartesianTest.Values(longs = {0, FLOOR}) long expectedVersion,
+      @CartesianTest.Values(booleans = {false, true}) boolean expectsFloor,
       @CartesianTest.Values(booleans = {false, true}) boolean readsKey) {
     startWithoutNodeA();
     reviveOnNodeA();
     cluster.addNodes(2);
     cluster.waitUntilSettled();
-    TransactionRequest request = createPut(LOST_KEY, expectedVersion);
+    TransactionRequest request = createPut(LOST_KEY, expectsFloor ? getFloor() : 0);
 
     List<Call> rivals =
         addClients(3).stream()
@@ -80,7 +87,7 @@ class VersionFloorScenarioTest extends MemberScenario {
 
     assertCommitsAndRefusals(rivals, 1, RefusalReason.CONFLICT);
     assertThat(addClient().readSnapshot(List.of(LOST_KEY)))
-        .containsEntry(LOST_KEY, createValue(FLOOR + 1, "new"));
+        .containsEntry(LOST_KEY, createValue(getFloor() + 1, "new"));
   }
 
   /** The member coordinates the first request itself, and needs a delegate for the others. */
@@ -100,20 +107,20 @@ class VersionFloorScenarioTest extends MemberScenario {
             createReadAndCommit(
                 CALENDAR, TransactionRequest.newBuilder().put("inbox/bob", "b").build())));
 
-    VersionedValue checked = new VersionedValue(FLOOR + 1, null);
+    VersionedValue checked = new VersionedValue(getFloor() + 1, null);
     assertThat(addClient().readSnapshot(List.of(LOST_KEY, BAN, HISTORY, CALENDAR, "inbox/bob")))
         .isEqualTo(
             Map.of(
                 LOST_KEY,
-                createValue(FLOOR + 1, "new"),
+                createValue(getFloor() + 1, "new"),
                 BAN,
                 checked,
                 HISTORY,
-                createValue(FLOOR + 1, "a"),
+                createValue(getFloor() + 1, "a"),
                 CALENDAR,
                 checked,
                 "inbox/bob",
-                createValue(FLOOR + 1, "b")));
+                createValue(getFloor() + 1, "b")));
   }
 
   @Test
@@ -132,7 +139,9 @@ class VersionFloorScenarioTest extends MemberScenario {
     awaitLocks(LOST_KEY, 1, nodeA);
 
     assertThat(addClient().startExport(List.of(), () -> 0).awaitResult().records())
-        .isEqualTo(Map.of(KEY, createValue(FLOOR + 1, "10"), DEPOSIT, createValue(FLOOR + 3, "3")));
+        .isEqualTo(
+            Map.of(
+                KEY, createValue(getFloor() + 1, "10"), DEPOSIT, createValue(getFloor() + 3, "3")));
   }
 
   @Test
@@ -145,7 +154,8 @@ class VersionFloorScenarioTest extends MemberScenario {
     cluster.waitUntilSettled();
 
     assertThat(getRoute().getShard()).isNotEqualTo(Shards.ROOT);
-    assertThat(addClient().readSnapshot(RECORDS.keySet()).values()).containsOnly(UNWRITTEN);
+    assertThat(addClient().readSnapshot(RECORDS.keySet()).values())
+        .containsOnly(new VersionedValue(getFloor(), null));
   }
 
   @Test
@@ -155,11 +165,13 @@ class VersionFloorScenarioTest extends MemberScenario {
     Record.Builder tombstone = Record.newBuilder().setTimestamp(1);
     installRecords(
         List.of(
-            tombstone.setKey(Keys.encodeKey(BAN)).setVersion(5 * FLOOR + 7).build(),
+            tombstone.setKey(Keys.encodeKey(BAN)).setVersion(HIGH_VERSION + 7).build(),
             tombstone.setKey(Keys.encodeKey(SECRET)).setVersion(ignoredVersion).build()));
 
     reviveOnNodeA();
 
+    assertThat(getFloor() - HIGH_VERSION)
+        .isBetween(VersionFloors.MIN_GAP, 3 * VersionFloors.MIN_GAP);
     assertThat(
             Maps.transformValues(
                 addClient().readSnapshot(List.of(LOST_KEY, KEY, BAN, SECRET)),
@@ -167,11 +179,11 @@ class VersionFloorScenarioTest extends MemberScenario {
         .isEqualTo(
             Map.of(
                 LOST_KEY,
-                6 * FLOOR,
+                getFloor(),
                 KEY,
-                6 * FLOOR + 1,
+                getFloor() + 1,
                 BAN,
-                11 * FLOOR + 7,
+                getFloor() + HIGH_VERSION + 7,
                 SECRET,
                 ignoredVersion));
   }
@@ -191,7 +203,8 @@ class VersionFloorScenarioTest extends MemberScenario {
             Message.newBuilder().setRepair(Repair.newBuilder().addRecords(lost)));
     runSeconds(1);
 
-    assertThat(client.readSnapshot(List.of(LOST_KEY))).containsEntry(LOST_KEY, UNWRITTEN);
+    assertThat(client.readSnapshot(List.of(LOST_KEY)))
+        .containsEntry(LOST_KEY, new VersionedValue(getFloor(), null));
   }
 
   @Test
@@ -238,6 +251,7 @@ class VersionFloorScenarioTest extends MemberScenario {
     cluster.isolatePeers(List.of(owner.equals(nodeA) ? nodeB : nodeA));
     assertThat(recovery.awaitResult().failures()).isEmpty();
     assertCommitted(startCommit(createRevivedPut("lost")));
+    long lostFloor = getFloor();
     owner.crash();
     cluster.getClients().forEach(SimulatedClient::crash);
     removeNetworkFaults();
@@ -246,7 +260,49 @@ class VersionFloorScenarioTest extends MemberScenario {
     recoverShards();
 
     assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(2 * FLOOR + 1, "10"));
+        .containsEntry(KEY, createValue(getFloor() + 1, "10"));
+    assertThat(getFloor()).isGreaterThan(lostFloor + VersionFloors.MIN_GAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRestoreOfOneBackupRaisesVersionsAgain(boolean isBackupRevived) {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    if (isBackupRevived) {
+      reviveFromBackup(nodeA.captureDisk());
+    }
+    DiskImage backup = nodeA.captureDisk();
+    long version = reviveFromBackup(backup);
+    assertCommitted(startCommit(createPut(KEY, version)));
+
+    assertThat(reviveFromBackup(backup)).isGreaterThan(version + 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = AssertionError.class)
+  void restoreOfBackupFromBeforeTwoRevivalsRaisesVersions() {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    DiskImage backup = nodeA.captureDisk();
+    reviveFromBackup(backup);
+    long version = reviveFromBackup(nodeA.captureDisk());
+
+    assertThat(reviveFromBackup(backup)).isGreaterThan(version);
+  }
+
+  /** Returns the version of {@link #KEY} after a revival from {@code backup} alone. */
+  private long reviveFromBackup(DiskImage backup) {
+    cluster.stopAgreementChecks();
+    cluster.getClients().forEach(SimulatedClient::crash);
+    cluster.setBootstrapNodes(List.of(nodeA));
+    nodeA.restoreFiles(backup);
+    nodeA.start();
+    runSeconds(15);
+    recoverShards();
+    return addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion();
   }
 
   /** Commits version 2 of {@link #KEY} and version 1 of {@link #LOST_KEY} on B and C alone. */

@@ -51,13 +51,11 @@ public final class RevivalCompletion {
       Role role, Route.Builder route, Configuration.Builder configuration) {
     PendingRevival pending = configuration.getPendingRevival();
     if (pending.getTakesLostWrites()) {
-      configuration
-          .setPendingRevival(pending.toBuilder().setTakesLostWrites(false))
-          .setPreviousVersionFloor(route.getVersionFloor());
+      configuration.setPendingRevival(pending.toBuilder().setTakesLostWrites(false));
+      VersionFloors.replaceFloor(route, role.nextVersionFloor);
     } else {
       configuration.clearPendingRevival();
     }
-    route.setVersionFloor(role.nextVersionFloor);
   }
 
   /** Answers a FINISH request for the {@code revived} route. */
@@ -91,8 +89,10 @@ public final class RevivalCompletion {
             },
             () ->
                 role.nextVersionFloor =
-                    VersionFloors.computeFloorAbove(highestVersion.get())
-                        + pending.getUnknownFloorCount() * VersionFloors.STEP)
+                    VersionFloors.computeFloor(
+                        highestVersion.get(),
+                        pending.getUnknownFloorCount(),
+                        context.peer().clock().getTimestamp()))
         .start();
   }
 
@@ -121,22 +121,16 @@ public final class RevivalCompletion {
    * A source of the revival has copies of them, and raises those when it becomes an owner.
    */
   private void raiseLocks(Role role) {
-    long floor = role.route.wire().getVersionFloor();
-    long previousFloor = role.getConfiguration().getPreviousVersionFloor();
     RowStore rows = context.rows();
     for (LiveRow row :
         rows.getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
-      rows.getLockTable().raiseVersions(row, previousFloor, floor);
+      rows.getLockTable().raiseVersions(row, role.route.wire());
     }
   }
 
   private void raiseRecord(Role role, Record record) {
     if (role.isActive()) {
-      long version =
-          VersionFloors.raiseVersion(
-              record.getVersion(),
-              role.getConfiguration().getPreviousVersionFloor(),
-              role.route.wire().getVersionFloor());
+      long version = VersionFloors.raiseVersion(record.getVersion(), role.route.wire());
       context.rows().mergeRecord(record.toBuilder().setVersion(version).build());
     }
   }

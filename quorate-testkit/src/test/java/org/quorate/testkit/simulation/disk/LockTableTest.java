@@ -32,6 +32,7 @@ import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.LockRequest.Mode;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Row;
 import org.quorate.testkit.simulation.runtime.EventQueue;
 import org.quorate.testkit.simulation.runtime.SimulatedProcess;
@@ -203,7 +204,9 @@ class LockTableTest {
       case NEWER_VERSION ->
           rows.mergeRecord(
               Record.newBuilder().setKey(KEY).setVersion(1).setTimestamp(COMMIT_TIMESTAMP).build());
-      case RAISE_FLOOR -> locks.raiseVersions(row, /* previousFloor= */ 0, VersionFloors.STEP);
+      case RAISE_FLOOR ->
+          locks.raiseVersions(
+              row, Route.newBuilder().setVersionFloor(VersionFloors.MIN_GAP).build());
       case DELETE_ROW -> rows.deleteRow(KEY);
       case ABANDON, COMMIT, COMMIT_ON_BASE -> {
         AttemptOutcome.Entry.Builder entry = AttemptOutcome.Entry.newBuilder();
