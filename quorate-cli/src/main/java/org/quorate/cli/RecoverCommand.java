@@ -34,6 +34,11 @@ final class RecoverCommand implements Callable<Integer> {
   private @Nullable Path directory;
 
   @Option(
+      names = "--keep-invites",
+      description = "With --data-directory: mark the stores for a revival, and do not adopt them.")
+  private boolean keepsInvites;
+
+  @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT",
       split = ",",
@@ -95,7 +100,7 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(
         !keepsGeneration,
-        "--keep-generation was removed, because a returning node could replace the adopted history. To keep the invites, start the nodes without an adoption, and run: quorate recover --invite FILE");
+        "--keep-generation was removed, because a returning node could replace the adopted history. Pass --keep-invites instead, start the nodes, and run: quorate recover --invite FILE");
     PrintWriter output = spec.commandLine().getOut();
     if (directory != null) {
       for (String name :
@@ -107,6 +112,13 @@ final class RecoverCommand implements Callable<Integer> {
             name);
       }
 
+      if (keepsInvites) {
+        checkArgument(
+            generation == null && bootstrapAddresses.isEmpty(),
+            "--keep-invites cannot be combined with --generation or --bootstrap");
+        StoreAdoption.markStoresAsCopies(directory, confirmation, output);
+        return ExitCodes.SUCCESS;
+      }
       checkArgument(
           generation == null || generation >= 0,
           "--generation must not be negative, got %s",
@@ -115,6 +127,7 @@ final class RecoverCommand implements Callable<Integer> {
           .adoptStores(directory, confirmation, output);
       return ExitCodes.SUCCESS;
     }
+    checkArgument(!keepsInvites, "--keep-invites needs --data-directory");
     checkArgument(bootstrapAddresses.isEmpty(), "--bootstrap needs --data-directory");
     checkArgument(generation == null, "--generation needs --data-directory");
     checkArgument(

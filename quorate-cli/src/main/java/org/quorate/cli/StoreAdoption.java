@@ -101,6 +101,28 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
     }
   }
 
+  /**
+   * Prepares the stores in {@code directory} for a revival. A restore in place can look like a
+   * change of the files' owner, after which the nodes would resume with their old versions.
+   */
+  static void markStoresAsCopies(Path directory, Confirmation confirmation, PrintWriter output)
+      throws IOException {
+    List<Path> nodeDirectories = findNodeDirectories(directory);
+    for (Path nodeDirectory : nodeDirectories) {
+      DataDirectory.lockDirectory(nodeDirectory).close();
+      output.println("store to mark as restored: " + nodeDirectory);
+    }
+    output.println("A shard with a majority of such stores serves nothing until it is revived.");
+    confirmation.requireConsent("mark the stores");
+    for (Path nodeDirectory : nodeDirectories) {
+      try (DataDirectory locked = DataDirectory.lockDirectory(nodeDirectory)) {
+        locked.markStoreAsCopy();
+      }
+    }
+    output.println(
+        "Do this on every machine, start the nodes, and run: quorate recover --invite FILE");
+  }
+
   private static String describeInvite(Path file, Invite invite, long generation) {
     return invite.getPrincipal().kind() == Principal.Kind.ADMINISTRATOR
         ? "Give clients and new nodes the invite in " + file + "."

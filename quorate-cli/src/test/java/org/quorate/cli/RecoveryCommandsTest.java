@@ -317,6 +317,51 @@ class RecoveryCommandsTest {
   }
 
   @Test
+  void runningClientContinuesAfterRestoreInPlaceAndLosesItsExpectedVersion() throws Exception {
+    startNetwork(3);
+    int[] ports = nodes.stream().mapToInt(QuorateNode::getListenPort).toArray();
+    closeNodes();
+    // Like rsync, the restore skips the marker, which has not changed.
+    runShell("cp -a network backup && rm backup/*/store/marker");
+    restartNodes(ports);
+    waitForTargetOwners(3);
+    try (QuorateClient client = QuorateClient.connect(invite)) {
+      client.runTransaction(transaction -> transaction.put("drill", "lost"));
+      long lostVersion = client.getRecord("drill").getVersion();
+      closeNodes();
+      runShell("cp -a backup/. network");
+
+      runCommand(
+          ExitCodes.SUCCESS,
+          "recover",
+          "--data-directory=" + root.resolve("network"),
+          "--keep-invites",
+          "--yes");
+      restartNodes(ports);
+      CommandResult revival =
+          runCommand(
+              ExitCodes.SUCCESS,
+              "recover",
+              "--invite=" + root.resolve("invite"),
+              "--wait=8s",
+              "--yes");
+
+      assertThat(revival.output()).contains("revived shard (root)");
+      assertThat(
+              client.runTransaction(transaction -> transaction.put("drill", "new")).isCommitted())
+          .isTrue();
+      assertThat(client.getRecord("drill").getVersion()).isGreaterThan(lostVersion);
+    }
+  }
+
+  private void restartNodes(int[] ports) throws IOException {
+    nodes.clear();
+    for (int index = 0; index < ports.length; index++) {
+      nodes.add(startNode(root.resolve("network/node-" + index), ports[index]));
+    }
+  }
+
+  @Test
   void keepsOneOfTwoConflictingRevivals() throws Exception {
     startNetwork(3);
     String inviteOption = "--invite=" + root.resolve("invite");

@@ -27,7 +27,7 @@ class PermissionTest {
     "read, RIGHTS:KEYS",
     "read:, RIGHTS:KEYS",
     ":a, RIGHTS:KEYS",
-    "own:a, unknown right",
+    "lend:a, unknown right",
     "read:a/*/b, only at its end"
   })
   void namesCauseOfMalformedText(String text, String expectedMessage) {

@@ -249,4 +249,9 @@ public final class DataDirectory implements Closeable {
   public void close() throws IOException {
     lock.close();
   }
+
+  /** Makes the store count as a copy at its next start, so that it resumes no role. */
+  public void markStoreAsCopy() throws IOException {
+    new StoreMarker(storeDirectory).replaceMarker();
+  }
 }

@@ -190,7 +190,8 @@ public final class SimulatedHost {
     return startCount;
   }
 
-  @Nullable SimulatedEndpoint getEndpoint() {
+  /** Returns the socket of the running process, or null. */
+  public @Nullable SimulatedEndpoint getEndpoint() {
     return endpoint;
   }
 

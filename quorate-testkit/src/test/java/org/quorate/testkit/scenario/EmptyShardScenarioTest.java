@@ -1,0 +1,54 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveReply.Result;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.SimulatedHost;
+
+/** A shard that a revival has created empty takes no record before its import. */
+class EmptyShardScenarioTest extends Scenario {
+  /** A delegation that began in another shard may still run when its node becomes an owner. */
+  @Test
+  void refusesLockRequestOfItsOwnOwner() {
+    startCluster(12, createSettings().withoutInvariantChecks());
+    runSeconds(15);
+    cluster.getOwners(KEY).forEach(SimulatedNode::crash);
+    runSeconds(15);
+    SimulatedClient operator = cluster.addClient();
+    RevivalPlan plan =
+        Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus()));
+    assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(Result.DONE);
+    cluster.waitUntilSettled();
+    SimulatedHost owner = cluster.getOwners(KEY).get(0).getHost();
+    List<Envelope> votes = watchMessages(Messages.VOTES);
+    Message.Builder request =
+        Message.newBuilder()
+            .setLockRequest(
+                LockRequest.newBuilder()
+                    .setTransactionId(
+                        ByteString.copyFrom(operator.createTransactionId().toByteArray()))
+                    .setAttemptId(1)
+                    .setPriority(1)
+                    .setTimestamp(1)
+                    .addEntries(LockRequest.Entry.newBuilder().setKey(Keys.encodeKey(KEY))));
+
+    owner.getEndpoint().send(owner.getPeer(), request.build());
+    runSeconds(1);
+    assertThat(votes).isEmpty();
+
+    owner.getEndpoint().send(owner.getPeer(), request.setIsImport(true).build());
+    runSeconds(1);
+    assertThat(votes).isNotEmpty();
+  }
+}
