@@ -28,6 +28,25 @@ export class GatewayError extends Error {
   }
 }
 
+/**
+ * The network was restored or adopted. Store `getInvite()`, and create a new client with it. Discard
+ * every cached record and version, because commits may be lost and versions may have fallen.
+ */
+export class GenerationChangedError extends GatewayError {
+  /** Private, so that a logged error has no secret. */
+  readonly #invite: string;
+
+  constructor(message: string, invite: string) {
+    super(401, "generation_changed", message);
+    this.#invite = invite;
+  }
+
+  /** Returns the client's invite, converted to the new generation. */
+  getInvite(): string {
+    return this.#invite;
+  }
+}
+
 const MAX_GATEWAY_TIMEOUT_MS = 60_000;
 /** Lets the gateway's own answer to a timeout arrive. */
 const RESPONSE_GRACE_MS = 1_000;
@@ -119,10 +138,13 @@ export class Http {
   ): Promise<T> {
     const send = this.#fetch;
     const index = this.#gatewayIndex;
+    const fetchTarget = (path: string, options: RequestInit) =>
+      send(new URL(path, this.#baseUrls[index]), { ...options, signal, headers: this.#headers });
     try {
-      const url = new URL(target, this.#baseUrls[index]);
-      const response = await send(url, { ...init, signal, headers: this.#headers });
-      return await (response.ok ? readSuccess(response) : readFailure<T>(response));
+      const response = await fetchTarget(target, init);
+      return await (response.ok
+        ? readSuccess(response)
+        : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));
     } catch (error) {
       if (!isPermanent(error) && index === this.#gatewayIndex) {
         this.#gatewayIndex = (index + 1) % this.#baseUrls.length;
@@ -132,13 +154,23 @@ export class Http {
   }
 }
 
-async function readFailure<T>(response: Response): Promise<T> {
+async function readFailure<T>(
+  response: Response,
+  fetchInvite: () => Promise<Response>,
+): Promise<T> {
   const text = await response.text();
   // A proxy's error page is not JSON.
   const isJson = /^application\/json\s*(;|$)/i.test(response.headers.get("Content-Type") ?? "");
   const json = isJson ? JSON.parse(text) : {};
   if (json.outcome) {
     return json;
+  }
+  if (json.error === "generation_changed") {
+    const conversion = await fetchInvite();
+    if (!conversion.ok) {
+      throw new Error(`GET /v1/invite got HTTP status ${conversion.status}; ${json.message}`);
+    }
+    throw new GenerationChangedError(json.message, (await conversion.json()).invite);
   }
   throw new GatewayError(
     response.status,

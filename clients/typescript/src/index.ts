@@ -1,5 +1,5 @@
 export { QuorateClient, type RunOptions } from "./client.js";
-export { type ClientOptions, GatewayError } from "./http.js";
+export { type ClientOptions, GatewayError, GenerationChangedError } from "./http.js";
 export { OwnedValue } from "./owned-value.js";
 export type { Transaction } from "./transaction.js";
 export type * from "./types.js";

@@ -40,11 +40,25 @@ final class ExportFile implements Closeable {
    * @throws IllegalArgumentException if it is not a finished export
    */
   static ExportSummary readSummary(Path file) throws IOException {
+    return requireNonNull(Iterables.getLast(readLines(file).getSummaries()));
+  }
+
+  /** Returns the summaries of the exports in {@code file}, of which one has to be a full export. */
+  static List<ExportSummary> readFullExport(Path file) throws IOException {
+    RecordLineReader lines = readLines(file);
+    checkArgument(
+        !lines.hasOnlySelections(),
+        "export %s is not a full export: it was made with --prefix or --since, or lacks a shard",
+        file);
+    return lines.getSummaries();
+  }
+
+  private static RecordLineReader readLines(Path file) throws IOException {
     try (InputStream input = ImportFile.openFile(file)) {
       RecordLineReader lines = new RecordLineReader(input);
       lines.forEachRemaining(record -> {});
       checkArgument(!lines.getSummaries().isEmpty(), "it lacks an export's first and last lines");
-      return requireNonNull(Iterables.getLast(lines.getSummaries()));
+      return lines;
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "export " + file + ": " + exception.getMessage(), exception);

@@ -47,7 +47,7 @@ final class ImportCommand extends ClientCommand {
 
   @Option(
       names = "--keep-closed",
-      description = "Leave the shards that recover created empty closed, for a further import.")
+      description = "Leave the shards that await an import closed, for a further one.")
   private boolean keepsClosed;
 
   @Option(

@@ -1,8 +1,15 @@
 package org.quorate.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.wire.Genesis;
@@ -19,7 +26,10 @@ import picocli.CommandLine.Spec;
       "%nAnyone who has the invite can read and write every record. DIR/invite keeps a copy.",
       "%nExample:",
       "  quorate init --single-node --data-directory node-0 --listen 127.0.0.1:7000 > invite",
-      "  quorate node --data-directory node-0 --listen 127.0.0.1:7000"
+      "  quorate node --data-directory node-0 --listen 127.0.0.1:7000",
+      "%nTo restore a lost network, run this, start the nodes, and import the export:",
+      "  quorate init --restore backup.jsonl --invite old-invite \\",
+      "      --data-directory node-0 --listen 127.0.0.1:7000 > invite"
     })
 final class InitCommand implements Callable<Integer> {
   @Mixin private NodeOptions nodeOptions;
@@ -42,18 +52,55 @@ final class InitCommand implements Callable<Integer> {
       description = "Serve requests with one node. By default a new network waits for three.")
   private boolean isSingleNode;
 
+  @Option(
+      names = "--restore",
+      paramLabel = "EXPORT",
+      description =
+          "Create a new generation of the network of this full export. Needs its full invite. Credentials stay valid.")
+  private @Nullable Path exportFile;
+
+  @Mixin private InviteOption inviteOption;
+
   @Spec private CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
+    Invite invite = exportFile == null ? createNetwork() : restoreNetwork(exportFile);
+    spec.commandLine().getOut().println(invite.encode());
+    return ExitCodes.SUCCESS;
+  }
+
+  private Invite createNetwork() throws IOException {
+    checkArgument(
+        !inviteOption.hasFile(), "--invite needs --restore; to join a network, run 'quorate node'");
     Genesis genesis =
         Invite.DEFAULT_GENESIS.toBuilder()
             .setRetentionMillis(retention.toMillis())
             .setEligibilityMillis(eligibilityDelay.toMillis())
             .setSingleNode(isSingleNode)
             .build();
-    Invite invite = QuorateNode.createNetwork(nodeOptions.createConfig().build(), genesis);
-    spec.commandLine().getOut().println(invite.encode());
-    return ExitCodes.SUCCESS;
+    return QuorateNode.createNetwork(nodeOptions.createConfig().build(), genesis);
+  }
+
+  private Invite restoreNetwork(Path file) throws IOException {
+    for (String option : List.of("--retention", "--eligibility-delay", "--single-node")) {
+      checkArgument(
+          !spec.commandLine().getParseResult().hasMatchedOption(option),
+          "--restore excludes %s, because the issued invites contain the network's parameters",
+          option);
+    }
+    Invite oldInvite = inviteOption.getInvite();
+    List<ExportSummary> exports = ExportFile.readFullExport(file);
+    Invite invite =
+        QuorateNode.restoreNetwork(nodeOptions.createConfig().build(), oldInvite, exports);
+    PrintWriter errors = spec.commandLine().getErr();
+    errors.printf(
+        "Created generation %s of network %s. It is closed until 'quorate import' has finished.%n",
+        invite.getGeneration(), invite.getNetworkId());
+    errors.printf(
+        "Start the other nodes on empty directories. Convert their invites and those of the gateways with:%n  quorate invite --invite FILE --generation %s --bootstrap %s%n",
+        invite.getGeneration(), String.join(",", invite.getBootstrapAddresses()));
+    errors.println(RevocationAdvice.formatExportAdvice(exports));
+    return invite;
   }
 }

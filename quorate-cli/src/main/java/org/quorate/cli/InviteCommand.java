@@ -35,7 +35,8 @@ final class InviteCommand implements Callable<Integer> {
   @Option(
       names = "--generation",
       paramLabel = "N",
-      description = "The generation that recover printed when it adopted the network.")
+      description =
+          "The generation that init --restore or an adoption printed. The credential stays valid.")
   private @Nullable Long generation;
 
   @Spec private CommandSpec spec;

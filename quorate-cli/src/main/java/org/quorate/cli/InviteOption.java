@@ -19,6 +19,10 @@ final class InviteOption {
       description = "File with the network's invite. Default: the invite in QUORATE_INVITE.")
   private @Nullable Path file;
 
+  boolean hasFile() {
+    return file != null;
+  }
+
   /** Returns the invite, or null if neither the option nor the variable is set. */
   @Nullable Invite findInvite() {
     return file == null && Strings.isNullOrEmpty(System.getenv(VARIABLE_NAME)) ? null : getInvite();

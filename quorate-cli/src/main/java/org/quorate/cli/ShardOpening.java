@@ -3,6 +3,7 @@ package org.quorate.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -10,12 +11,12 @@ import java.util.function.Consumer;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
-import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
 
-/** Opens the shards that a revival created empty, once their records are loaded. */
+/** Opens the shards that a restore or a revival created empty, once their records are loaded. */
 final class ShardOpening {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -26,19 +27,24 @@ final class ShardOpening {
   static void openShards(QuorateClient client, Consumer<String> output) throws IOException {
     long startNanos = System.nanoTime();
     Set<String> openedShards = new TreeSet<>();
+    Set<Long> reportedShards = new HashSet<>();
     while (true) {
       NetworkStatus status = client.getNetworkStatus();
       List<Configuration> closed =
           status.findClosedConfigurations().stream()
               .filter(Configuration::getAwaitsImport)
               .toList();
-      // The owners of a successor may not have reported its configuration yet.
+      status.nodes().stream()
+          .flatMap(node -> node.getRoles().stream())
+          .filter(role -> role.getConfiguration().getAwaitsImport())
+          .forEach(role -> reportedShards.add(role.getConfiguration().getRoute().getShard()));
+      // The owners of a closed shard's successor may not have reported its configuration yet.
       boolean isConfirmed =
-          openedShards.isEmpty()
-              || status.shards().stream()
-                  .allMatch(
-                      shard ->
-                          shard.hasQuorum() || Epochs.getGeneration(shard.route().getEpoch()) == 0);
+          status.findShardsWithoutQuorum().stream()
+              .noneMatch(
+                  shard ->
+                      reportedShards.stream()
+                          .anyMatch(reported -> Shards.containsShard(reported, shard)));
       if (closed.isEmpty() && isConfirmed && status.countReachableNodes() > 0) {
         openedShards.forEach(shard -> output.accept("opened shard " + shard));
         return;

@@ -11,12 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
+import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.IdScope;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.transport.Authority;
 import org.quorate.transport.EventLoop;
@@ -55,25 +57,58 @@ public final class CallerClients implements AutoCloseable {
    * the bootstrap addresses and some routes of the server's client, whatever that invite names.
    *
    * @throws CredentialException if the network's full invite has not signed {@code callerInvite}
+   * @throws GenerationChangedException if it is authentic, but to another generation
    */
   public QuorateClient connectCaller(Invite callerInvite) throws IOException {
     ClientConnection server = serverClient.getConnection();
     Invite own = server.getInvite();
-    if (!MessageDigest.isEqual(callerInvite.getSecret(), own.getSecret())
-        || !Authority.createForCallers(own).isAuthentic(Membership.createClient(callerInvite))) {
-      throw new CredentialException(
-          callerInvite.getPrincipal(), CredentialException.Reason.UNKNOWN_ISSUER);
+    Invite converted = convertInvite(callerInvite);
+    if (callerInvite.getGeneration() != own.getGeneration()) {
+      throw new GenerationChangedException(
+          "the network was restored or adopted, so discard cached versions. The credential needs no reissue; convert its invite with: quorate invite --invite FILE --generation "
+              + own.getGeneration()
+              + " --bootstrap "
+              + String.join(",", own.getBootstrapAddresses()),
+          converted.encode(),
+          /* transactionId= */ null);
     }
     ClientOptions options = ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout());
     EventLoop loop = loops.get(Math.floorMod(connectionCount.getAndIncrement(), loops.size()));
     ClientConnection connection =
         new ClientConnection(
-            callerInvite.withBootstrapAddresses(own.getBootstrapAddresses()),
+            converted,
             options,
             ClientInstrumentation.NONE,
             new ClientConnection.SharedResources(loop, server.getBootstrapAddresses()));
     server.copyRoutesTo(connection);
     return new QuorateClient(new UdpTransport(connection), options);
+  }
+
+  /**
+   * Returns {@code callerInvite} with the generation and the bootstrap addresses of the server.
+   *
+   * @throws CredentialException if the network's full invite has not signed it
+   * @throws UnavailableException if the caller's generation has replaced the server's, whose
+   *     commits the restored network would lack
+   */
+  public Invite convertInvite(Invite callerInvite) {
+    Invite own = serverClient.getConnection().getInvite();
+    Invite converted = callerInvite.withGeneration(own.getGeneration());
+    if (!MessageDigest.isEqual(converted.getSecret(), own.getSecret())
+        || !Authority.createForCallers(own).isAuthentic(Membership.createClient(converted))) {
+      throw new CredentialException(
+          callerInvite.getPrincipal(), CredentialException.Reason.UNKNOWN_ISSUER);
+    }
+    if (IdScope.fromInvite(callerInvite).hasEarlierGeneration(own.getGeneration())
+        && !IdScope.fromInvite(own).hasEarlierGeneration(callerInvite.getGeneration())) {
+      throw new UnavailableException(
+          "this gateway serves generation "
+              + own.getGeneration()
+              + ", which the invite has left for generation "
+              + callerInvite.getGeneration()
+              + "; restart the gateway with a converted invite");
+    }
+    return converted.withBootstrapAddresses(own.getBootstrapAddresses());
   }
 
   /** Returns whether nodes have rejected the credential of {@code client}, which ends it. */

@@ -151,7 +151,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       if (!(partResult instanceof TransactionResult.Unknown)
           || !selector.awaitReplacement(finished.transport(), deadline)) {
         onResult.accept(finished.transport());
-        result = partResult;
+        result = selector.observeRefusal(partResult);
       }
     } catch (IncompatibleVersionException exception) {
       if (!selector.awaitReplacement(finished.transport(), deadline)) {

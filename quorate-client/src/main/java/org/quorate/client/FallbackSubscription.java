@@ -88,7 +88,7 @@ final class FallbackSubscription implements ClientTransport.Subscription {
       if (isCurrent()) {
         events.reportState(state);
         if (state == WatchState.DISCONNECTED) {
-          selector.requestProbe();
+          selector.reportOutage();
         }
       }
     }

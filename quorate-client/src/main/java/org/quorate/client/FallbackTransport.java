@@ -112,7 +112,9 @@ final class FallbackTransport implements ClientTransport {
           }
           CallDeadline deadline = new CallDeadline(millis);
           transport.checkOwnId(id, millis);
-          return transport.startCommit(id, request, deadline.getRemainingMillis());
+          return transport
+              .startCommit(id, request, deadline.getRemainingMillis())
+              .thenApply(selector::observeRefusal);
         },
         timeoutMillis,
         unknown);

@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,10 @@ final class TransportSelector {
   private volatile boolean isClosed;
   private volatile boolean isProbeRequested = true;
   private int callCount;
+  private CompletableFuture<?> generationCheck = CompletableFuture.completedFuture(null);
+
+  /** Once set, the fallback stays selected, so that every call reports the change. */
+  private volatile boolean hasGenerationChanged;
 
   /** Opens a UDP connection. {@code onChange} runs after each selection. */
   TransportSelector(
@@ -81,7 +88,7 @@ final class TransportSelector {
    */
   boolean awaitReplacement(ClientTransport transport, CallDeadline deadline) {
     if (!isReplaced(transport)) {
-      requestProbe();
+      reportOutage();
     }
     waitUntil(() -> isReplaced(transport), deadline);
     return isReplaced(transport) && !deadline.isExpired();
@@ -102,8 +109,46 @@ final class TransportSelector {
     notifyAll();
   }
 
+  /** Returns {@code result}, and checks the generation if it is a refusal for lack of a quorum. */
+  TransactionResult observeRefusal(TransactionResult result) {
+    if (result instanceof TransactionResult.Refused refused
+        && refused.reason() == RefusalReason.UNAVAILABLE) {
+      checkGeneration();
+    }
+    return result;
+  }
+
+  /** Looks for the cause of a call or a watch that got no answer. */
+  void reportOutage() {
+    requestProbe();
+    checkGeneration();
+  }
+
+  /** After a restore, a node of the old generation may answer probes although it serves nothing. */
+  private synchronized void checkGeneration() {
+    if (isClosed || fallback.equals(selected) || !generationCheck.isDone()) {
+      return;
+    }
+    generationCheck =
+        fallback
+            .startTimeRead(ClientOptions.DEFAULT.timeout().toMillis())
+            .whenComplete(
+                (time, error) -> {
+                  if (error != null
+                      && Throwables.getRootCause(error) instanceof GenerationChangedException) {
+                    AsyncCalls.runInBackground(this::leaveGeneration);
+                  }
+                });
+  }
+
+  private void leaveGeneration() {
+    hasGenerationChanged = true;
+    selectTransport(fallback);
+    udp.close(/* timeoutMillis= */ 0);
+  }
+
   /** Probes UDP now, whichever transport is selected. */
-  synchronized void requestProbe() {
+  private synchronized void requestProbe() {
     isProbeRequested = true;
     notifyAll();
   }
@@ -192,10 +237,10 @@ final class TransportSelector {
   }
 
   private void tryReturnToUdp() {
-    if (isClosed) {
+    isProbeRequested = false;
+    if (isClosed || hasGenerationChanged) {
       return;
     }
-    isProbeRequested = false;
     ClientConnection previous = udp.getConnection();
     try {
       udp = new UdpTransport(new ClientConnection(previous.getInvite(), options));
@@ -227,7 +272,9 @@ final class TransportSelector {
 
   private void selectTransport(ClientTransport transport) {
     synchronized (this) {
-      if (transport.equals(selected) || isClosed) {
+      if (transport.equals(selected)
+          || isClosed
+          || (hasGenerationChanged && !transport.equals(fallback))) {
         return;
       }
       selected = transport;

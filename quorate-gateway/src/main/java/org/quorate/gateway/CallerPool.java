@@ -8,11 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
+import org.quorate.gateway.json.JsonForms;
 
 /**
  * One client for each invite that callers present, so that the owners enforce each caller's rights.
@@ -66,6 +68,16 @@ final class CallerPool implements AutoCloseable {
               surplus.close();
             }
           });
+    }
+  }
+
+  /** Answers with the caller's own invite, converted to the gateway's generation. */
+  void sendConvertedInvite(Exchange exchange) throws IOException {
+    try {
+      Invite converted = connections.convertInvite(AccessGuard.parseInvite(exchange));
+      exchange.sendJson(200, JsonForms.formatFields(Map.of("invite", converted.encode())));
+    } catch (CredentialException exception) {
+      throw HttpError.createUnauthorized(exception);
     }
   }
 

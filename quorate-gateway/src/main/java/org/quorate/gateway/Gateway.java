@@ -87,6 +87,7 @@ public final class Gateway implements AutoCloseable {
     addApiRoute("GET", "/v1/transactions/{id}", api::peekOutcome);
     addApiRoute("POST", "/v1/transactions/{id}/resolve", api::resolveOutcome);
     addApiRoute("GET", "/v1/locate", api::locateKey);
+    router.addRoute("GET", "/v1/invite", requestLimit.limitEndpoint(callers::sendConvertedInvite));
     router.addRoute(
         "GET",
         "/v1/status",

@@ -118,6 +118,48 @@ class GatewayCredentialTest {
   }
 
   @Test
+  void convertsOnlyAuthenticInviteOfAnotherGeneration() throws Exception {
+    gateway.close();
+    gateway = new TestGateway(node.getInvite().withGeneration(Long.MAX_VALUE));
+    Invite ada = createMember("ada");
+    Invite outdated = ada.withBootstrapAddresses(List.of());
+
+    for (String target : List.of(SNAPSHOT, "/v1/watch?key=calendar/drill")) {
+      Reply reply = sendGet(outdated, target);
+      assertThat(reply.status()).isEqualTo(401);
+      assertThat(reply.getField("/error")).isEqualTo("generation_changed");
+      assertThat(reply.body())
+          .contains("\"generation\":\"9223372036854775807\"")
+          .doesNotContain("quorate:");
+      assertThat(reply.getField("/bootstrap_addresses/0"))
+          .isEqualTo(ada.getBootstrapAddresses().get(0));
+    }
+    assertThat(Invite.parse(sendGet(outdated, "/v1/invite").getField("/invite")))
+        .isEqualTo(ada.withGeneration(Long.MAX_VALUE));
+
+    Invite altered =
+        Invite.fromData(
+            ada.getData().toBuilder()
+                .setCredential(createMember("ben").getData().getCredential())
+                .build());
+    for (String target : List.of(SNAPSHOT, "/v1/invite")) {
+      assertThat(sendGet(altered, target).getField("/error")).isEqualTo("unauthorized");
+    }
+    assertThat(gateway.sendGet("/v1/invite").getField("/error")).isEqualTo("unauthorized");
+  }
+
+  @Test
+  void returnsCallerToEarlierGenerationOnlyAfterOperatorHas() throws Exception {
+    Invite converted = createMember("ada").withGeneration(7);
+    assertThat(sendGet(converted, SNAPSHOT).status()).isEqualTo(503);
+    assertThat(sendGet(converted, "/v1/invite").status()).isEqualTo(503);
+
+    gateway.close();
+    gateway = new TestGateway(node.getInvite().withGeneration(7).withGeneration(0));
+    assertThat(sendGet(converted, SNAPSHOT).getField("/generation")).isEqualTo("0");
+  }
+
+  @Test
   void sendsNothingToAddressesInCallersInvite() throws Exception {
     try (DatagramChannel listener = DatagramChannel.open().bind(TestGateway.LOOPBACK)) {
       listener.configureBlocking(false);

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.decision.DelegationService;
 import org.quorate.node.dht.AddressPolicy;
@@ -52,6 +53,7 @@ import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Revocation;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -178,9 +180,25 @@ public final class NodeStateMachine implements MessageHandler {
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
   public static void createNetwork(Storage storage, Peer self, Genesis genesis, Random random) {
+    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ false);
+  }
+
+  /** Like {@link #createNetwork}, for a network that is closed until an import has finished. */
+  static void restoreNetwork(
+      Storage storage,
+      Peer self,
+      Genesis genesis,
+      Random random,
+      Set<Revocation> authenticRevocations) {
+    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ true);
+    RevocationTable.storeRevocations(storage, authenticRevocations);
+  }
+
+  private static void createFirstRole(
+      Storage storage, Peer self, Genesis genesis, Random random, boolean awaitsImport) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage lineage = new StartLineage(store, random.nextLong() | 1, /* isAuthentic= */ true);
-    RoleTable.createFirstRole(store, self, lineage.getIncarnation(), genesis);
+    RoleTable.createFirstRole(store, self, lineage.getIncarnation(), genesis, awaitsImport);
   }
 
   /** Lets a moved or restored store resume its roles, on an operator's word. Does not sync. */

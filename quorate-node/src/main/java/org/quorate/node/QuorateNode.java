@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.api.NodeAddress;
 import org.quorate.node.shard.DrainMode;
@@ -29,8 +31,11 @@ import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.Genesis;
+import org.quorate.protocol.wire.Revocation;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.transport.ExportedRevocations;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -91,8 +96,39 @@ public final class QuorateNode implements AutoCloseable {
    * @throws IOException if the directory is in use or inaccessible, or the listen address is in use
    */
   public static Invite createNetwork(NodeConfig config, Genesis genesis) throws IOException {
+    return createFirstNode(
+        config,
+        Invite.create(List.of(), genesis),
+        (storage, self) ->
+            NodeStateMachine.createNetwork(storage, self, genesis, new SecureRandom()));
+  }
+
+  /**
+   * Like {@link #createNetwork(NodeConfig)}, for a new generation of the network of {@code
+   * fullInvite}. It has the same ID, secret and genesis parameters, so every credential stays valid
+   * unless {@code exports} revoke it. It serves no application until {@code quorate import} of a
+   * full export has finished, or {@code quorate recover --open} has run.
+   *
+   * @param exports a full export of that network, and any later ones
+   * @throws IllegalArgumentException also if {@code fullInvite} is a member's or a node's, or an
+   *     export is of another network or has a revocation with a wrong signature
+   */
+  public static Invite restoreNetwork(
+      NodeConfig config, Invite fullInvite, List<ExportSummary> exports) throws IOException {
+    Invite invite = RestoredInvite.createInvite(fullInvite, exports);
+    Set<Revocation> revocations = ExportedRevocations.selectAuthentic(fullInvite, exports);
+    return createFirstNode(
+        config,
+        invite,
+        (storage, self) ->
+            NodeStateMachine.restoreNetwork(
+                storage, self, invite.getGenesis(), new SecureRandom(), revocations));
+  }
+
+  private static Invite createFirstNode(
+      NodeConfig config, Invite invite, BiConsumer<Storage, Peer> storeInitializer)
+      throws IOException {
     checkArgument(config.invite == null, "a new network has no invite yet, but the config has one");
-    Invite invite = Invite.create(List.of(), genesis);
     try (DataDirectory directory =
             DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine());
         NodeRuntime runtime = new NodeRuntime(directory)) {
@@ -120,7 +156,7 @@ public final class QuorateNode implements AutoCloseable {
       runtime.commitWrites(
           store,
           () -> {
-            NodeStateMachine.createNetwork(store.getStorage(), self, genesis, new SecureRandom());
+            storeInitializer.accept(store.getStorage(), self);
             store.recordIdentity();
           },
           COMMIT_TIMEOUT);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The network does not accept the credential of a client or a node, which has therefore stopped.
  * Connect again with a new invite.
  */
-public final class CredentialException extends RuntimeException {
+public class CredentialException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   /** Why a credential is not accepted. */
@@ -21,7 +21,9 @@ public final class CredentialException extends RuntimeException {
     /** No full invite that the nodes know has signed it. */
     UNKNOWN_ISSUER,
     /** Its issuer's clock was more than a minute ahead of the current network time. */
-    NOT_YET_VALID
+    NOT_YET_VALID,
+    /** The network was restored or adopted; see {@link GenerationChangedException}. */
+    GENERATION_CHANGED
   }
 
   private final Reason reason;
@@ -71,6 +73,7 @@ public final class CredentialException extends RuntimeException {
       case REPLACED -> "has ended, because the network's full invite was replaced";
       case UNKNOWN_ISSUER ->
           "is not signed by the network's current full invite: that was replaced, or this invite is altered";
+      case GENERATION_CHANGED -> "is in an invite to another generation of the network";
       case NOT_YET_VALID ->
           "is dated "
               + issued

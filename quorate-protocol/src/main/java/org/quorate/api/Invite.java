@@ -75,12 +75,7 @@ public final class Invite {
       checkKeySize("any-node key", data.getAnyNodeKey());
     }
     checkGenesis(data.getGenesis());
-    checkArgument(
-        data.getBootstrapAddressesCount() <= MAX_BOOTSTRAP_ADDRESSES,
-        "invite has %s bootstrap addresses; the limit is %s",
-        data.getBootstrapAddressesCount(),
-        MAX_BOOTSTRAP_ADDRESSES);
-    data.getBootstrapAddressesList().forEach(Invite::checkAddress);
+    checkAddresses(data.getBootstrapAddressesList());
     this.data = data;
   }
 
@@ -126,7 +121,10 @@ public final class Invite {
     return String.format("%016x", data.getNetworkId());
   }
 
-  /** Every format version keeps this envelope and the network ID's field, for HTTP clients. */
+  /**
+   * Every format version keeps this envelope and the fields of the network ID, the generations and
+   * the addresses, for HTTP clients.
+   */
   private static InviteData decodeData(String text) {
     checkArgument(
         text.length() <= MAX_TEXT_LENGTH,
@@ -174,6 +172,10 @@ public final class Invite {
 
   /** Returns the text form, one line that contains the secret. */
   public String encode() {
+    return encodeData(data);
+  }
+
+  private static String encodeData(InviteData data) {
     String body = BASE64.encode(data.toByteArray());
     return PREFIX + body + computeChecksum(body);
   }
@@ -189,27 +191,48 @@ public final class Invite {
 
   /** Returns an invite to another generation of the same network, which remembers this one. */
   public Invite withGeneration(long generation) {
-    Set<Long> earlierGenerations = new LinkedHashSet<>();
-    earlierGenerations.add(getGeneration());
-    earlierGenerations.addAll(data.getEarlierGenerationsList());
-    earlierGenerations.remove(0L);
-    earlierGenerations.remove(generation);
-    return withGenerations(
-        generation, Iterables.limit(earlierGenerations, MAX_EARLIER_GENERATION_COUNT));
+    return new Invite(changeGeneration(data, generation).build());
   }
 
   /** Returns this invite with the generation of {@code other}, and its earlier generations. */
   public Invite withGenerationOf(Invite other) {
-    return withGenerations(other.getGeneration(), other.data.getEarlierGenerationsList());
+    return new Invite(
+        setGenerations(data, other.getGeneration(), other.data.getEarlierGenerationsList())
+            .build());
   }
 
-  private Invite withGenerations(long generation, Iterable<Long> earlierGenerations) {
-    return new Invite(
-        data.toBuilder()
-            .setGeneration(generation)
-            .clearEarlierGenerations()
-            .addAllEarlierGenerations(earlierGenerations)
+  /**
+   * Applies {@link #withGeneration} and {@link #withBootstrapAddresses} to the text of an invite of
+   * any format version, a later one included.
+   *
+   * @throws IllegalArgumentException if {@code text} is not a complete invite, or an address is
+   *     invalid
+   */
+  public static String convertText(String text, long generation, List<String> bootstrapAddresses) {
+    checkAddresses(bootstrapAddresses);
+    return encodeData(
+        changeGeneration(decodeData(text), generation)
+            .clearBootstrapAddresses()
+            .addAllBootstrapAddresses(bootstrapAddresses)
             .build());
+  }
+
+  private static InviteData.Builder changeGeneration(InviteData data, long generation) {
+    Set<Long> earlierGenerations = new LinkedHashSet<>();
+    earlierGenerations.add(data.getGeneration());
+    earlierGenerations.addAll(data.getEarlierGenerationsList());
+    earlierGenerations.remove(0L);
+    earlierGenerations.remove(generation);
+    return setGenerations(
+        data, generation, Iterables.limit(earlierGenerations, MAX_EARLIER_GENERATION_COUNT));
+  }
+
+  private static InviteData.Builder setGenerations(
+      InviteData data, long generation, Iterable<Long> earlierGenerations) {
+    return data.toBuilder()
+        .setGeneration(generation)
+        .clearEarlierGenerations()
+        .addAllEarlierGenerations(earlierGenerations);
   }
 
   /**
@@ -299,6 +322,15 @@ public final class Invite {
         genesis.getSplitBytes() > 0,
         "splitBytes must be positive, got %s",
         genesis.getSplitBytes());
+  }
+
+  private static void checkAddresses(List<String> addresses) {
+    checkArgument(
+        addresses.size() <= MAX_BOOTSTRAP_ADDRESSES,
+        "invite has %s bootstrap addresses; the limit is %s",
+        addresses.size(),
+        MAX_BOOTSTRAP_ADDRESSES);
+    addresses.forEach(Invite::checkAddress);
   }
 
   private static void checkAddress(String address) {

@@ -24,9 +24,17 @@ public record IdScope(String networkId, long generation, List<Long> earlierGener
         invite.getData().getEarlierGenerationsList());
   }
 
-  /** Returns whether an adoption has made this generation, so that only its own IDs lock. */
+  /**
+   * Returns whether an adoption or a restore has made this generation, so that only its own IDs
+   * lock.
+   */
   public boolean isAdopted() {
     return generation != 0;
+  }
+
+  /** Returns whether this generation is known to descend from generation {@code number}. */
+  public boolean hasEarlierGeneration(long number) {
+    return number == 0 ? isAdopted() : earlierGenerations.contains(number);
   }
 
   /** Returns the text that the tags hash. IDs are stored, so it must never change. */

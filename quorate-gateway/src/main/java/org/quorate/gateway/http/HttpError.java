@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.quorate.api.CredentialException;
+import org.quorate.api.GenerationChangedException;
+import org.quorate.api.Invite;
 import org.quorate.api.TransactionId;
 import org.quorate.gateway.json.JsonForms;
 
@@ -16,6 +18,7 @@ public final class HttpError extends RuntimeException {
     BAD_REQUEST(400),
     ID_REUSED(400),
     UNAUTHORIZED(401),
+    GENERATION_CHANGED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),
     METHOD_NOT_ALLOWED(405),
@@ -36,7 +39,7 @@ public final class HttpError extends RuntimeException {
   final Code code;
 
   /** The fields of the response's body. */
-  private final ImmutableMap<String, String> fields;
+  private final ImmutableMap<String, Object> fields;
 
   /** Creates an error without a stack trace. */
   public HttpError(Code code, String message) {
@@ -44,19 +47,28 @@ public final class HttpError extends RuntimeException {
   }
 
   /** Creates an error whose body has {@code details} beside its code and message. */
-  public HttpError(Code code, String message, Map<String, String> details) {
+  public HttpError(Code code, String message, Map<String, ?> details) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.code = code;
     fields =
-        ImmutableMap.<String, String>builder()
+        ImmutableMap.<String, Object>builder()
             .put("error", JsonForms.getName(code))
             .put("message", message)
             .putAll(details)
             .buildOrThrow();
   }
 
-  /** Returns the error for a caller whose own credential has ended. */
+  /** Returns the error for a caller whose own credential has ended, or needs conversion. */
   public static HttpError createUnauthorized(CredentialException rejection) {
+    if (rejection instanceof GenerationChangedException change) {
+      Invite invite = change.getInvite();
+      return new HttpError(
+          Code.GENERATION_CHANGED,
+          String.valueOf(change.getMessage()),
+          ImmutableMap.of(
+              "generation", Long.toUnsignedString(invite.getGeneration()),
+              "bootstrap_addresses", invite.getBootstrapAddresses()));
+    }
     Map<String, String> details = new LinkedHashMap<>();
     details.put("credential", JsonForms.getName(rejection.getReason()));
     TransactionId id = rejection.getTransactionId();

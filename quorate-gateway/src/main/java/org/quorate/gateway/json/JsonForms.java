@@ -227,12 +227,17 @@ public final class JsonForms {
             error.getRemoteWireVersion()));
   }
 
-  /** Returns an object of strings, numbers and booleans. */
+  /** Returns an object of strings, numbers, booleans and lists of strings. */
   public static String formatFields(Map<String, ?> fields) {
     return formatObject(
         json -> {
           for (Map.Entry<String, ?> field : fields.entrySet()) {
-            json.writeObjectField(field.getKey(), field.getValue());
+            json.writeFieldName(field.getKey());
+            if (field.getValue() instanceof List<?> list) {
+              json.writeArray(list.toArray(String[]::new), 0, list.size());
+            } else {
+              json.writeObject(field.getValue());
+            }
           }
         });
   }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
+import org.quorate.api.GenerationChangedException;
+import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
 import org.quorate.api.Outcome;
@@ -120,6 +122,21 @@ final class ApiJson {
             .findConstant("credential", CredentialException.Reason.values())
             .orElse(CredentialException.Reason.UNKNOWN_ISSUER),
         id == null ? null : TransactionId.parse(id));
+  }
+
+  static GenerationChangedException decodeGenerationChange(JsonObject error, String invite)
+      throws IOException {
+    try {
+      return new GenerationChangedException(
+          error.getString("message"),
+          Invite.convertText(
+              invite,
+              Long.parseUnsignedLong(error.getString("generation")),
+              error.getStrings("bootstrap_addresses")),
+          /* transactionId= */ null);
+    } catch (IllegalArgumentException exception) {
+      throw new IOException("the answer is malformed: " + exception.getMessage(), exception);
+    }
   }
 
   private static TransactionResult decodeRefusal(JsonObject refusal, TransactionId id)

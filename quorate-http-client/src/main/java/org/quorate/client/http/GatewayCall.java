@@ -187,7 +187,7 @@ final class GatewayCall<T> {
   }
 
   private T decodeResponse(Response response) throws IOException {
-    JsonObject answer = readAnswer(response);
+    JsonObject answer = readAnswer(response, gateways.getInvite());
     try {
       return decoder.decodeAnswer(answer);
     } catch (IllegalArgumentException exception) {
@@ -200,7 +200,7 @@ final class GatewayCall<T> {
    *
    * @throws IOException if the error may be transient. Any other one has an unchecked exception.
    */
-  static JsonObject readAnswer(Response response) throws IOException {
+  static JsonObject readAnswer(Response response, String invite) throws IOException {
     // A proxy's error page is not JSON.
     if (!String.valueOf(response.header("Content-Type")).startsWith("application/json")) {
       checkArgument(
@@ -222,6 +222,7 @@ final class GatewayCall<T> {
           new TransactionIdReusedException(TransactionId.parse(body.getString("id")));
       case "forbidden" -> new ForbiddenException(message, body.findString("key"));
       case "unauthorized" -> ApiJson.decodeRejection(body);
+      case "generation_changed" -> ApiJson.decodeGenerationChange(body, invite);
       default -> throw new IOException(message);
     };
   }

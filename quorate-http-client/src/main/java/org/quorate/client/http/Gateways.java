@@ -42,7 +42,7 @@ final class Gateways {
   private static final int MAX_IDLE_CONNECTION_COUNT = 16;
 
   private final List<HttpUrl> urls;
-  private final String authorization;
+  private final String invite;
   private final OkHttpClient http;
 
   /** The gateway that answered last. */
@@ -54,7 +54,7 @@ final class Gateways {
     checkArgument(!gateways.isEmpty(), "gateways is empty; expected at least 1 URL");
     urls = ImmutableList.copyOf(Lists.transform(gateways, Gateways::parseUrl));
     // The invite's checksum has matched, so any other character is whitespace.
-    authorization = "Bearer " + CharMatcher.inRange('!', '~').retainFrom(invite);
+    this.invite = CharMatcher.inRange('!', '~').retainFrom(invite);
     // The callers' threads and the limits on asynchronous calls and watches bound the requests.
     Dispatcher dispatcher = new Dispatcher(WORKERS);
     dispatcher.setMaxRequests(Integer.MAX_VALUE);
@@ -104,6 +104,10 @@ final class Gateways {
     return http;
   }
 
+  String getInvite() {
+    return invite;
+  }
+
   int getCount() {
     return urls.size();
   }
@@ -120,7 +124,7 @@ final class Gateways {
   Request createRequest(int index, GatewayRequest request) {
     return new Request.Builder()
         .url(requireNonNull(urls.get(index).resolve(request.target())))
-        .header("Authorization", authorization)
+        .header("Authorization", "Bearer " + invite)
         .method(
             request.method(),
             request.method().equals("GET") ? null : RequestBody.create(request.body(), JSON_TYPE))

@@ -136,7 +136,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
   private void readStream(Call next) {
     try (Response response = next.execute()) {
       if (!response.isSuccessful()) {
-        GatewayCall.readAnswer(response);
+        GatewayCall.readAnswer(response, gateways.getInvite());
       } else if (!hasEnded()) {
         firstResponse.countDown();
         EventSources.processResponse(response, new StreamListener());

@@ -2,6 +2,7 @@ package org.quorate.client.http;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,11 @@ final class JsonObject {
       objects.add(new JsonObject(element));
     }
     return objects;
+  }
+
+  List<String> getStrings(String name) throws IOException {
+    List<?> elements = getField(name, List.class);
+    return Lists.transform(elements, String::valueOf);
   }
 
   /** Returns the constant that a field names; empty if it is absent, or a later release's. */

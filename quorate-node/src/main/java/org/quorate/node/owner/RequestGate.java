@@ -117,7 +117,7 @@ public final class RequestGate {
     if (configuration.hasPendingRevival()) {
       return !isWriteDelivery(sender, message) && usesRecords(message, position);
     }
-    if (!configuration.getAwaitsImport()) {
+    if (configuration.getAwaitsOwners() || !configuration.getAwaitsImport()) {
       return configuration.getAwaitsOwners();
     }
     // Owners read and forward values to repair each other. They lock records only as delegates.

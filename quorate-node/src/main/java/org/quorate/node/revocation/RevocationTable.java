@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ public final class RevocationTable {
     this.storage = storage;
     this.isAuthentic = isAuthentic;
     scanRevocations(createBucketKey(0), createBucketKey(BUCKET_COUNT), this::indexRevocation);
+  }
+
+  /** Adds revocations whose signatures the caller has verified. Does not sync. */
+  public static void storeRevocations(Storage storage, Set<Revocation> authenticRevocations) {
+    authenticRevocations.forEach(new RevocationTable(storage, revocation -> true)::addRevocation);
   }
 
   /** Returns the latest cutoff of any revocation, or 0 if there is none. */

@@ -137,7 +137,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " has not finished, so the shard is closed. Unless \"quorate recover --invite FILE\" is running, run it again.");
     } else if (role.getConfiguration().getAwaitsImport() && !role.state.hasSuccessors()) {
       status.addWarnings(
-          "After a revival with no copy, "
+          "After a restore or a revival with no copy, "
               + role
               + " awaits an import. Import a full export, or run \"quorate recover --invite FILE --open\".");
     }

@@ -92,7 +92,7 @@ public final class RoleTable {
 
   /** Writes the only configuration that is made from nothing (R4). */
   public static void createFirstRole(
-      NodeStore store, Peer self, long incarnation, Genesis genesis) {
+      NodeStore store, Peer self, long incarnation, Genesis genesis, boolean awaitsImport) {
     Configuration configuration =
         Configuration.newBuilder()
             .setRoute(
@@ -103,6 +103,7 @@ public final class RoleTable {
                     .addOwners(self.encode()))
             .addIncarnations(incarnation)
             .setAwaitsOwners(!genesis.getSingleNode())
+            .setAwaitsImport(awaitsImport)
             .build();
     writeState(
         store, RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build());

@@ -7,10 +7,13 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -26,6 +29,7 @@ import org.quorate.protocol.wire.QuorumOrigin;
 public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
   private static final String SEPARATOR = "+";
   private static final String PIN_ORIGIN_PREFIX = "@";
+  private static final Pattern NETWORK_PATTERN = Pattern.compile("([0-9a-f]{16})/([0-9]+)");
 
   /** Releases before 0.3.0 omit it. They could adopt a backup without a trace in the generation. */
   private static final String FORMAT_MARKER = "v3";
@@ -43,6 +47,31 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   }
 
   /**
+   * Returns the generation in {@code text}, which any release may have encoded.
+   *
+   * @throws IllegalArgumentException if it names no generation of the network {@code networkId}
+   */
+  public static long parseGeneration(String text, String networkId) {
+    Matcher matcher = NETWORK_PATTERN.matcher(parseNetwork(text));
+    Long generation = matcher.matches() ? Longs.tryParse(matcher.group(2)) : null;
+    if (generation == null) {
+      throw new IllegalArgumentException(
+          "the export's last line names no network; create one without --restore, and import into that");
+    }
+    checkArgument(
+        networkId.equals(matcher.group(1)),
+        "the export is of network %s, but the invite is to network %s",
+        matcher.group(1),
+        networkId);
+    return generation;
+  }
+
+  /** Returns whether {@code text} is from a release before 0.3.0, which exported no revocations. */
+  public static boolean isFromEarlierRelease(String text) {
+    return Splitter.on(SEPARATOR).splitToList(text).indexOf(FORMAT_MARKER) != 1;
+  }
+
+  /**
    * Parses the result of {@link #encode}.
    *
    * @throws IllegalArgumentException if {@code text} is malformed, or from an earlier release
@@ -50,7 +79,7 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   public static ExportOrigin parse(String text) {
     List<String> parts = Splitter.on(SEPARATOR).splitToList(text);
     checkArgument(
-        parts.indexOf(FORMAT_MARKER) == 1,
+        !isFromEarlierRelease(text),
         "the earlier export is of a release before 0.3.0, which may have restored the network since; make a full export");
     ImmutableSortedSet.Builder<String> restoreIds = ImmutableSortedSet.naturalOrder();
     ImmutableSet.Builder<QuorumOrigin> pinOrigins = ImmutableSet.builder();

@@ -68,9 +68,9 @@ public final class RevivalService {
     checkArgument(
         request.getStep() == ReviveRequest.Step.MARK_IMPORT
             ? Shards.isValid(route.getShard())
-            : (Configurations.decodeOwners(request.getConfiguration()).size() == 1
+            : ((Configurations.decodeOwners(request.getConfiguration()).size() == 1
+                        && Epochs.getGeneration(route.getEpoch()) > 0)
                     || request.getStep() == ReviveRequest.Step.OPEN)
-                && Epochs.getGeneration(route.getEpoch()) > 0
                 && request.getSourcesCount() + request.getDivergedPeersCount() <= MAX_SOURCE_COUNT,
         "invalid revival of shard %s",
         route.getShard());

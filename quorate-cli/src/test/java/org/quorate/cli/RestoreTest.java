@@ -1,0 +1,424 @@
+package org.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.quorate.cli.CommandResult.runCommand;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.CredentialException;
+import org.quorate.api.GenerationChangedException;
+import org.quorate.api.Invite;
+import org.quorate.api.Outcome;
+import org.quorate.api.Permission;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.CredentialIssuer;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
+import org.quorate.client.UnavailableException;
+import org.quorate.client.http.FallbackClient;
+import org.quorate.client.http.QuorateHttpClient;
+import org.quorate.gateway.Gateway;
+import org.quorate.gateway.GatewayConfig;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+import org.quorate.protocol.Credentials;
+import org.quorate.transport.Issuer;
+
+/**
+ * {@code init --restore} and the clients of the restored network, with embedded nodes on loopback.
+ */
+@Tag("slow")
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RestoreTest {
+  private static final String KEY = "calendar/drill";
+  private static final List<Permission> CALENDARS =
+      List.of(Permission.parse("read,write:calendar/*"));
+  private static final TransactionRequest BOOKING =
+      TransactionRequest.newBuilder().append(KEY, "ada").build();
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
+  @TempDir private Path directory;
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private QuorateNode oldNode;
+  private Invite oldInvite;
+  private CredentialIssuer issuer;
+  private Invite member;
+  private Invite revokedMember;
+  private TransactionId bookingId;
+  private Path exportFile;
+
+  @BeforeEach
+  void createExport() throws IOException {
+    oldInvite =
+        QuorateNode.createNetwork(
+            createConfig("old").build(),
+            Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());
+    oldNode = startNode("old", oldInvite);
+    oldInvite = oldNode.getInvite();
+    issuer = new CredentialIssuer(oldInvite);
+    member = issuer.createMemberInvite("ada", CALENDARS, null);
+    revokedMember = issuer.createMemberInvite("eve", CALENDARS, null);
+    QuorateClient client = connectClient(member);
+    bookingId = client.createPortableTransactionId();
+    assertThat(client.commit(bookingId, BOOKING).isCommitted()).isTrue();
+    issuer.revokeCredentials(connectClient(oldInvite), "eve");
+    exportFile = directory.resolve("backup.jsonl");
+    runSuccessfully("export", writeInvite(oldInvite), exportFile.toString());
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void staysClosedAndRejectsRevokedMemberUntilKilledImportIsRerun() throws Exception {
+    int recordCount = 20_000;
+    connectClient(oldInvite)
+        .importRecords(
+            IntStream.range(1, recordCount)
+                .mapToObj(index -> Map.entry("item/" + index, new VersionedValue(0, new byte[100])))
+                .iterator(),
+            progress -> {});
+    runSuccessfully("export", writeInvite(oldInvite), exportFile.toString());
+    oldNode.close();
+    Invite invite = startRestoredNode("new", oldInvite);
+    QuorateClient client = connectClient(convertInvite(member, invite));
+    assertRevoked(convertInvite(revokedMember, invite));
+    assertClosed(client);
+
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                QuorateCommand.class.getName(),
+                "import",
+                "--progress",
+                writeInvite(invite),
+                exportFile.toString())
+            .start();
+    resources.push(process::destroyForcibly);
+    assertThat(
+            process
+                .errorReader()
+                .lines()
+                .anyMatch(line -> line.matches(".* [1-9]\\d* of \\d+ records")))
+        .isTrue();
+    process.destroyForcibly().waitFor();
+    assertRevoked(convertInvite(revokedMember, invite));
+    assertClosed(client);
+
+    assertThat(importExport(invite).output())
+        .containsPattern("20000 records: [1-9]\\d* written, [1-9]\\d* unchanged, 0 skipped");
+    assertRevoked(convertInvite(revokedMember, invite));
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("ada");
+    assertThat(connectClient(invite).exportRecords((key, record) -> {})).isEqualTo(recordCount);
+  }
+
+  @Test
+  void importsOnlyOnceConvertedNodeInvitesHaveJoined() throws Exception {
+    Invite replicated =
+        Invite.fromData(
+            oldInvite.getData().toBuilder()
+                .setGenesis(oldInvite.getGenesis().toBuilder().setSingleNode(false))
+                .build());
+    Invite nodeInvite = new CredentialIssuer(replicated).createNodeInvite("laptop", null);
+    Invite invite = startRestoredNode("new", replicated);
+    Path plainFile =
+        Files.writeString(directory.resolve("plain"), "{\"key\":\"a\",\"value\":\"1\"}");
+    assertThat(
+            runCommand("import", writeInvite(invite), "--timeout=8s", plainFile.toString())
+                .exitCode())
+        .isEqualTo(ExitCodes.ERROR);
+
+    startNode("laptop-1", convertInvite(nodeInvite, invite));
+    startNode("laptop-2", convertInvite(nodeInvite, invite));
+    importExport(invite);
+
+    QuorateClient client = connectClient(invite);
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("ada");
+    assertThat(client.getNetworkStatus().shards().get(0).route().owners()).hasSize(3);
+  }
+
+  @Test
+  void returningOldNodeChangesNothing() throws IOException {
+    QuorateClient oldClient = connectClient(member);
+    assertThat(oldClient.commit(oldClient.createTransactionId(), BOOKING).isCommitted()).isTrue();
+    oldNode.close();
+    Invite invite = startRestoredNode("new", oldInvite);
+
+    QuorateNode returned = startNode("old", invite);
+    importExport(invite);
+
+    assertThat(connectClient(returned.getInvite()).getRecord(KEY).getString()).isEqualTo("adaada");
+    QuorateClient client = connectClient(invite);
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("ada");
+    assertThat(client.getNetworkStatus().countReachableNodes()).isOne();
+  }
+
+  @Test
+  void idsOfEveryEarlierGenerationExpire() throws IOException {
+    Invite first = startRestoredNode("first", oldInvite);
+    importExport(first);
+    Invite firstMember = convertInvite(member, first);
+    QuorateClient firstClient = connectClient(firstMember);
+    TransactionId secondId = firstClient.createPortableTransactionId();
+    assertThat(firstClient.commit(secondId, BOOKING).isCommitted()).isTrue();
+    runSuccessfully("export", writeInvite(first), exportFile.toString());
+
+    // The operator has kept only the full invite of generation 0.
+    Invite second = startRestoredNode("second", oldInvite);
+    importExport(second);
+
+    QuorateClient client = connectClient(convertInvite(firstMember, second));
+    for (TransactionId id : List.of(bookingId, secondId)) {
+      assertThat(client.commit(id, BOOKING)).isEqualTo(new TransactionResult.Expired(id));
+      assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    }
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("adaada");
+  }
+
+  @Test
+  void gatewayGivesClientsTheirConvertedInvite() throws IOException {
+    URI oldGateway = startGateway(oldInvite);
+    oldNode.close();
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    List<URI> gateways = List.of(startGateway(invite));
+    Invite expected = convertInvite(member, invite);
+
+    for (RecordClient client :
+        List.of(
+            addResource(QuorateHttpClient.connect(gateways, member.encode())),
+            addResource(FallbackClient.connect(member, gateways)))) {
+      assertThat(
+              List.of(
+                  assertThrows(GenerationChangedException.class, () -> client.getRecord(KEY)),
+                  assertThrows(
+                      GenerationChangedException.class, () -> client.commit(bookingId, BOOKING)),
+                  assertThrows(
+                      GenerationChangedException.class, () -> client.resolveOutcome(bookingId)),
+                  assertThrows(
+                      GenerationChangedException.class,
+                      () -> client.runTransaction(transaction -> transaction.put(KEY, "")))))
+          .allMatch(change -> change.getInvite().equals(expected));
+    }
+    CommandResult command =
+        runCommand("get", writeInvite(member), "--gateway=" + gateways.get(0), KEY);
+    assertThat(command.exitCode()).isEqualTo(ExitCodes.ERROR);
+    assertThat(command.errors()).contains("--generation " + invite.getGeneration());
+
+    RecordClient converted =
+        addResource(
+            QuorateHttpClient.connect(List.of(oldGateway, gateways.get(0)), expected.encode()));
+    assertThat(converted.commit(bookingId, BOOKING))
+        .isEqualTo(new TransactionResult.Expired(bookingId));
+    assertThat(addResource(FallbackClient.connect(expected, gateways)).getRecord(KEY).getString())
+        .isEqualTo("ada");
+  }
+
+  @Test
+  void fallbackClientLeavesOldNodesThatServeNothing() throws Exception {
+    // An abandoned restore answers every probe, and never opens.
+    Invite abandoned = startRestoredNode("abandoned", oldInvite);
+    Invite invite = startRestoredNode("new", abandoned);
+    List<URI> gateways = List.of(startGateway(invite));
+    Invite outdated = convertInvite(member, abandoned);
+    ClientOptions options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(6));
+    FallbackClient reader = addResource(FallbackClient.connect(outdated, gateways, options));
+    FallbackClient writer = addResource(FallbackClient.connect(outdated, gateways, options));
+    CompletableFuture<CredentialException> watchFailure = new CompletableFuture<>();
+    addResource(FallbackClient.connect(outdated, gateways, options))
+        .watch(List.of(KEY), records -> {})
+        .addFailureListener(watchFailure::complete);
+
+    assertThatThrownBy(() -> reader.getRecord(KEY))
+        .isInstanceOfAny(UnavailableException.class, GenerationChangedException.class);
+    assertThrows(
+        GenerationChangedException.class,
+        () -> {
+          for (int callCount = 0; callCount < 3; callCount++) {
+            writer.runTransaction(transaction -> transaction.get(KEY));
+          }
+        });
+
+    assertThrows(GenerationChangedException.class, () -> reader.getRecord(KEY));
+    assertThat(watchFailure.get()).isInstanceOf(GenerationChangedException.class);
+  }
+
+  @Test
+  void saysWhichRevocationsToRepeat() throws IOException {
+    Instant start =
+        Instant.ofEpochSecond(ExportFile.readSummary(exportFile).timestamp() / 1_000_000 - 60);
+    assertThat(runRestore("current", oldInvite).errors())
+        .contains("repeat the revocations since " + start);
+
+    Files.writeString(
+        exportFile,
+        """
+        {"quorate_export":"start","format_version":2}
+        {"quorate_export":"end","record_count":0,"network":"%s/0","timestamp":1799381772000000,"missing_shards":[]}
+        """
+            .formatted(oldInvite.getNetworkId()));
+    CommandResult result = runRestore("earlier", oldInvite);
+    assertThat(result.errors()).contains("repeat all revocations");
+
+    Invite invite = startNode("earlier", Invite.parse(result.output())).getInvite();
+    runSuccessfully("credential", "revoke", writeInvite(invite), "--subject=eve");
+    assertRevoked(convertInvite(revokedMember, invite));
+  }
+
+  @Test
+  void rejectsBadInputAndCreatesNothing() throws IOException {
+    assertBadInput(runRestore("bad", member), "only a full invite");
+    assertBadInput(
+        runRestore("bad", issuer.createNodeInvite("laptop", null)), "only a full invite");
+    Invite foreign = Invite.create(List.of(), Invite.DEFAULT_GENESIS);
+    assertBadInput(runRestore("bad", foreign), "but the invite is to network");
+    assertBadInput(runInit("bad", writeInvite(oldInvite)), "--invite needs --restore");
+    assertBadInput(
+        runInit("bad", writeInvite(oldInvite), "--restore=" + exportFile, "--retention=1d"),
+        "excludes --retention");
+
+    String text = Files.readString(exportFile);
+    String forged = Credentials.encodeRevocation(new Issuer(foreign).signRevocation("ada", 1));
+    Map<String, String> expectedErrors =
+        Map.of(
+            "",
+            "lacks an export's first and last lines",
+            text.replaceAll(".*\"end\".*", ""),
+            "its last line is missing",
+            text.replaceAll(".*\"revocation\".*", ""),
+            "has 0 revocations",
+            text.replaceAll("(?<=\"revocation\":\")[^\"]+", forged),
+            "has not signed its revocation",
+            text.replace("\"missing_shards\":[]", "\"missing_shards\":[\"0\"]"),
+            "not a full export",
+            text.replace("\"start\"", "\"start\",\"since\":1"),
+            "not a full export",
+            text.replace("\"start\"", "\"start\",\"prefix\":\"c\""),
+            "not a full export",
+            text.replaceAll("\"network\":\"[^\"]+\",", ""),
+            "names no network");
+    for (Map.Entry<String, String> entry : expectedErrors.entrySet()) {
+      Files.writeString(exportFile, entry.getKey());
+      assertBadInput(runRestore("bad", oldInvite), entry.getValue());
+    }
+  }
+
+  private void assertBadInput(CommandResult result, String expectedError) {
+    assertThat(result.errors()).contains(expectedError);
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(directory.resolve("bad")).doesNotExist();
+  }
+
+  private void assertRevoked(Invite invite) throws IOException {
+    QuorateClient client = connectClient(invite);
+    assertThat(assertThrows(CredentialException.class, () -> client.getRecord(KEY)).getReason())
+        .isEqualTo(CredentialException.Reason.REVOKED);
+  }
+
+  private static void assertClosed(QuorateClient client) {
+    QuorateClient limited = client.withTimeout(SHORT_TIMEOUT);
+    assertThrows(UnavailableException.class, () -> limited.getRecord(KEY));
+    assertThat(limited.commit(client.createTransactionId(), BOOKING).isCommitted()).isFalse();
+  }
+
+  private Invite startRestoredNode(String name, Invite fullInvite) throws IOException {
+    CommandResult result = runRestore(name, fullInvite);
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    return startNode(name, Invite.parse(result.output())).getInvite();
+  }
+
+  private CommandResult runRestore(String name, Invite fullInvite) throws IOException {
+    return runInit(name, writeInvite(fullInvite), "--restore=" + exportFile);
+  }
+
+  private CommandResult runInit(String name, String... options) {
+    String[] command = {
+      "init", "--data-directory=" + directory.resolve(name), "--listen=127.0.0.1:0"
+    };
+    return runCommand(ObjectArrays.concat(command, options, String.class));
+  }
+
+  private CommandResult importExport(Invite invite) throws IOException {
+    return runSuccessfully("import", writeInvite(invite), exportFile.toString());
+  }
+
+  private Invite convertInvite(Invite invite, Invite restored) throws IOException {
+    return Invite.parse(
+        runSuccessfully(
+                "invite",
+                writeInvite(invite),
+                "--generation=" + restored.getGeneration(),
+                "--bootstrap=" + String.join(",", restored.getBootstrapAddresses()))
+            .output());
+  }
+
+  private static CommandResult runSuccessfully(String... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+    return result;
+  }
+
+  /** Returns the option that passes {@code invite}. */
+  private String writeInvite(Invite invite) throws IOException {
+    return "--invite="
+        + Files.writeString(Files.createTempFile(directory, "invite", ""), invite.encode());
+  }
+
+  private NodeConfig.Builder createConfig(String name) {
+    return NodeConfig.newBuilder()
+        .setDataDirectory(directory.resolve(name))
+        .setListenAddress("127.0.0.1:0");
+  }
+
+  private QuorateNode startNode(String name, Invite invite) throws IOException {
+    return addResource(QuorateNode.start(createConfig(name).setInvite(invite).build()));
+  }
+
+  private URI startGateway(Invite invite) throws IOException {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    GatewayConfig config =
+        new GatewayConfig(address, null, Set.of(), 64, 64, Duration.ofSeconds(30));
+    return addResource(new Gateway(connectClient(invite), config)).getUri();
+  }
+
+  private QuorateClient connectClient(Invite invite) throws IOException {
+    return addResource(QuorateClient.connect(invite));
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+}

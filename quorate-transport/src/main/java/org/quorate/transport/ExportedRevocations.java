@@ -1,0 +1,42 @@
+package org.quorate.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.Invite;
+import org.quorate.protocol.Credentials;
+import org.quorate.protocol.wire.Revocation;
+
+/** Verifies the revocations in exports. */
+public final class ExportedRevocations {
+  private ExportedRevocations() {}
+
+  /**
+   * Returns the revocations that {@code invite} verifies. It omits those of other networks, and
+   * those of an earlier secret whose replacement has ended all its credentials.
+   *
+   * @throws IllegalArgumentException if any other one has a wrong signature
+   */
+  public static Set<Revocation> selectAuthentic(Invite invite, List<ExportSummary> exports) {
+    Authority authority = new Authority(invite);
+    Set<Revocation> revocations = new LinkedHashSet<>();
+    for (ExportSummary export : exports) {
+      for (String text : export.revocations()) {
+        Revocation revocation = Credentials.decodeRevocation(text);
+        if (revocations.contains(revocation) || authority.isAuthentic(revocation)) {
+          revocations.add(revocation);
+        } else {
+          checkArgument(
+              !export.network().startsWith(invite.getNetworkId())
+                  || revocation.getSecretNumber() < invite.getPrincipal().secretNumber(),
+              "nothing was imported: the export is of this network, but this invite has not signed its revocation %s. Either the export is damaged, or the full invite was replaced; then use the new one, for the nodes too",
+              text);
+        }
+      }
+    }
+    return revocations;
+  }
+}
