@@ -20,6 +20,7 @@ from incremental_build import JAVAC, JUNIT_LAUNCHER, JVM_OPTIONS, ROOT
 from incremental_build import BuildError, IncrementalBuild, run_command
 
 TEST_TIMEOUT_SECONDS = 900
+MAX_FAILURE_LENGTH = 240
 
 
 class CheckError(Exception):
@@ -71,9 +72,10 @@ def run_tests(build: IncrementalBuild, tests: list[str], output_directory: Path)
     missing = [test for test in tests if test.partition("#")[2] not in executed]
     if missing:
         raise CheckError(f"no such test: {', '.join(missing)}")
-    failures = [*report.iter("failure"), *report.iter("error")]
     return [
-        " ".join(failure.get("message", failure.attrib["type"]).split()) for failure in failures
+        " ".join(f"{case.attrib['name']}: {failure.get('message', failure.attrib['type'])}".split())
+        for case in report.iter("testcase")
+        for failure in (*case.iter("failure"), *case.iter("error"))
     ]
 
 
@@ -131,7 +133,8 @@ def check_mutation(build: IncrementalBuild, mutation: Mutation) -> bool:
     """Prints the result of one mutation, and returns whether its test failed."""
     label = f"{mutation.rule}: {mutation.description}"
     try:
-        print(f"killed  {label}\n        {kill_mutation(build, mutation)[:160]}", flush=True)
+        failure = kill_mutation(build, mutation)
+        print(f"killed  {label}\n        {failure[:MAX_FAILURE_LENGTH]}", flush=True)
         return True
     except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
         print(f"FAILED  {label}\n        {error}", flush=True)
@@ -150,7 +153,8 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
             )
             failures = [failure for result in results for failure in result]
             if failures:
-                raise CheckError(f"{len(failures)} tests fail with no mutation: {failures[0]}")
+                lines = "\n".join(failure[:MAX_FAILURE_LENGTH] for failure in failures)
+                raise CheckError(f"{len(failures)} tests fail with no mutation:\n{lines}")
             killed_count = sum(executor.map(lambda entry: check_mutation(build, entry), mutations))
     summary = f"{killed_count} of {len(mutations)} mutations killed"
     if killed_count < len(mutations):
