@@ -77,6 +77,8 @@ final class DelegationProgressScenarioTest extends MemberScenario {
     startLendingCluster(3);
     SimulatedClient ada = addMember("ada");
     ada.setTimeout(Duration.ofSeconds(timeoutSeconds));
+    // An owner that receives a notice aborts the ID before the request arrives.
+    dropMessages(sent -> sent.message().hasDelegationNotice());
     MessageRule delayed = holdMessages(DelegationProgressScenarioTest::hasRequest);
     startCommit(ada, createPayment(20, 20).put(CALENDAR, "x".repeat(valueLength)).build());
     awaitMessage(DelegationProgressScenarioTest::hasRequest);

@@ -34,6 +34,7 @@ import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
@@ -276,6 +277,27 @@ final class DishonestClientScenarioTest extends MemberScenario {
     }
 
     assertThat(cluster.countLocks()).isZero();
+  }
+
+  @Test
+  void progressMessagesPostponeRecoveryOnlyBriefly() {
+    sendAndWait(createLock(own, own.getReceiptKey(), LockRequest.Mode.READ, null));
+    sendAndWait(createLock(own, encodeText(CALENDAR), LockRequest.Mode.READ, null));
+    assertThat(NodeState.countStoredLocks(nodeA, CALENDAR)).isOne();
+    Progress.Builder progress =
+        Progress.newBuilder()
+            .setTransactionId(own.transactionId())
+            .setAttemptId(own.attemptId())
+            .setAttemptNonce(own.nonce())
+            .setRecoveryDelayMillis(Integer.MAX_VALUE);
+
+    // 35 s exceed the limit of 20 s on an attempt plus two recovery delays of 6 s.
+    for (int messageCount = 0; messageCount < 140; messageCount++) {
+      eve.sendMessage(Message.newBuilder().setProgress(progress));
+      cluster.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(NodeState.countStoredLocks(nodeA, CALENDAR)).isZero();
   }
 
   @Test

@@ -134,6 +134,27 @@ class InterruptedHandoffScenarioTest extends Scenario {
     removeNetworkFaults();
   }
 
+  @Test
+  void acceptedSuccessorDoesNotWaitAgainForOwnerThatHasLostItsDisk() {
+    startCluster(3);
+    long successorEpoch = getRoute().getEpoch() + 1;
+    MessageRule accepts = dropAccepts();
+    nodeB.restart();
+    awaitMatches(accepts, 2);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    removeNetworkFaults();
+    nodeC.wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitUntil(
+        () -> NodeState.getPhase(nodeA, successorEpoch) == RolePhase.ROLE_SUSPENDED, SETTLE_BOUND);
+
+    // Half of the wait for a silent owner.
+    runSeconds(5);
+
+    assertThat(NodeState.getPhase(nodeA, successorEpoch)).isNotEqualTo(RolePhase.ROLE_SUSPENDED);
+    verifyRecord(1, "10");
+  }
+
   /** C answers every probe, so it never counts as failed. */
   @Test
   void resumesWithinBoundIfOwnerOfAcceptedSuccessorHasLostItsDisk() {

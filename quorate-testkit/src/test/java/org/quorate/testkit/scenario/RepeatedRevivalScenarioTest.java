@@ -14,12 +14,11 @@ import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
-import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
-import org.quorate.testkit.simulation.network.Partition;
 
 /** Two revivals of one shard, of which the second does not know of the first. */
 class RepeatedRevivalScenarioTest extends ConflictScenario {
@@ -127,11 +126,48 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
   }
 
   @Test
+  void sourceOfUnrelatedRevivalShowsConflictToOperator() {
+    SimulatedNode source = reviveTwiceAndStopAllNodes();
+    List.of(source, nodeC).forEach(SimulatedNode::start);
+
+    cluster.setBootstrapNodes(List.of(source, nodeC));
+    runSeconds(15);
+
+    assertThat(RevivalPlan.createPlans(cluster.addClient().getNetworkStatus())).isEmpty();
+    keepBranchOf(nodeC);
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "second");
+  }
+
+  @Test
   void laterRevivalOmitsRowsOfReplacedRevival() {
+    reviveTwiceAndStopAllNodes();
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
+    runSeconds(15);
+    assertThat(List.of(nodeA, nodeB)).anyMatch(ConflictScenario::isServing);
+    // The settlement would stop the omitted chain too, but only after the activation.
+    List<Envelope> earlyActivations =
+        watchMessages(
+            sent ->
+                sent.message().getReviveRequest().getStep() == ReviveRequest.Step.ACTIVATE
+                    && (isServing(nodeA) || isServing(nodeB)));
+
+    keepBranchOf(nodeC);
+
+    assertThat(earlyActivations).isEmpty();
+    assertThat(List.of(nodeA, nodeB)).noneMatch(ConflictScenario::isServing);
+    cluster.getNetwork().healPartitions();
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(getFloor() + 2, "second"));
+  }
+
+  /** Returns the source of the first revival, which has never been its owner. */
+  private SimulatedNode reviveTwiceAndStopAllNodes() {
     fixedGeneration = FUTURE_GENERATION;
     startFirstRevival(/* dropsStaging= */ true);
     assertCommitted(startCommit(createBlindPut("first")));
     runSeconds(1);
+    SimulatedNode source = isServing(nodeA) ? nodeB : nodeA;
     nodeA.crash();
     nodeB.crash();
     nodeC.start();
@@ -140,22 +176,10 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
     runSeconds(1);
     // A restored store does not resume.
     nodeC.restoreFiles(nodeC.captureDisk());
-    // Only the operator sees both revivals until the third is active.
-    Partition toNodeC = cluster.blockLinks(List.of(nodeA, nodeB), List.of(nodeC));
-    Partition fromNodeC = cluster.blockLinks(List.of(nodeC), List.of(nodeA, nodeB));
-    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::start);
-    cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
-    runSeconds(15);
-
-    keepBranchOf(nodeC);
-
-    assertThat(List.of(nodeA, nodeB))
-        .flatExtracting(node -> node.getStatus().getRolesList())
-        .noneMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
-    toNodeC.heal();
-    fromNodeC.heal();
-    assertThat(addClient().readSnapshot(List.of(KEY)))
-        .containsEntry(KEY, createValue(getFloor() + 2, "second"));
+    // Only the operator sees both revivals.
+    cluster.blockLinks(List.of(nodeA, nodeB), List.of(nodeC));
+    cluster.blockLinks(List.of(nodeC), List.of(nodeA, nodeB));
+    return source;
   }
 
   /** Revives the shard on A and B, which have version 3. Returns the rule for stage requests. */

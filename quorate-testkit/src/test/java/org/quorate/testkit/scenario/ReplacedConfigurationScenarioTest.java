@@ -207,12 +207,13 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
     dropMessages(matchRecipients(nodeA).and(matchKind(Message.BodyCase.EPOCH_PROBE)));
     runSeconds(30);
     dropMessages(ELECTION);
+    long resumptionCount = NodeState.getCount(nodeA, "roles_resumed");
     nodeA.start();
 
     assertSuspendedForSeconds(imageEpoch, 1);
     runSeconds(5);
 
-    assertThat(getPhase(nodeA, imageEpoch)).isNotEqualTo(RolePhase.ROLE_ELECTING);
+    assertThat(NodeState.getCount(nodeA, "roles_resumed")).isEqualTo(resumptionCount);
   }
 
   @Test

@@ -49,9 +49,11 @@ class RestartScenarioTest extends Scenario {
   @Test
   void restartedOwnerDoesNotVoteWhileMajorityRuns() {
     startCluster(3);
+    long epoch = getRoute().getEpoch();
     dropMessages(ELECTION);
     nodeA.restart();
     runSeconds(20);
+    assertThat(getPhase(nodeA, epoch)).isEqualTo(RolePhase.ROLE_SUSPENDED);
     List<Envelope> answers =
         watchMessages(VOTES.or(READ_REPLY).or(REGISTER_REPLY).and(matchSenders(nodeA)));
 
@@ -130,7 +132,7 @@ class RestartScenarioTest extends Scenario {
   @Test
   void detectsRollbackAfterCopyRaisedSequencePastWitnessedOne() {
     startCluster(3);
-    dropMessages(ELECTION);
+    MessageRule elections = dropMessages(ELECTION);
     DiskImage backup = nodeA.captureDisk();
     // Each of these records costs the copy one sync, and nodeA none before its rollback.
     MessageRule isolation = dropMessages(HEARTBEAT.negate().and(matchRecipients(nodeA)));
@@ -154,6 +156,7 @@ class RestartScenarioTest extends Scenario {
     awaitMessage(marks.and(mark -> getSequence(mark) > witnessedSequence));
     nodeB.crash();
     witnesses.remove();
+    elections.remove();
     runSeconds(20);
 
     assertThat(getCount(nodeA, "rollbacks_witnessed")).isPositive();
@@ -235,8 +238,10 @@ class RestartScenarioTest extends Scenario {
   void neverServesOldValueFromOldDisk(OldDisk oldDisk) {
     startCluster(3);
     SimulatedClient client = addClient();
-    dropMessages(
-        ELECTION.or(COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC))));
+    MessageRule lag =
+        dropMessages(
+            ELECTION.or(
+                COMMIT_PROTOCOL.or(RANGE_REPLY).or(DELTA_REPLY).and(matchRecipients(nodeC))));
     // Only a block-level rollback is left to a witness to detect.
     MessageRule marks =
         dropMessages(HEARTBEAT.and(envelope -> oldDisk != OldDisk.ROLLED_BACK_DEVICE));
@@ -256,6 +261,8 @@ class RestartScenarioTest extends Scenario {
       case IDENTITY_ONLY -> returning.wipeDisk();
     }
     marks.remove();
+    // A role that resumed would serve only after an election.
+    lag.remove();
     for (int startCount = 0; startCount < 2; startCount++) {
       returning.restart();
       runSeconds(15);
