@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
@@ -153,8 +154,15 @@ final class BodyExecution implements TransactionContext {
   /** Reads under locks, and continues unless an earlier read is stale. */
   void lockRecords(
       Set<ByteString> keys, Set<ByteString> valueKeys, Consumer<Map<ByteString, Record>> next) {
+    Set<ByteString> lockedKeys = Sets.union(keys, declaredKeys);
+    Attempt openAttempt = attempts.getOpenAttempt();
+    if (openAttempt != null
+        && Sets.union(lockedKeys, openAttempt.getReadKeys()).size() > Limits.MAX_RECORD_COUNT) {
+      // With the locks of an earlier execution, its outcome would exceed the owners' limit.
+      attempts.releaseAttempt(/* isDeclined= */ false);
+    }
     attempts.acquireAttempt(
-        Sets.union(keys, declaredKeys),
+        lockedKeys,
         key -> findQueueEntry(key, keys),
         attempt ->
             attempt.readRecords(
