@@ -40,12 +40,11 @@ final class Uptime {
   /** Restarts the count if the device has slept since the last call. */
   void handleTick() {
     long nowMillis = scheduler.getMonotonicMillis();
-    long wallMillis = scheduler.getWallClockMillis();
-    if (Math.max(nowMillis - tickMillis, wallMillis - tickWallMillis) > SLEEP_MILLIS) {
+    if (hasSleptSinceTick()) {
       startMillis = nowMillis;
     }
     tickMillis = nowMillis;
-    tickWallMillis = wallMillis;
+    tickWallMillis = scheduler.getWallClockMillis();
     if (getMillis() / (2 * MAX_DELAY_FACTOR) > getBackoffMillis()) {
       delayFactor = 1;
     }
@@ -80,7 +79,13 @@ final class Uptime {
   }
 
   long getMillis() {
-    return scheduler.getMonotonicMillis() - startMillis;
+    // Timers stop during a sleep, so peers may ask before the next tick.
+    return hasSleptSinceTick() ? 0 : scheduler.getMonotonicMillis() - startMillis;
+  }
+
+  private boolean hasSleptSinceTick() {
+    long wallGapMillis = scheduler.getWallClockMillis() - tickWallMillis;
+    return Math.max(scheduler.getMonotonicMillis() - tickMillis, wallGapMillis) > SLEEP_MILLIS;
   }
 
   /** Returns whether the eligibility delay has passed. */
