@@ -102,6 +102,8 @@ export class Http {
   readonly #headers: Headers;
   readonly #fetch: typeof fetch;
   #gatewayIndex = 0;
+  /** The clock of the gateway that answered last, minus the local one. */
+  #clockOffsetMs = 0;
 
   constructor(options: ClientOptions) {
     this.#baseUrls = [options.url].flat().map(parseBaseUrl);
@@ -123,7 +125,16 @@ export class Http {
   async fetchJson<T>(request: HttpRequest, deadline: number): Promise<T> {
     const remainingMs = Math.max(Math.ceil(deadline - performance.now()), 0);
     const signal = AbortSignal.timeout(remainingMs + RESPONSE_GRACE_MS);
-    return this.#sendRequest(request, signal, async (response) => parseJson(await response.text()));
+    const deadlineMs = Date.now() + this.#clockOffsetMs + remainingMs;
+    const sent =
+      request.method === "PUT" ? addParameter(request, `deadline_ms=${deadlineMs}`) : request;
+    return this.#sendRequest(sent, signal, async (response) => parseJson(await response.text()));
+  }
+
+  /** Sends later requests to the next gateway, and returns whether there is another one. */
+  selectNextGateway(): boolean {
+    this.#gatewayIndex = (this.#gatewayIndex + 1) % this.#baseUrls.length;
+    return this.#baseUrls.length > 1;
   }
 
   openStream(request: HttpRequest, signal: AbortSignal): Promise<Response> {
@@ -142,6 +153,8 @@ export class Http {
       send(new URL(path, this.#baseUrls[index]), { ...options, signal, headers: this.#headers });
     try {
       const response = await fetchTarget(target, init);
+      const clockMs = Number.parseInt(response.headers.get("Quorate-Clock-Ms") ?? "", 10);
+      this.#clockOffsetMs = Number.isNaN(clockMs) ? this.#clockOffsetMs : clockMs - Date.now();
       return await (response.ok
         ? readSuccess(response)
         : readFailure<T>(response, () => fetchTarget("invite", { method: "GET" })));

@@ -201,7 +201,11 @@ export class Watches {
       try {
         const response = await this.#http.openStream(request, connection.signal);
         const events = parseSnapshots(readEvents(response, restartTimer), (state) => {
-          retryCount = 0;
+          if (state === "disconnected" && this.#http.selectNextGateway()) {
+            disconnect();
+          } else {
+            retryCount = 0;
+          }
           void (state && reportState(state));
         });
         for await (const event of skipToLatest(events)) {

@@ -180,4 +180,13 @@ public final class CallerClients implements AutoCloseable {
   public void close() {
     loops.forEach(EventLoop::close);
   }
+
+  /**
+   * Exchanges some routes between {@code caller} and the server's client. A client that has been
+   * idle may know only nodes that have left.
+   */
+  public void shareRoutes(QuorateClient caller) {
+    caller.getConnection().copyRoutesTo(serverClient.getConnection());
+    serverClient.getConnection().copyRoutesTo(caller.getConnection());
+  }
 }

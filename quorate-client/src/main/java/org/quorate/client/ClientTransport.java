@@ -144,4 +144,7 @@ public interface ClientTransport {
   default void checkRecordAccess() {
     checkCallable();
   }
+
+  /** Ends each running call as unanswered once it fails or is slow, so that it can move. */
+  default void stopRetries() {}
 }

@@ -26,6 +26,8 @@ final class FallbackSubscription implements ClientTransport.Subscription {
   /** Used only by deliveries, which never overlap. */
   private Map<String, VersionedValue> deliveredRecords = ImmutableMap.of();
 
+  private volatile boolean isDisconnected;
+
   // Guarded by this.
   private ClientTransport.Subscription source = () -> {};
   private boolean isClosed;
@@ -39,6 +41,10 @@ final class FallbackSubscription implements ClientTransport.Subscription {
     this.keys = keys;
     this.events = events;
     this.onClose = onClose;
+  }
+
+  boolean isDisconnected() {
+    return isDisconnected;
   }
 
   /** Subscribes anew, so that the next snapshot is read after this call has started. */
@@ -87,7 +93,8 @@ final class FallbackSubscription implements ClientTransport.Subscription {
     public void reportState(WatchState state) {
       if (isCurrent()) {
         events.reportState(state);
-        if (state == WatchState.DISCONNECTED) {
+        isDisconnected = state == WatchState.DISCONNECTED;
+        if (isDisconnected) {
           selector.reportOutage();
         }
       }

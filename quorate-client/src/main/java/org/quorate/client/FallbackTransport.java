@@ -1,5 +1,6 @@
 package org.quorate.client;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -46,7 +47,13 @@ final class FallbackTransport implements ClientTransport {
     principal = invite.getPrincipal();
     networkId = invite.getNetworkId();
     this.fallback = fallback;
-    selector = new TransportSelector(invite, fallback, options, this::renewSubscriptions);
+    selector =
+        new TransportSelector(
+            invite,
+            fallback,
+            options,
+            this::renewSubscriptions,
+            () -> Iterables.any(subscriptions, FallbackSubscription::isDisconnected));
     selector.startSelection();
   }
 

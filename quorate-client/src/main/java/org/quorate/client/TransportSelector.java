@@ -38,6 +38,7 @@ final class TransportSelector {
   private final ClientOptions options;
   private final ClientTransport fallback;
   private final Runnable onChange;
+  private final BooleanSupplier hasDisconnectedWatch;
 
   /** The latest UDP connection. It is closed while the fallback is selected, except for a probe. */
   private volatile UdpTransport udp;
@@ -55,11 +56,16 @@ final class TransportSelector {
 
   /** Opens a UDP connection. {@code onChange} runs after each selection. */
   TransportSelector(
-      Invite invite, ClientTransport fallback, ClientOptions options, Runnable onChange)
+      Invite invite,
+      ClientTransport fallback,
+      ClientOptions options,
+      Runnable onChange,
+      BooleanSupplier hasDisconnectedWatch)
       throws IOException {
     this.fallback = fallback;
     this.options = options;
     this.onChange = onChange;
+    this.hasDisconnectedWatch = hasDisconnectedWatch;
     udp = new UdpTransport(new ClientConnection(invite, options));
   }
 
@@ -191,7 +197,7 @@ final class TransportSelector {
           // Watches need a transport too, and make no calls.
           requestProbe();
         }
-        isAnswered = checkUdp();
+        isAnswered = checkUdp() && !hasDisconnectedWatch.getAsBoolean();
       }
     }
   }
@@ -228,6 +234,9 @@ final class TransportSelector {
         if (isFallbackUsable.getNow(false)) {
           selectTransport(fallback);
           udp.close(/* timeoutMillis= */ 0);
+        } else if (selected == null) {
+          // On UDP a watch reports the outage, and notices its end.
+          selectTransport(udp);
         }
         return fallback.equals(selected);
       }
@@ -252,6 +261,7 @@ final class TransportSelector {
     if (probeUntil(udp.getConnection()::hasReachedNetwork, new CallDeadline(MAX_SILENCE_MILLIS))
         && !isClosed) {
       selectTransport(udp);
+      fallback.stopRetries();
     } else {
       udp.close(/* timeoutMillis= */ 0);
     }

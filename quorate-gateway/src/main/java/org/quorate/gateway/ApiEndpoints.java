@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.quorate.gateway.json.TransactionParser;
 final class ApiEndpoints {
   private static final String KEY = "key";
   private static final String TIMEOUT = "timeout_ms";
+  private static final String DEADLINE = "deadline_ms";
   private static final String FUNCTION = "function";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
@@ -100,9 +102,10 @@ final class ApiEndpoints {
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
-    exchange.parseQuery(TIMEOUT, FUNCTION);
+    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE);
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
+    checkDeadline(exchange);
     if (!exchange.getFlag(FUNCTION)) {
       sendResult(exchange, timedClient.commit(id, request));
       return;
@@ -190,7 +193,28 @@ final class ApiEndpoints {
     return TransactionId.parse(Splitter.on('/').splitToList(exchange.getPath()).get(3));
   }
 
+  /** A request may wait in a proxy or a paused gateway until long after its call has ended. */
+  private static void checkDeadline(Exchange exchange) {
+    String text = exchange.findParameter(DEADLINE);
+    if (text == null) {
+      return;
+    }
+    Long deadlineMillis = Longs.tryParse(text);
+    if (deadlineMillis == null) {
+      throw new IllegalArgumentException(
+          "%s must be an integer, got \"%s\"".formatted(DEADLINE, text));
+    }
+    long excessMillis = LongMath.saturatedSubtract(System.currentTimeMillis(), deadlineMillis);
+    if (excessMillis > 0) {
+      throw new HttpError(
+          Code.REQUEST_TIMEOUT,
+          "%s passed %s ms ago by the gateway's clock".formatted(DEADLINE, excessMillis));
+    }
+  }
+
+  /** Also reports the clock by which callers compute their deadlines. */
   private static QuorateClient applyTimeout(Exchange exchange, QuorateClient client) {
+    exchange.setHeader("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis()));
     String text = exchange.findParameter(TIMEOUT);
     if (text == null) {
       return client;

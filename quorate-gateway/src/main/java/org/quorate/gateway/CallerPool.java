@@ -59,6 +59,7 @@ final class CallerPool implements AutoCloseable {
       client = addClient(key, connectCaller(invite));
     }
     try {
+      connections.shareRoutes(client);
       endpoint.handleRequest(exchange, client);
     } finally {
       exchange.runAfterStream(

@@ -8,16 +8,17 @@ import com.google.common.collect.Queues;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import okhttp3.Call;
 import okhttp3.Callback;
+import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
 import okhttp3.Request;
 import okhttp3.Response;
@@ -55,7 +56,7 @@ final class GatewayCall<T> {
   private final GatewayRequest request;
   private final Decoder<T> decoder;
   private final BlockingQueue<Reply<T>> replies = new LinkedBlockingQueue<>();
-  private final Set<Call> pendingCalls = new HashSet<>();
+  private final Map<Integer, Call> pendingCallsByIndex = new HashMap<>();
 
   /** Includes the retries that OkHttp makes by itself. */
   private final AtomicInteger transmissionCount = new AtomicInteger();
@@ -109,13 +110,20 @@ final class GatewayCall<T> {
     CallDeadline deadline = new CallDeadline(timeoutMillis);
     long hedgeDelayMillis = Math.min(timeoutMillis / 2, MAX_HEDGE_DELAY_MILLIS);
     int firstIndex = gateways.getPreferredIndex();
+    int replacementCount = gateways.getReplacementCount();
     CallDeadline nextCopy = new CallDeadline(0);
     try {
       for (int copyCount = 0; !deadline.isExpired() && !gateways.isClosed(); ) {
         if (nextCopy.isExpired()) {
-          if (pendingCalls.size() < gateways.getCount()) {
-            sendCopy(
-                (firstIndex + copyCount++) % gateways.getCount(), deadline.getRemainingMillis());
+          if (copyCount > 0 && gateways.getReplacementCount() != replacementCount) {
+            break;
+          }
+          if (pendingCallsByIndex.size() < gateways.getCount()) {
+            int index = (firstIndex + copyCount++) % gateways.getCount();
+            if (pendingCallsByIndex.containsKey(index)) {
+              continue;
+            }
+            sendCopy(index, deadline.getRemainingMillis());
           }
           nextCopy = new CallDeadline(hedgeDelayMillis);
           continue;
@@ -125,7 +133,7 @@ final class GatewayCall<T> {
         if (reply == null) {
           continue;
         }
-        pendingCalls.remove(reply.call());
+        pendingCallsByIndex.values().remove(reply.call());
         if (reply.answer() != null) {
           return Optional.of(reply.answer());
         }
@@ -138,7 +146,7 @@ final class GatewayCall<T> {
       }
       return Optional.empty();
     } finally {
-      pendingCalls.forEach(Call::cancel);
+      pendingCallsByIndex.values().forEach(Call::cancel);
     }
   }
 
@@ -153,19 +161,21 @@ final class GatewayCall<T> {
     long gatewayMillis =
         Longs.constrainToRange(remainingMillis - marginMillis, 1, MAX_GATEWAY_TIMEOUT_MILLIS);
     Request base = gateways.createRequest(index, request);
+    HttpUrl.Builder url =
+        base.url().newBuilder().addQueryParameter("timeout_ms", Long.toString(gatewayMillis));
+    if (request.method().equals("PUT")) {
+      url.addQueryParameter(
+          "deadline_ms", Long.toString(gateways.getClockMillis() + gatewayMillis));
+    }
     Call call =
         gateways
             .getHttp()
             .newCall(
                 base.newBuilder()
-                    .url(
-                        base.url()
-                            .newBuilder()
-                            .addQueryParameter("timeout_ms", Long.toString(gatewayMillis))
-                            .build())
+                    .url(url.build())
                     .tag(AtomicInteger.class, transmissionCount)
                     .build());
-    pendingCalls.add(call);
+    pendingCallsByIndex.put(index, call);
     call.enqueue(
         new Callback() {
           @Override
@@ -176,6 +186,7 @@ final class GatewayCall<T> {
           @Override
           public void onResponse(Call unused, Response response) {
             try (response) {
+              gateways.recordClock(response);
               T answer = decodeResponse(response);
               gateways.recordAnswer(index);
               replies.add(new Reply<>(call, answer, null));

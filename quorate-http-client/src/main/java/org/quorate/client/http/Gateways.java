@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.net.InetAddresses;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.net.URI;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import okhttp3.ConnectionPool;
 import okhttp3.ConnectionSpec;
 import okhttp3.Dispatcher;
@@ -23,6 +25,7 @@ import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import okhttp3.RequestBody;
+import okhttp3.Response;
 
 /** A client's gateways, its connections to them, and the credential that they get. Thread-safe. */
 final class Gateways {
@@ -41,6 +44,9 @@ final class Gateways {
 
   private static final int MAX_IDLE_CONNECTION_COUNT = 16;
 
+  /** Cancelling a request keeps its HTTP/2 connection, so only a ping finds that it is dead. */
+  private static final long PING_INTERVAL_SECONDS = 8;
+
   private final List<HttpUrl> urls;
   private final String invite;
   private final OkHttpClient http;
@@ -48,6 +54,10 @@ final class Gateways {
   /** The gateway that answered last. */
   private volatile int preferredIndex;
 
+  /** The clock of the gateway that answered last, minus the local one. */
+  private volatile long clockOffsetMillis;
+
+  private final AtomicInteger replacementCount = new AtomicInteger();
   private volatile boolean isClosed;
 
   Gateways(List<URI> gateways, String invite) {
@@ -75,6 +85,7 @@ final class Gateways {
                                     : ConnectionSpec.CLEARTEXT))
                     .asList())
             .addNetworkInterceptor(GatewayCall::countTransmission)
+            .pingInterval(PING_INTERVAL_SECONDS, TimeUnit.SECONDS)
             .followRedirects(false)
             .readTimeout(0, TimeUnit.MILLISECONDS)
             .writeTimeout(0, TimeUnit.MILLISECONDS)
@@ -118,6 +129,26 @@ final class Gateways {
 
   void recordAnswer(int index) {
     preferredIndex = index;
+  }
+
+  void recordClock(Response response) {
+    Long clockMillis = Longs.tryParse(String.valueOf(response.header("Quorate-Clock-Ms")));
+    if (clockMillis != null) {
+      clockOffsetMillis = clockMillis - System.currentTimeMillis();
+    }
+  }
+
+  long getClockMillis() {
+    return System.currentTimeMillis() + clockOffsetMillis;
+  }
+
+  /** Makes each running call end when it would next repeat its request. */
+  void stopRetries() {
+    replacementCount.incrementAndGet();
+  }
+
+  int getReplacementCount() {
+    return replacementCount.get();
   }
 
   /** Returns {@code request} for the gateway at {@code index}. */

@@ -158,10 +158,29 @@ final class HttpSubscription implements ClientTransport.Subscription {
     }
   }
 
+  /** Another gateway may reach the nodes. */
+  private void handleState(WatchState state) {
+    events.reportState(state);
+    if (state == WatchState.DISCONNECTED && gateways.getCount() > 1) {
+      cancelStream();
+    }
+  }
+
   private boolean deliverSnapshot(Consumer<Map<String, VersionedValue>> listener) {
+    try {
+      return readAndDeliver(listener);
+    } finally {
+      floor.releaseCommits();
+    }
+  }
+
+  private boolean readAndDeliver(Consumer<Map<String, VersionedValue>> listener) {
     Map<String, VersionedValue> records = requireNonNull(pendingRecords.getAndSet(null));
     try {
-      while (!floor.permitsRecords(records)) {
+      for (int readCount = 0; !floor.permitsRecords(records); readCount++) {
+        if (readCount == 1) {
+          floor.delayCommits();
+        }
         floor.resetVersions();
         records = transport.readSnapshot(keys, READ_TIMEOUT_MILLIS);
       }
@@ -172,6 +191,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
       return false;
     }
     watches.observeRecords(records);
+    floor.finishRead();
     // A new connection starts with the current records, which the listener may have.
     if (!records.equals(deliveredRecords) && !hasEnded()) {
       deliveredRecords = records;
@@ -194,7 +214,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
         } else if (type.equals("state")) {
           JsonObject.parseObject(data)
               .findConstant("state", WatchState.values())
-              .ifPresent(events::reportState);
+              .ifPresent(HttpSubscription.this::handleState);
         } else if (type.equals("error")) {
           handleRejection(ApiJson.decodeRejection(JsonObject.parseObject(data)));
         }

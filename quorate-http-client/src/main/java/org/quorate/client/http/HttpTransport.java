@@ -195,6 +195,11 @@ final class HttpTransport implements ClientTransport {
   }
 
   @Override
+  public void stopRetries() {
+    gateways.stopRetries();
+  }
+
+  @Override
   public boolean isClosed() {
     return gateways.isClosed();
   }

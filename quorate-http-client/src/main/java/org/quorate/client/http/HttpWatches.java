@@ -2,14 +2,18 @@ package org.quorate.client.http;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.CallDeadline;
 
 /**
  * Tells a client's watches what its other calls return, so that no watch delivers a version below
@@ -19,6 +23,31 @@ final class HttpWatches {
   /** The lowest versions that one watch may deliver. */
   final class Floor {
     private final Map<String, Long> minVersions = new ConcurrentHashMap<>();
+    private volatile CountDownLatch readEnd = new CountDownLatch(0);
+    private volatile CountDownLatch deliveryEnd = new CountDownLatch(0);
+
+    /** Makes the client report its commits after the next delivery, which they would starve. */
+    void delayCommits() {
+      deliveryEnd = new CountDownLatch(1);
+      readEnd = new CountDownLatch(1);
+    }
+
+    void finishRead() {
+      readEnd.countDown();
+    }
+
+    void releaseCommits() {
+      finishRead();
+      deliveryEnd.countDown();
+    }
+
+    private void awaitDelivery(CallDeadline deadline) {
+      var unused =
+          Uninterruptibles.awaitUninterruptibly(
+                  readEnd, deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
+              && Uninterruptibles.awaitUninterruptibly(
+                  deliveryEnd, MAX_LISTENER_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    }
 
     /**
      * Returns whether {@code records} have all that the client has seen since {@link
@@ -50,6 +79,11 @@ final class HttpWatches {
    */
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
+  private static final long MAX_READ_WAIT_MILLIS = 3_000;
+
+  /** Lets the listener start. It may itself wait for a commit. */
+  private static final long MAX_LISTENER_WAIT_MILLIS = 100;
+
   private final Set<Floor> floors = ConcurrentHashMap.newKeySet();
 
   synchronized Floor addWatch(List<String> keys) {
@@ -67,6 +101,13 @@ final class HttpWatches {
 
   /** Notes a commit that the client is about to report; {@code request} is null if not known. */
   void observeCommit(@Nullable TransactionRequest request) {
+    CallDeadline deadline = new CallDeadline(MAX_READ_WAIT_MILLIS);
+    for (Floor floor : floors) {
+      if (request == null
+          || Iterables.any(request.getWrites().keySet(), floor.minVersions::containsKey)) {
+        floor.awaitDelivery(deadline);
+      }
+    }
     if (request == null) {
       floors.forEach(Floor::requireRead);
       return;

@@ -120,6 +120,21 @@ class DeploymentTest extends NetworkTest {
         .hasMessageContaining("certification path");
   }
 
+  @Test
+  @RestoreSystemProperties
+  void replacesHttp2ConnectionThatDropsEveryPacket() throws Exception {
+    URI url = startNginx();
+    trustCertificate();
+    network.connectHttp(network.invite, url).getNetworkTime();
+    TcpRelay relay = network.addResource(new TcpRelay(url));
+    RecordClient client = network.connectHttp(network.invite, relay.getUrl());
+    client.getNetworkTime();
+
+    relay.holdOpenConnections();
+
+    assertThat(client.withTimeout(Duration.ofSeconds(40)).getRecord("a").isPresent()).isFalse();
+  }
+
   private URI startNginx() throws Exception {
     String openssl =
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";

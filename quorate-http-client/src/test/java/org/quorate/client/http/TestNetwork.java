@@ -35,6 +35,7 @@ final class TestNetwork implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   final UdpRelay relay = addResource(new UdpRelay());
+  final QuorateNode node;
   final Invite invite;
   final QuorateClient operator;
   final URI gateway;
@@ -49,7 +50,7 @@ final class TestNetwork implements AutoCloseable {
     QuorateNode.createNetwork(
         config,
         Invite.DEFAULT_GENESIS.toBuilder().setEligibilityMillis(0).setSingleNode(true).build());
-    QuorateNode node = addResource(QuorateNode.start(config));
+    node = addResource(QuorateNode.start(config));
     relay.startForwarding(node.getListenPort());
     invite = node.getInvite();
     operator = addResource(QuorateClient.connect(invite));

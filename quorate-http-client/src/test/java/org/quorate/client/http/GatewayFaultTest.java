@@ -1,0 +1,201 @@
+package org.quorate.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.quorate.api.Invite;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
+import org.quorate.api.WatchState;
+import org.quorate.client.RecordClient;
+import org.quorate.client.Watch;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
+
+/** Gateways that are paused, slow or cut off from the nodes. */
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class GatewayFaultTest extends NetworkTest {
+  private static final String KEY = "ledger/ada";
+  private static final TransactionRequest APPEND =
+      TransactionRequest.newBuilder().append(KEY, "x").build();
+
+  @Test
+  void pausedGatewayStartsNoCommitAfterItsCallHasEnded() throws Exception {
+    TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
+    RecordClient client = network.connectHttp(network.invite, relay.getUrl());
+    TransactionId id = client.createTransactionId();
+    relay.setPaused(true);
+    assertThat(client.withTimeout(Duration.ofSeconds(3)).commit(id, APPEND))
+        .isEqualTo(new TransactionResult.Unknown(id));
+    Thread.sleep(1_000);
+
+    relay.setPaused(false);
+    Thread.sleep(3_000);
+
+    assertThat(client.resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  void deadlineFollowsClockOfGateway() throws Exception {
+    List<String> queries = new CopyOnWriteArrayList<>();
+    URI gateway =
+        network.startMock(
+            exchange -> {
+              queries.add(exchange.getRequestURI().getQuery());
+              exchange.getResponseHeaders().set("Quorate-Clock-Ms", "9000000000000");
+              TestNetwork.sendJson(
+                  exchange, 408, "{\"error\":\"request_timeout\",\"message\":\"late\"}");
+            });
+
+    var unused =
+        network
+            .connectHttp(network.invite, gateway)
+            .commitAsync(network.operator.createPortableTransactionId(), APPEND);
+
+    // OkHttp repeats the first request once by itself.
+    TestNetwork.waitUntil(() -> queries.size() > 2);
+    assertThat(queries.get(2)).contains("deadline_ms=90000000");
+  }
+
+  @Test
+  void retriesGatewayThatFailedOnceWhileAnotherHangs() throws Exception {
+    TcpRelay hung = network.addResource(new TcpRelay(network.gateway));
+    hung.setPaused(true);
+    AtomicInteger requestCount = new AtomicInteger();
+    URI restarting =
+        network.startMock(
+            exchange ->
+                TestNetwork.sendJson(
+                    exchange,
+                    200,
+                    requestCount.incrementAndGet() == 1
+                        ? "{\"error\":\"unavailable\",\"message\":\"stopping\"}"
+                        : "{\"time_ms\":7}"));
+
+    assertThat(network.connectHttp(network.invite, hung.getUrl(), restarting).getNetworkTime())
+        .isEqualTo(Instant.ofEpochMilli(7));
+  }
+
+  @Test
+  void watchLeavesGatewayThatReachesNoNode() throws Exception {
+    URI isolated =
+        network.startMock(
+            exchange -> {
+              exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
+              exchange.sendResponseHeaders(200, 0);
+              while (true) {
+                exchange
+                    .getResponseBody()
+                    .write("event: state\ndata: {\"state\":\"disconnected\"}\n\n".getBytes(UTF_8));
+                exchange.getResponseBody().flush();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+              }
+            });
+
+    Watch watch =
+        network
+            .connectHttp(network.invite, isolated, network.gateway)
+            .watch(List.of(KEY), records -> {});
+
+    TestNetwork.waitUntil(() -> watch.getState() == WatchState.CONNECTED);
+  }
+
+  @Test
+  void ownCommitsDoNotStarveWatch() throws Exception {
+    TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
+    RecordClient client = network.connectHttp(network.invite, relay.getUrl());
+    TransactionId id = client.createTransactionId();
+    assertThat(client.commit(id, APPEND).isCommitted()).isTrue();
+    relay.setDelay(Duration.ofSeconds(1));
+    CompletableFuture<Object> snapshot = new CompletableFuture<>();
+
+    // Each answer reports a commit whose keys the client does not know.
+    for (int index = 0; index < 300 && !snapshot.isDone(); index++) {
+      var unused = client.resolveOutcomeAsync(id);
+      if (index == 15) {
+        new Thread(() -> client.watch(List.of(KEY), snapshot::complete)).start();
+      }
+      Thread.sleep(100);
+    }
+
+    assertThat(snapshot).isDone();
+  }
+
+  @Test
+  void callOnHungGatewayMovesToUdp() throws Exception {
+    TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
+    FallbackClient client = connectWithUdpBlocked(relay);
+    TransactionId id = client.createTransactionId();
+    relay.setPaused(true);
+    CompletableFuture<TransactionResult> result = client.commitAsync(id, APPEND);
+    Thread.sleep(1_000);
+
+    network.relay.setBlocked(false);
+    client.handleNetworkChange();
+
+    assertThat(result.get()).isEqualTo(new TransactionResult.Committed(id));
+  }
+
+  @Test
+  void watchThatIsOpenedOfflineReportsItsState() throws Exception {
+    TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
+    relay.setPaused(true);
+    Watch watch = connectWithUdpBlocked(relay).watch(List.of(KEY), records -> {});
+
+    TestNetwork.waitUntil(() -> watch.getState() == WatchState.DISCONNECTED);
+    network.relay.setBlocked(false);
+    TestNetwork.waitUntil(() -> watch.getState() == WatchState.CONNECTED);
+  }
+
+  @Test
+  void idleAndNewCallersOutliveEveryNodeThatTheyKnow() throws Exception {
+    RecordClient idle = network.connectHttp(network.createMember("idle"), network.gateway);
+    RecordClient active = network.connectHttp(network.createMember("active"), network.gateway);
+    idle.getRecord(KEY);
+    network.addResource(
+        QuorateNode.start(
+            NodeConfig.newBuilder()
+                .setDataDirectory(directory.resolve("successor"))
+                .setListenAddress(TestNetwork.ANY_PORT)
+                .setInvite(network.invite)
+                .build()));
+    Watch watch = active.watch(List.of(KEY), records -> {});
+    TestNetwork.waitUntil(() -> watch.getState() == WatchState.CONNECTED);
+
+    assertThat(network.node.drain(Duration.ofSeconds(60))).isTrue();
+    active.getRecord(KEY);
+    network.node.close();
+    active.getRecord(KEY);
+
+    assertThat(idle.getRecord(KEY).isPresent()).isFalse();
+    assertThat(
+            network
+                .connectHttp(network.createMember("new"), network.gateway)
+                .getRecord(KEY)
+                .isPresent())
+        .isFalse();
+  }
+
+  private FallbackClient connectWithUdpBlocked(TcpRelay relay) throws Exception {
+    Invite member = network.createMember("ada");
+    network.connectHttp(member, network.gateway).getNetworkTime();
+    network.relay.exemptClients();
+    network.relay.setBlocked(true);
+    return network.addResource(FallbackClient.connect(member, List.of(relay.getUrl())));
+  }
+}
