@@ -31,6 +31,7 @@ import org.quorate.node.shard.DrainMode;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.ShardManager;
+import org.quorate.node.shard.copy.AdoptedRows;
 import org.quorate.node.shard.restart.StartLineage;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
@@ -205,6 +206,7 @@ public final class NodeStateMachine implements MessageHandler {
   public static void adoptStore(Storage storage) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage.adoptStarts(store);
+    AdoptedRows.markAllRows(store);
     RoleTable.acceptLostRegions(store);
   }
 

@@ -90,7 +90,9 @@ final class RecordFetcher {
       boolean isOmitted =
           message.getFetchRequest().getOmitsLargeRecords()
               && record.getValue().size() > LargeValues.MAX_INLINE_BYTES;
-      if (record.getVersion() > known.getVersion() && !isOmitted) {
+      if (record.getVersion() > known.getVersion()
+          && !isOmitted
+          && context.isActiveOnBranch(known.getKey(), message.getRouteBranchesList())) {
         reply.addRecords(record);
         replyBytes += record.getSerializedSize();
       }
@@ -120,7 +122,7 @@ final class RecordFetcher {
         dueFetches.remove(role, fetch);
         urgentFetches.remove(role, fetch);
       }
-      new Batch(fetches).sendRequests(role);
+      new Batch(role, fetches).sendRequests(role);
     }
   }
 
@@ -183,6 +185,7 @@ final class RecordFetcher {
 
   /** One round for some records of one shard. */
   private final class Batch {
+    private final List<Integer> branches;
     private final List<Fetch> fetches;
     private final List<Timer> calls = new ArrayList<>();
     private int finishedCallCount;
@@ -190,7 +193,8 @@ final class RecordFetcher {
     /** The index of the first fetch for which a reply had no room. */
     private int firstOmittedIndex = Integer.MAX_VALUE;
 
-    Batch(List<Fetch> fetches) {
+    Batch(Role role, List<Fetch> fetches) {
+      this.branches = ImmutableList.of(role.getId().getBranch());
       this.fetches = fetches;
     }
 
@@ -213,7 +217,9 @@ final class RecordFetcher {
           MIN_TIMEOUT_MILLIS + context.peer().getSlowRoundTripMillis() + 2 * load.getDelayMillis();
       for (Peer source : Iterables.limit(sources, usesSeveralSources ? MAX_SOURCE_COUNT : 1)) {
         Message.Builder message =
-            Message.newBuilder().setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()));
+            Message.newBuilder()
+                .setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()))
+                .addAllRouteBranches(branches);
         calls.add(
             context.peer().requester().call(source, message, timeoutMillis, this::handleReply));
       }
@@ -222,7 +228,11 @@ final class RecordFetcher {
     private void handleReply(@Nullable Message message) {
       if (message != null) {
         FetchReply reply = message.getFetchReply();
-        reply.getRecordsList().forEach(onRecord);
+        for (Record record : reply.getRecordsList()) {
+          if (context.isActiveOnBranch(record.getKey(), branches)) {
+            onRecord.accept(record);
+          }
+        }
         firstOmittedIndex = Math.min(firstOmittedIndex, Math.max(1, reply.getCoveredCount()));
       }
       if (++finishedCallCount < calls.size() && !Iterables.all(fetches, Fetch::isMet)) {

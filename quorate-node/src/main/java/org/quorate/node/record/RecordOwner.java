@@ -114,9 +114,7 @@ public final class RecordOwner {
         .put(Message.BodyCase.FETCH_REQUEST, repairer::handleFetchRequest)
         .put(Message.BodyCase.VALUE_OFFER, values::handleOffer)
         .put(Message.BodyCase.VALUE_REQUEST, values::handleValueRequest)
-        .put(
-            Message.BodyCase.REPAIR,
-            (sender, message) -> repairer.handleRepair(message.getRepair()))
+        .put(Message.BodyCase.REPAIR, (sender, message) -> repairer.handleRepair(message))
         .put(
             Message.BodyCase.REPAIR_HINT,
             (sender, message) -> repairer.handleHint(message.getRepairHint()))

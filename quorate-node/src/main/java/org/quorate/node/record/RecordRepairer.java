@@ -55,8 +55,12 @@ final class RecordRepairer {
   }
 
   /** Merges the records that a co-owner has folded. */
-  void handleRepair(Repair repair) {
-    repair.getRecordsList().forEach(this::mergeOwnedRecord);
+  void handleRepair(Message message) {
+    for (Record record : message.getRepair().getRecordsList()) {
+      if (context.isActiveOnBranch(record.getKey(), message.getRouteBranchesList())) {
+        mergeOwnedRecord(record);
+      }
+    }
   }
 
   /** Fetches the record from the co-owners if {@code hint} names a newer version. */
@@ -150,7 +154,9 @@ final class RecordRepairer {
         return;
       }
       Message.Builder repair =
-          Message.newBuilder().setRepair(Repair.newBuilder().addRecords(record));
+          Message.newBuilder()
+              .setRepair(Repair.newBuilder().addRecords(record))
+              .addRouteBranches(role.getId().getBranch());
       for (int index = 0; index < role.getOwners().size(); index++) {
         if (index != role.getOwnerIndex()) {
           context.peer().send(role.getOwners().get(index), repair);

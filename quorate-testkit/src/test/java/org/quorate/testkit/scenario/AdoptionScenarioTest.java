@@ -15,6 +15,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -139,6 +140,29 @@ class AdoptionScenarioTest extends Scenario {
     runSeconds(120);
 
     assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
+  }
+
+  /** The spare node has rows of the abandoned history, as after a copy that it never finished. */
+  @Test
+  void rowsWithoutRoleOverwriteNoCommit() {
+    startCluster(4, createSettings().withoutInvariantChecks());
+    SimulatedNode spare =
+        Iterables.find(cluster.getNodes(), node -> !cluster.getOwners(KEY).contains(node));
+    Record abandoned = NodeState.getStoredRecord(nodeA, KEY).toBuilder().setVersion(9).build();
+    spare
+        .getStorage()
+        .installEntry(
+            RecordCodec.createStorageKey(abandoned.getKey()), RecordCodec.encodeValue(abandoned));
+    cluster.getNodes().forEach(SimulatedNode::adoptStore);
+    startNodes(List.of(nodeA, nodeB, nodeC));
+    writeRecords(Map.of(KEY, NEW_VALUE));
+    nodeC.crash();
+    runSeconds(30);
+
+    startNodes(List.of(spare));
+
+    assertThat(cluster.getOwners(KEY)).contains(spare);
+    assertThat(readKey()).isEqualTo(createValue(2, NEW_VALUE));
   }
 
   /** Starts A and B from adopted copies with version 1. C has version 4, and stays stopped. */

@@ -20,6 +20,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -50,6 +51,7 @@ public final class CopyManager {
   private record CopyId(Route source, long shard) {}
 
   private final ShardContext context;
+  private final AdoptedRows adoptedRows;
   private final ForkGuard forks;
   private final OutcomeBackfill backfill;
   private final Nominations nominations;
@@ -62,6 +64,7 @@ public final class CopyManager {
   public CopyManager(ShardContext context, LongConsumer onCopyDropped, Runnable onCopyAbandoned) {
     this.onCopyAbandoned = onCopyAbandoned;
     this.context = context;
+    this.adoptedRows = new AdoptedRows(context.store());
     this.backfill = new OutcomeBackfill(context);
     this.nominations = new Nominations(context);
     this.forks = context.roles().getForks();
@@ -110,6 +113,7 @@ public final class CopyManager {
     } else if (copies.containsKey(id)
         || (hasCapacity(own, request)
             && !forks.isDiscarded(id.shard())
+            && (own != null || discardAdoptedRows(id.shard()))
             && discardEarlierGenerations(request))) {
       ShardCopy copy = startCopy(id, request);
       // A copy can exceed its estimate, and the store measures it only at the next checkpoint.
@@ -274,6 +278,25 @@ public final class CopyManager {
     }
 
     return pollDeletion(shard);
+  }
+
+  /** Like {@link #discardEarlierGenerations}, for {@link AdoptedRows}. */
+  private boolean discardAdoptedRows(long shard) {
+    boolean wereRowsMerged =
+        Iterables.any(
+            context.roles().findOverlappingRoles(shard),
+            role ->
+                Shards.containsShard(role.getShard(), shard)
+                    && (!context.lineage().isAdopted(role.getNamedIncarnation())
+                        || Iterables.any(role.state.getFencesList(), Fence::getMerged)));
+    if (wereRowsMerged || !adoptedRows.overlapsShard(shard)) {
+      return true;
+    }
+    boolean isEmpty = pollDeletion(shard);
+    if (isEmpty) {
+      adoptedRows.unmarkShard(shard);
+    }
+    return isEmpty;
   }
 
   /** Returns whether {@code shard} has no rows, and otherwise asks for their deletion. */
