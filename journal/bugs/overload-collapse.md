@@ -21,7 +21,31 @@ left the collapse in place for 20 s or more. With both, commits return 12 s afte
 
 **Cost.** After a blackout of its own link, a client with a short round trip resumes up to 1.2 s later. That was not measured.
 
-**Not fixed:** those first 12 s. Rejecting each new client's first round once takes all of the nodes' CPU, even with no retransmission in the
+**A fourth cause.** That step is 5 times the capacity. At 20 times, 1,880 calls a second on 7 nodes with the same slowdown, the collapse outlasted the load. A query that four owners had
+dropped started the call's first round, with its retransmissions and lookups, so the clients still sent 20,000 lock requests a second when all of them knew of the overload.
+
+**Its fix.** A silent query refuses its call once the wait for admission is over. An unanswered first round goes back to admission once its client knows of an overload.
+
+| Build; 30 s of load, seed 1, one run each | Goodput at 5 times, 3 nodes | At 20 times, 7 nodes | Of 281 calls 5 to 15 s after the latter, committed |
+|---|---|---|---|
+| Before | 35% | 0% | 54 |
+| A prototype in which a silent query refuses | 42% | 3% | 254 |
+| The same, and an unanswered round goes back | 42% | 6% | 281 |
+| Both, with 7 transmissions and a route lookup for each silent query | 32% | 1% | 165 |
+| **Both, with one lookup for a shard after 8 s of silence** | 41% | 3% | 281 |
+
+**Cost.** A client that has met a limit in the last 30 s refuses a call after 5 s of a blackout or of a wholly stale route, where it could have committed later.
+
+| Not kept | Goodput at 5 times | At 20 times |
+|---|---|---|
+| Alone: an unanswered first round waits 1.2 s from its first transmission | 25% | 1% |
+| Alone: only one owner sends its rejection; the client retransmits when that owner has dropped the request | 15% | 0% |
+| Those two together | 4% | 1% |
+| On the third row: an unanswered round is retransmitted to one owner | 37% | 2% |
+| On the third row: a route request goes to one node under overload | 42% | 6% |
+| On the third row: the inbound queue drops after 500 ms | 43% | 4% |
+
+**Not fixed:** the first 10 s at 5 times the capacity of those slow nodes, and their goodput at 20 times. Nodes that are three times as fast commit little for 6 s at 20 times, and then 70% of their capacity. Rejecting each new client's first round once takes all of the nodes' CPU, even with no retransmission in the
 first 1.2 s. A client asks for admission first only after it has been rejected. Asking always would cost every call a round trip, and was not built.
 
 **Test.** `CpuOverloadScenarioTest` has the regression tests, among them

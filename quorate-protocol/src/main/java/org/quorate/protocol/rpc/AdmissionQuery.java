@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.AdmissionReply;
@@ -29,21 +28,29 @@ import org.quorate.protocol.wire.Message;
 final class AdmissionQuery extends RetransmittedCall {
   private final PeerContext context;
   private final int rank;
+  private final long timeoutMillis;
+  private final Map<Long, Long> silenceStartsByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
   private final Set<Long> unansweredPositions = new LinkedHashSet<>();
   private final SetMultimap<ByteString, Long> positionsByOwnerKey = HashMultimap.create();
   private @Nullable AdmissionLimit lowestLimit;
 
-  /** Creates a query whose {@code callback} gets the lowest limit, or null if no shard has one. */
+  /**
+   * Creates a query whose {@code callback} gets the lowest limit, or null if no shard has one. A
+   * shard that is silent for {@code timeoutMillis} and two transmissions has the limit 0.
+   */
   AdmissionQuery(
       PeerContext context,
       Collection<Long> positions,
       int rank,
+      long timeoutMillis,
       Consumer<@Nullable AdmissionLimit> callback) {
     super(context.environment().scheduler(), context.requester().getPolicy()::computeDelayMillis);
     this.context = context;
     this.rank = rank;
+    this.timeoutMillis = timeoutMillis;
+    this.silenceStartsByShard = context.requester().getSilenceStartsByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
     unansweredPositions.addAll(positions);
@@ -61,8 +68,8 @@ final class AdmissionQuery extends RetransmittedCall {
     for (long position : unansweredPositions) {
       ShardRoute route = context.routes().findRoute(position);
       if (route != null) {
+        silenceStartsByShard.putIfAbsent(route.getShard(), context.getMonotonicMillis());
         Peer owner = Collections.min(route.owners(), order);
-
         requestsByOwner
             .computeIfAbsent(owner, unused -> AdmissionRequest.newBuilder().setRank(rank))
             .addPositions(position);
@@ -76,11 +83,25 @@ final class AdmissionQuery extends RetransmittedCall {
         });
   }
 
-  /** The route may be stale or the shard down, which only the call's own round can tell. */
+  /** R11: silence admits nothing, as a first round would add more requests to full queues. */
   @Override
   protected void prepareRetransmission() {
-    if (getSendCount() == Shards.getQuorumSize(Shards.OWNER_COUNT)) {
+    if (getSendCount() > 1 && getElapsedMillis() >= timeoutMillis) {
+      unansweredPositions.forEach(this::lookUpSilentRoute);
+      lowestLimit = AdmissionLimit.getDefaultInstance();
       finishQuery();
+    }
+  }
+
+  /** The route may be stale. A lookup for each silent query would sustain the overload. */
+  private void lookUpSilentRoute(long position) {
+    ShardRoute route = context.routes().findRoute(position);
+    long nowMillis = context.getMonotonicMillis();
+    if (route != null
+        && nowMillis - silenceStartsByShard.getOrDefault(route.getShard(), nowMillis)
+            > QuorumCall.STALL_MILLIS) {
+      silenceStartsByShard.remove(route.getShard());
+      context.resolver().resolveRoute(position, route.getEpoch(), () -> {});
     }
   }
 
@@ -95,7 +116,12 @@ final class AdmissionQuery extends RetransmittedCall {
         && (lowestLimit == null || reply.getLimit().getMaxRank() < lowestLimit.getMaxRank())) {
       lowestLimit = reply.getLimit();
     }
-    unansweredPositions.removeAll(positionsByOwnerKey.get(sender.publicKey()));
+    for (long position : positionsByOwnerKey.get(sender.publicKey())) {
+      ShardRoute route = context.routes().findRoute(position);
+      if (unansweredPositions.remove(position) && route != null) {
+        silenceStartsByShard.remove(route.getShard());
+      }
+    }
     if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {
       context.requester().getPolicy().setOverloaded(lowestLimit != null);
       finishQuery();

@@ -37,7 +37,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   private static final long MAX_ADMITTED_CLOCK_ERROR_MILLIS = 20_000;
 
   /** A call with no new reply for this long counts as unavailable. */
-  private static final long STALL_MILLIS = 8_000;
+  static final long STALL_MILLIS = 8_000;
 
   /**
    * The same for a shard on which an earlier call has stalled, once a lookup has confirmed its
@@ -320,11 +320,24 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   /** A first round that no owner answers probably waits in their queues (R11). */
   @Override
   protected long computeRetransmitMillis() {
-    return admission != null
-            && rejections.isEmpty()
-            && Iterables.all(targets.values(), this::isUnanswered)
+    return isUnansweredFirstRound()
         ? context.requester().getPolicy().computeUnansweredDelayMillis(getSendCount())
         : super.computeRetransmitMillis();
+  }
+
+  private boolean isUnansweredFirstRound() {
+    return admission != null
+        && rejections.isEmpty()
+        && Iterables.all(targets.values(), this::isUnanswered);
+  }
+
+  /** Returns whether owners have dropped a round that started before their overload was known. */
+  private boolean isDroppedByOverload() {
+    return context.requester().hasRecentOverload()
+        && isUnansweredFirstRound()
+        && requireNonNull(admission).getRank() >= SheddingRanks.MIN_RANK
+        && context.getMonotonicMillis() - progressMillis >= RetryPolicy.BACKOFF_MILLIS
+        && Iterables.all(targets.values(), target -> target.route != null);
   }
 
   /** Silence is expected after an outage, and such a call has to notice its stall early. */
@@ -339,6 +352,9 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   protected final void prepareRetransmission() {
     if (context.environment().network().getPendingBytes() > 0 && isUploading()) {
       progressMillis = context.getMonotonicMillis();
+    }
+    if (isDroppedByOverload()) {
+      handleOverload();
     }
     checkRejections(/* hasTimedOut= */ true);
     if (!isClosed()) {

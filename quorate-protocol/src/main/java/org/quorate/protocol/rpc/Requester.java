@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -23,12 +24,14 @@ public final class Requester {
 
   private static final int MIN_CALL_COUNT = 32;
   private static final int INITIAL_CALL_COUNT = 256;
+  private static final int MAX_SILENT_SHARD_COUNT = 1_024;
 
   private final Environment environment;
   private final CallWindow uploads;
   private final CallWindow calls;
   private final RetryPolicy policy;
   private final ShardLatencies shardLatencies = new ShardLatencies();
+  private final Map<Long, Long> silenceStartsByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
   /** Creates a requester with no request outstanding. */
@@ -54,6 +57,11 @@ public final class Requester {
 
   CallWindow getUploads() {
     return uploads;
+  }
+
+  /** Returns the monotonic time of the first admission query since each shard's last reply. */
+  Map<Long, Long> getSilenceStartsByShard() {
+    return silenceStartsByShard;
   }
 
   public ShardLatencies getShardLatencies() {

@@ -44,6 +44,28 @@ class LoadStepScenarioTest extends Scenario {
     assertThat(countCommitsAfterStep(4_000, 16)).isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
   }
 
+  /** The owners drop most first rounds and queries of this step, to 20 times their capacity. */
+  @Test
+  void refusesNothingSoonAfterStepThatOverflowsTheQueues() {
+    startCluster(7);
+    Iterator<SimulatedClient> clients = Iterators.cycle(addClients(4_000));
+    cluster.setCpuSlowdowns(List.of(CPU_SLOWDOWN));
+    runLoad(clients, SERVED_RATE, 4);
+    for (int elapsedMillis = 0; elapsedMillis < 30_000; elapsedMillis += 5) {
+      for (int index = 0; index < 9; index++) {
+        startInsert(clients.next());
+      }
+      cluster.runFor(Duration.ofMillis(5));
+    }
+    runLoad(clients, SERVED_RATE, 5);
+    int earlierCount = calls.size();
+
+    runLoad(clients, SERVED_RATE, STEP_SECONDS);
+
+    assertThat(countCommits(calls.subList(earlierCount, calls.size())))
+        .isEqualTo(STEP_SECONDS * SERVED_RATE);
+  }
+
   /**
    * Returns the commits of {@link #STEP_SECONDS} seconds, from {@code delaySeconds} after the step.
    */
@@ -66,11 +88,15 @@ class LoadStepScenarioTest extends Scenario {
         .count();
   }
 
+  private void startInsert(SimulatedClient client) {
+    calls.add(
+        startCommit(
+            client, TransactionRequest.newBuilder().put("load/" + calls.size(), "1").build()));
+  }
+
   private void runLoad(Iterator<SimulatedClient> clients, int callsPerSecond, int seconds) {
     for (int index = 0; index < callsPerSecond * seconds; index++) {
-      TransactionRequest request =
-          TransactionRequest.newBuilder().put("load/" + calls.size(), "1").build();
-      calls.add(startCommit(clients.next(), request));
+      startInsert(clients.next());
       cluster.runFor(Duration.ofSeconds(1).dividedBy(callsPerSecond));
     }
   }

@@ -235,6 +235,40 @@ class OverloadScenarioTest extends Scenario {
     verifyRecords(Map.of("ledger", createValue(1, "booked")));
   }
 
+  @Test
+  void unansweredQueryStartsLookupAndNoRound() {
+    startLoadedCluster();
+    SimulatedClient client = addClient();
+    startSustainedOverload();
+    startCommit(client, createBlindPut("8"));
+    runLoad(600);
+    dropMessages(matchSenders(client));
+    List<Envelope> requests = watchMessages(matchSenders(client));
+
+    assertOverloaded(startCommit(client, createBlindPut("9")));
+    assertThat(requests).allMatch(sent -> sent.message().hasAdmissionRequest());
+    assertOverloaded(startCommit(client, createBlindPut("9")));
+
+    assertThat(requests).anyMatch(sent -> sent.message().hasRouteRequest()).noneMatch(LOCK_REQUEST);
+  }
+
+  @Test
+  void unansweredRoundWaitsForAdmissionOnceAnotherCallIsRejected() {
+    startLoadedCluster();
+    SimulatedClient client = addClient();
+    startSustainedOverload();
+    TransactionId id = client.createTransactionId();
+    MessageRule requests = dropMessages(LOCK_REQUEST.and(matchTransaction(id)));
+
+    Call unanswered = startCommit(client, id, createBlindPut("8"));
+    startCommit(client, createBlindPut("9"));
+    runLoad(2_000);
+
+    assertThat(requests.getMatchCount()).isPositive();
+    assertThat(unanswered.result().isDone()).isTrue();
+    assertOverloaded(unanswered);
+  }
+
   /** Returns a member that has to delegate {@link #APPEND}. */
   private SimulatedClient addMember() {
     SimulatedClient member =
