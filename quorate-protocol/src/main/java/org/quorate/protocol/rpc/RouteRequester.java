@@ -3,6 +3,7 @@ package org.quorate.protocol.rpc;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -158,11 +159,16 @@ public final class RouteRequester {
         peers.add(Iterables.get(recentPeers, retryCount % recentPeers.size()));
       }
       for (int index = peers.size(); index < Math.min(peerCount, 8); index++) {
+        // On a slow link, a call stalls after the first retransmission.
+        boolean needsInviteNode =
+            retryCount == 0
+                ? index <= 1
+                : index == peerCount - 1 && Collections.disjoint(peers, bootstrapSource.getPeers());
         Peer peer =
             drawPeer(
                 /* prefersBootstrap= */ isLarge
                     ? retryCount < INVITE_LISTING_SEND_COUNT
-                    : retryCount == 0 && index <= 1);
+                    : needsInviteNode);
         if (peer != null) {
           peers.add(peer);
         }

@@ -1,5 +1,7 @@
 package org.quorate.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.time.Duration;
@@ -29,5 +31,21 @@ class StaleRouteScenarioTest extends Scenario {
     keys.subList(0, 32).forEach(key -> request.put(key, "y"));
 
     assertCommitted(startCommit(client, request.build()));
+  }
+
+  /** Such a client retransmits its route request only once before its read stalls. */
+  @Test
+  void clientWithSlowRoundTripsAsksNodeOfItsInvite() {
+    startCluster(3);
+    List<SimulatedClient> clients = addClients(60);
+    clients.forEach(client -> client.readSnapshot(List.of(KEY)));
+    replaceAllNodes();
+    cluster.setBootstrapNodes(cluster.getRunningNodes());
+
+    for (SimulatedClient client : clients) {
+      client.refreshAddresses();
+      client.getSession().getRequester().getRoundTrip().addSample(10_000);
+      assertThat(client.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    }
   }
 }
