@@ -18,7 +18,7 @@ final routes continue from a resumption of that configuration.
 - Two other violations let the run go on: an ID that only a fork has locked has no receipt (`settlement_forked`), and a fork's result of a member's
   payment is wrong (`members_payment_forked`). If nothing else fails, the run is `fork-deletes-commits`, and no pass.
 - If the chosen chain locks such an ID later, its 30 s start no earlier than that.
-- A run in which nothing commits after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two unsplit chains
+- A run in which no shard serves after the faults is [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) if two chains
   have stopped each other, unless the older one alone is independent. `ConflictObserver` decides that from heartbeats, not from the configurations' own lists.
   The history is still checked, with the older chain as the chosen one. No other kind of failure is attributed.
 

@@ -1,6 +1,6 @@
 # A fork with a majority of new nodes stops a healthy shard
 
-Open by design. Random seeds 410137 and 410445 at 145fe175 failed with `not_resumed`. No record was lost.
+Open by design. Random seeds 410137 and 410445 at 145fe175 failed with `not_resumed`. In 419215 at d02d924e, both chains had split once. No record was lost.
 
 **Symptom.** The founder of a network of nine nodes was restored to its image from before the first handoff, and cut off with nodes that
 had never owned data. They formed a configuration of three. When the partition healed, both it and the network's five owners stopped until `recover --keep`.

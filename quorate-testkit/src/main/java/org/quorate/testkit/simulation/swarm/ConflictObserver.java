@@ -7,8 +7,9 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -19,6 +20,7 @@ import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedCluster;
+import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.MessageObserver;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
@@ -49,20 +51,35 @@ final class ConflictObserver implements MessageObserver {
   }
 
   /**
-   * Returns the last route of the older chain if two conflicting chains have stopped the whole key
-   * space. Returns null otherwise, or if only the older one is independent and so had to prevail.
+   * Returns the last routes of the older chains if conflicts have stopped every shard. Returns none
+   * otherwise, or if one of those chains had to prevail.
    */
-  @Nullable Route findStoppedRoute() {
-    List<Route> routes =
-        cluster.getRunningNodes().stream()
-            .flatMap(node -> node.getStatus().getRivalRoutesList().stream())
-            .filter(route -> route.getShard() == Shards.ROOT)
-            .sorted(Comparator.comparingLong(Route::getEpoch).reversed())
-            .toList();
-    Route rival = Iterables.find(routes, route -> Branches.isConflict(route, routes.get(0)), null);
-    return rival == null || !cluster.getShardMap().getEntries().isEmpty()
-        ? null
-        : findStoppableRoute(routes.get(0), rival);
+  List<Route> listStoppedRoutes() {
+    List<Route> routes = listLatestRivalRoutes();
+    Set<Route> stoppedRoutes = new LinkedHashSet<>();
+    for (Route route : routes) {
+      for (Route rival : Iterables.filter(routes, other -> Branches.isConflict(route, other))) {
+        Route older = findStoppableRoute(route, rival);
+        if (older == null) {
+          return List.of();
+        }
+        stoppedRoutes.add(older);
+      }
+    }
+    return cluster.getShardMap().getEntries().isEmpty() ? List.copyOf(stoppedRoutes) : List.of();
+  }
+
+  private List<Route> listLatestRivalRoutes() {
+    List<Route> latest = new ArrayList<>();
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      for (Route route : node.getStatus().getRivalRoutesList()) {
+        if (!Iterables.any(latest, known -> Branches.supersedesRoute(known, route))) {
+          latest.removeIf(known -> Branches.supersedesRoute(route, known));
+          latest.add(route);
+        }
+      }
+    }
+    return latest;
   }
 
   /** Returns the route of the older chain, or null if that chain alone is independent. */
@@ -89,6 +106,8 @@ final class ConflictObserver implements MessageObserver {
   }
 
   private static boolean isOnlyInChain(RoleId role, Route own, Route rival) {
-    return Branches.mayDescendFrom(own, role) && !Branches.mayDescendFrom(rival, role);
+    return Shards.overlaps(role.getShard(), own.getShard())
+        && Branches.mayDescendFrom(own, role)
+        && !Branches.mayDescendFrom(rival, role);
   }
 }

@@ -35,8 +35,6 @@ import org.quorate.testkit.simulation.swarm.ReplyOrder.Reply;
 
 /** Checks that the cluster recovers by itself once the faults have stopped. */
 final class ProgressCheck {
-  static final String NOT_RESUMED = "not_resumed";
-
   private static final Duration SETTLE_BOUND = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int FINAL_TRANSACTION_KEY_COUNT = 16;
@@ -106,7 +104,7 @@ final class ProgressCheck {
               .map(id -> client.startTransaction(id, body).awaitResult());
       if (cluster.getQueue().getMillis() > deadlineMillis) {
         throw new SimulationFailure(
-            NOT_RESUMED,
+            "not_resumed",
             "nothing has committed %s after the faults; the last result is %s; %s"
                 .formatted(SETTLE_BOUND, result, cluster.getShardMap()));
       }

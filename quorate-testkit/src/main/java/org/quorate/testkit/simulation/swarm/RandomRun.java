@@ -1,8 +1,10 @@
 package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,10 @@ public final class RandomRun {
   private static final long MAX_EVENT_COUNT = 20_000_000;
   private static final Duration WORKLOAD_END_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The failures that follow if no shard serves after the faults. */
+  private static final Set<String> OUTAGE_KINDS =
+      Set.of("not_resumed", "unsettled_id", "unresolved_id", "not_committed");
 
   private final long seed;
   private final RunPlan plan;
@@ -66,9 +72,10 @@ public final class RandomRun {
       failure = thrown;
     }
     Throwable conflictOutage = null;
-    Route stoppedRoute = isOutageAfterFork(failure) ? conflicts.findStoppedRoute() : null;
-    if (stoppedRoute != null) {
-      rollbacks.setStoppedRoute(stoppedRoute);
+    List<Route> stoppedRoutes =
+        isOutageAfterFork(failure) ? conflicts.listStoppedRoutes() : List.of();
+    if (!stoppedRoutes.isEmpty()) {
+      rollbacks.setStoppedRoutes(stoppedRoutes);
       conflictOutage = failure;
       failure = null;
     }
@@ -111,7 +118,7 @@ public final class RandomRun {
   private boolean isOutageAfterFork(@Nullable Throwable failure) {
     return faults.getKnownIssue() != null
         && failure instanceof SimulationFailure outage
-        && outage.getKind().equals(ProgressCheck.NOT_RESUMED);
+        && OUTAGE_KINDS.contains(outage.getKind());
   }
 
   private void runPhases() {

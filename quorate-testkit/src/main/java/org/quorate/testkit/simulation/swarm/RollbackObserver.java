@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -54,7 +53,7 @@ final class RollbackObserver implements MessageObserver {
   private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
   private long triggerReplyIndex = Long.MAX_VALUE;
-  private @Nullable Route stoppedRoute;
+  private List<Route> stoppedRoutes = List.of();
 
   RollbackObserver(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -66,13 +65,13 @@ final class RollbackObserver implements MessageObserver {
     replyCountsByRollback.put(rollback, order.getReplyCount());
   }
 
-  /** Takes the chain of {@code route} for the chosen one, although a conflict has stopped it. */
-  void setStoppedRoute(Route route) {
-    stoppedRoute = route;
+  /** Takes {@code routes} for the chosen ones, although conflicts have stopped them. */
+  void setStoppedRoutes(List<Route> routes) {
+    stoppedRoutes = routes;
   }
 
   List<Route> listChosenRoutes() {
-    return stoppedRoute == null ? cluster.getShardMap().listRoutes() : List.of(stoppedRoute);
+    return stoppedRoutes.isEmpty() ? cluster.getShardMap().listRoutes() : stoppedRoutes;
   }
 
   /** Numbers a reply that {@code voter} sends now, for {@link #areAllForked}. */

@@ -25,12 +25,12 @@ class ConflictObserverTest {
   void excusesOutageOnceIndependentForkHasStoppedNetwork() {
     startFork(/* joinerCount= */ 3);
     Route networkRoute = getRoute(founders.get(2));
-    assertThat(conflicts.findStoppedRoute()).isNull();
+    assertThat(conflicts.listStoppedRoutes()).isEmpty();
 
     cluster.getNetwork().healPartitions();
     cluster.runFor(Duration.ofSeconds(30));
 
-    assertThat(conflicts.findStoppedRoute()).isEqualTo(networkRoute);
+    assertThat(conflicts.listStoppedRoutes()).containsExactly(networkRoute);
   }
 
   @Test
