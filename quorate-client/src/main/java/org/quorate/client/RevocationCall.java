@@ -36,6 +36,7 @@ final class RevocationCall {
   void publishRevocation() {
     delivery.storeRevocations(
         Keys.computePosition(ByteString.copyFromUtf8("revocation/" + subject)),
+        /* awaitsRoute= */ true,
         this::signRevocation);
     long lagMillis = cutoffMillis - System.currentTimeMillis();
     if (lagMillis > MAX_CLOCK_WAIT_MILLIS) {

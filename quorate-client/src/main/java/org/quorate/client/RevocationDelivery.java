@@ -13,9 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Revocation;
@@ -44,23 +46,26 @@ final class RevocationDelivery {
    * Blocks until the revocations are durable.
    *
    * @param position selects the shard
+   * @param awaitsRoute false to use the route of the previous delivery, and refresh it for the next
    * @param source returns the revocations, given the network time
    * @throws UnavailableException if too few nodes have confirmed them
    */
-  void storeRevocations(long position, LongFunction<List<Revocation>> source) {
+  void storeRevocations(long position, boolean awaitsRoute, LongFunction<List<Revocation>> source) {
     ClientConnection.Operation<Boolean> operation =
         (session, callback) -> {
           long deadlineMillis = connection.getScheduler().getMonotonicMillis() + timeoutMillis;
-          session.refreshRoute(
-              position,
-              timeoutMillis / 2,
+          Consumer<@Nullable ShardRoute> sender =
               route ->
                   sendRevocations(
                       session,
                       source.apply(session.getContext().clock().getMillis()),
                       route == null ? ImmutableList.of() : route.owners(),
                       deadlineMillis - connection.getScheduler().getMonotonicMillis(),
-                      callback));
+                      callback);
+          session.refreshRoute(position, timeoutMillis / 2, awaitsRoute ? sender : route -> {});
+          if (!awaitsRoute) {
+            sender.accept(session.getContext().routes().findRoute(position));
+          }
         };
     if (!ClientConnection.waitForResult(
         connection.startOperation(false, timeoutMillis, operation))) {

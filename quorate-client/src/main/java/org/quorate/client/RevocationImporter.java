@@ -22,12 +22,14 @@ final class RevocationImporter {
    */
   static void importRevocations(
       ClientConnection connection, List<ExportSummary> exports, long timeoutMillis) {
+    boolean awaitsRoute = true;
     for (List<Revocation> batch :
         Iterables.partition(
             ExportedRevocations.selectAuthentic(connection.getInvite(), exports),
             DELIVERY_REVOCATION_COUNT)) {
       new RevocationDelivery(connection, timeoutMillis)
-          .storeRevocations(/* position= */ 0, networkMillis -> batch);
+          .storeRevocations(/* position= */ 0, awaitsRoute, networkMillis -> batch);
+      awaitsRoute = false;
     }
   }
 }
