@@ -118,7 +118,8 @@ record ShardRevival(
         .forEach(shard -> output.println("revived shard " + TextForms.formatShard(shard)));
     List<String> failures = new ArrayList<>(report.failures());
     if (failures.isEmpty() && !report.openedShards().containsAll(mergedShards)) {
-      failures.add("the owner of a merged shard stopped answering");
+      failures.add(
+          "the owner of a merged shard stopped answering. Start it, or erase its directory, before you start any lost owner: on its return it replaces their commits");
     }
     if (!failures.isEmpty()) {
       failures.add(

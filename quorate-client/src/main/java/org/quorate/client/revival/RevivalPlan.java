@@ -27,6 +27,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
@@ -220,6 +221,8 @@ public record RevivalPlan(
           latestEpoch = held.getRoute().getEpoch();
           configuration
               .setAwaitsImport(held.getAwaitsImport())
+              .clearFormerOwners()
+              .addAllFormerOwners(FormerOwners.listFormerOwners(held, configuration.getRoute()))
               .setRoute(
                   configuration.getRoute().toBuilder()
                       .setVersionFloor(held.getRoute().getVersionFloor())
@@ -239,6 +242,12 @@ public record RevivalPlan(
                 Math.max(
                     configuration.getDeleteWatermarkMillis(), held.getDeleteWatermarkMillis()));
       }
+    }
+    if (lostRoute != null) {
+      Configuration lost = configuration.build().toBuilder().setRoute(lostRoute.wire()).build();
+      configuration
+          .clearFormerOwners()
+          .addAllFormerOwners(FormerOwners.listFormerOwners(lost, configuration.getRoute()));
     }
     List<Peer> survivors =
         generation < 0

@@ -10,11 +10,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -189,6 +193,29 @@ class GatewayFaultTest extends NetworkTest {
                 .getRecord(KEY)
                 .isPresent())
         .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "http-function-starves", withExceptions = AssertionError.class)
+  void functionCommitsOnKeyThatChangesDuringEachRoundTrip() throws Exception {
+    TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
+    relay.setDelay(Duration.ofSeconds(2));
+    ScheduledExecutorService appender = Executors.newSingleThreadScheduledExecutor();
+    network.addResource(appender::shutdownNow);
+    var unused =
+        appender.scheduleWithFixedDelay(
+            () -> network.operator.runTransaction(transaction -> transaction.append(KEY, "x")),
+            0,
+            100,
+            TimeUnit.MILLISECONDS);
+
+    TransactionResult result =
+        network
+            .connectHttp(network.createMember("ada"), relay.getUrl())
+            .runTransaction(
+                transaction -> transaction.put("calendar/a", "" + transaction.get(KEY).getSize()));
+
+    assertThat(result.isCommitted()).isTrue();
   }
 
   private FallbackClient connectWithUdpBlocked(TcpRelay relay) throws Exception {

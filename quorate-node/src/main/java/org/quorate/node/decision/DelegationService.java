@@ -3,7 +3,6 @@ package org.quorate.node.decision;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -150,20 +149,14 @@ public final class DelegationService {
         .send(member, Message.newBuilder().setRequestId(requestId).setDelegationReply(reply));
   }
 
-  /**
-   * A shard that awaits an import serves its own owners, so none of them is a delegate. Nor is an
-   * owner that is cut off from its co-owners.
-   */
+  /** An owner that is cut off from its co-owners is no delegate. */
   private void sendTicket(Peer sender, Message message) {
     DelegationRequest request = message.getDelegationRequest();
     long position = Keys.computePosition(OwnerContext.toReceiptKey(request.getTransactionId()));
     Role decisionRole = context.gate().admitRequest(sender, message, position, request.getEpoch());
     if (decisionRole != null
         && Collections2.filter(decisionRole.views, view -> !view.health.isDoubted()).size()
-            >= decisionRole.getQuorumSize()
-        && !Iterables.any(
-            context.roles().getRoles(),
-            role -> role.isActive() && role.getConfiguration().getAwaitsImport())) {
+            >= decisionRole.getQuorumSize()) {
       sendReply(
           sender,
           message.getRequestId(),

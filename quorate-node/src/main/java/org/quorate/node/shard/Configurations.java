@@ -4,10 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Resumption;
@@ -21,14 +20,6 @@ public final class Configurations {
 
   public static RoleId getRoleId(Configuration configuration) {
     return Branches.getRoleId(configuration.getRoute());
-  }
-
-  /**
-   * Returns whether {@code route} may date from a network with few other nodes than its owners, in
-   * which case restored owners know nobody who could contradict them (R7).
-   */
-  public static boolean isSmall(Route route) {
-    return route.getShard() == Shards.ROOT || route.getOwnersCount() < Shards.OWNER_COUNT;
   }
 
   /**
@@ -52,7 +43,7 @@ public final class Configurations {
               .addAllParticipants(Participants.listParticipants(role, route))
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
               .clearFormerOwners()
-              .addAllFormerOwners(EpochProber.listFormerOwners(predecessor, route)));
+              .addAllFormerOwners(FormerOwners.listFormerOwners(predecessor, route)));
     }
     return successors.build();
   }

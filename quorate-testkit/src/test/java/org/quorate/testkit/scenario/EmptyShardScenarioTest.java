@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quorate.api.TransactionRequest;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply.Result;
@@ -17,19 +21,44 @@ import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** A shard that a revival has created empty takes no record before its import. */
-class EmptyShardScenarioTest extends Scenario {
-  /** A delegation that began in another shard may still run when its node becomes an owner. */
-  @Test
-  void refusesLockRequestOfItsOwnOwner() {
+class EmptyShardScenarioTest extends MemberScenario {
+  private SimulatedClient operator;
+
+  @BeforeEach
+  void createEmptyShard() {
     startCluster(12, createSettings().withoutInvariantChecks());
     runSeconds(15);
     cluster.getOwners(KEY).forEach(SimulatedNode::crash);
     runSeconds(15);
-    SimulatedClient operator = cluster.addClient();
+    operator = cluster.addClient();
     RevivalPlan plan =
         Iterables.getOnlyElement(RevivalPlan.createPlans(operator.getNetworkStatus()));
     assertThat(operator.startRevival(plan).awaitResult()).isEqualTo(Result.DONE);
     cluster.waitUntilSettled();
+  }
+
+  @Test
+  void itsOwnersStillDelegateForOtherShards() {
+    long closedShard = getRoute().getShard();
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "inbox/" + index)
+            .filter(
+                name ->
+                    !Shards.containsPosition(
+                        closedShard, Keys.computePosition(Keys.encodeKey(name))))
+            .findFirst()
+            .orElseThrow();
+
+    assertCommitted(
+        startCommit(
+            cluster.addClient(createMember("ada")),
+            TransactionRequest.newBuilder().append(key, "a").build()));
+  }
+
+  /** A delegation that began in another shard may still run when its node becomes an owner. */
+  @Test
+  void refusesLockRequestOfItsOwnOwner() {
     SimulatedHost owner = cluster.getOwners(KEY).get(0).getHost();
     List<Envelope> votes = watchMessages(Messages.VOTES);
     Message.Builder request =

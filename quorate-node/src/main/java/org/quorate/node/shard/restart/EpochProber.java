@@ -5,11 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
@@ -17,6 +14,7 @@ import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.EpochProbe;
@@ -34,8 +32,6 @@ public final class EpochProber {
   /** In each interval, one owner of a configuration probes the former owners. */
   static final long INTERVAL_MILLIS = 1_500;
 
-  private static final int MAX_FORMER_OWNER_COUNT = 2 * Shards.OWNER_COUNT;
-
   private final ShardContext context;
   private final RoleTable roles;
   private long probedInterval;
@@ -46,32 +42,11 @@ public final class EpochProber {
   }
 
   /**
-   * Returns the peers that {@code successor} probes, at their latest addresses. Only the first
-   * child of a split inherits them. A full list keeps its earliest and its latest entries.
-   */
-  public static List<ByteString> listFormerOwners(Configuration predecessor, Route successor) {
-    Route route = predecessor.getRoute();
-    Map<ByteString, ByteString> peersByKey = new LinkedHashMap<>();
-    if (Shards.getStart(successor.getShard()) == Shards.getStart(route.getShard())) {
-      predecessor.getFormerOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
-      if (Configurations.isSmall(route)) {
-        route.getOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
-      }
-      successor.getOwnersList().forEach(peer -> peersByKey.replace(getKey(peer), peer));
-    }
-    List<ByteString> peers = new ArrayList<>(peersByKey.values());
-    while (peers.size() > MAX_FORMER_OWNER_COUNT) {
-      peers.remove(Shards.OWNER_COUNT);
-    }
-    return peers;
-  }
-
-  /**
    * Returns how long the split of {@code route} waits for probes. The nodes that make it due may be
    * those of a conflicting chain, which would yield to the longer prefix.
    */
   public static long getSplitDelayMillis(Route route) {
-    return Configurations.isSmall(route) && route.getResumptionsCount() > 0
+    return FormerOwners.isSmall(route) && route.getResumptionsCount() > 0
         ? Shards.OWNER_COUNT * INTERVAL_MILLIS
         : 0;
   }
@@ -210,9 +185,5 @@ public final class EpochProber {
     List<Role.OwnerView> liveViews = new ArrayList<>(role.views);
     liveViews.removeIf(view -> view != own && view.isFailed());
     return liveViews.get(LongMath.mod(interval, liveViews.size())) == own;
-  }
-
-  private static ByteString getKey(ByteString encodedPeer) {
-    return Peer.decode(encodedPeer).publicKey();
   }
 }

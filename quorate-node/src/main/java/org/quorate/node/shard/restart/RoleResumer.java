@@ -13,6 +13,7 @@ import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.FormerOwners;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
@@ -241,7 +242,7 @@ public final class RoleResumer {
   private long computeWaitMillis(Role role) {
     boolean isComplete = hasAllReplies(role);
     boolean needsProbe =
-        Configurations.isSmall(role.route.wire())
+        FormerOwners.isSmall(role.route.wire())
             && !role.state.hasSuccessors()
             && !context.lineage().isAdopted(role.getNamedIncarnation());
     if ((needsProbe && !isComplete)

@@ -1,0 +1,63 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.SimulatedClient;
+
+/** B and C return after a revival on A. */
+class ReturningOwnersScenarioTest extends Scenario {
+  @BeforeEach
+  void loseMajority() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.setBootstrapNodes(List.of(nodeA));
+    nodeB.crash();
+    nodeC.crash();
+    runSeconds(15);
+  }
+
+  @Test
+  void lostOwnersLearnOfRevivalAfterItsOwnerHasLeft() {
+    recoverShards();
+    writeRecords(Map.of(KEY, "revived"));
+    cluster.addNodes(3);
+    runSeconds(600);
+    nodeA.drain(/* leaving= */ true);
+    runSeconds(60);
+    nodeA.crash();
+
+    startLostOwners();
+
+    assertThat(addClient().readSnapshot(List.of(KEY)).get(KEY).getString()).isEqualTo("revived");
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
+  void revivalThatNeverOpenedReplacesNoLaterCommit() {
+    var unused = cluster.addClient().startRecovery();
+    awaitMessage(Messages.matchMessage(Message::hasReceiptLockRequest));
+    nodeA.crash();
+    startLostOwners();
+    var result = startCommit(createBlindPut("later")).awaitResult();
+
+    nodeA.start();
+    runSeconds(60);
+
+    assertThat(cluster.addClient().startSnapshot(List.of(KEY)).awaitResult())
+        .contains(
+            Map.of(KEY, result.isCommitted() ? createValue(2, "later") : createValue(1, "10")));
+  }
+
+  private void startLostOwners() {
+    cluster.getClients().forEach(SimulatedClient::crash);
+    cluster.setBootstrapNodes(List.of(nodeB, nodeC));
+    nodeB.start();
+    nodeC.start();
+    runSeconds(60);
+  }
+}
