@@ -1,0 +1,91 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. Figures are those of the commit at the time.
+[bugs/](bugs) has one file for each bug.
+
+## Commits and reads
+
+- [Commit protocol](commit-protocol.md)
+- [Locking reads with queued grants](locking-reads.md)
+- [The voted path](voted-path.md)
+- [Guarded updates](guarded-updates.md)
+- [Cutting a chain of appends with a floor](append-floor.md)
+- [Reads in real-time order](read-order.md)
+- [The cost of ordered snapshots](snapshot-cost.md)
+- [Orphans that one owner knows](orphans.md)
+- [One ID, one outcome](transaction-ids.md)
+- [An ID belongs to one generation](id-generations.md)
+- [Overload on one record](contended-records.md)
+- [Large values in pieces](large-values.md)
+- [Wrong clocks](clocks.md)
+- [Watch](watch.md)
+- [Explicit states for a call, an attempt and a lock](explicit-states.md)
+
+## Owners, restarts and recovery
+
+- [Failure detection, choice of owners, and the number of shards](owners.md)
+- [Handoff and restart](handoff.md)
+- [Restored nodes](restart.md)
+- [Recovery: revival, leaving and mass departure](recovery.md)
+- [A revived shard settles before it opens](revival-settlement.md)
+- [Repair that costs what changed](repair-cost.md)
+- [Faults that take a quarter of an aged network](regional-faults.md)
+- [Choosing between two chains](conflicts.md)
+- [Restoring an export with its credentials](restore.md)
+
+## Network and storage
+
+- [Transport](transport.md)
+- [Datagrams per booking](datagrams.md)
+- [One retransmission loop](retransmission.md)
+- [Discovery: finding the closest live peers, and the owners of a shard](discovery.md)
+- [Nodes behind home routers](home-networks.md)
+- [The node's store](storage.md)
+- [Store format 2](store-format-2.md)
+- [Locking a directory inside someone else's process](directory-lock.md)
+- [Assumptions about libraries and the operating system](library-assumptions.md)
+
+## Speed and overload
+
+- [Waiting for admission](admission.md)
+- [Background work](background-work.md)
+- [The baseline](baseline.md)
+- [Benchmark method](benchmark-method.md)
+- [The tail of a booking](booking-tail.md)
+- [Start-up of the command](command-start-up.md)
+- [Node CPU and memory](cost.md)
+- [Default clients](default-clients.md)
+- [Overload that feeds itself (R11)](feedback-loops.md)
+- [The full-scale runs](full-scale.md)
+- [Booking latency](latency.md)
+- [Message classes](message-classes.md)
+- [Node CPU after the new commit protocol](node-cpu.md)
+- [Load shedding](overload.md)
+- [A queued update holds no lock](queue-admission.md)
+- [Modelling locking reads](queue-model.md)
+- [What real machines showed after the rewrite](real-machines.md)
+- [Scale: from 100 to 40,000 nodes](scale.md)
+- [Tails: repair time, large values and cold clients](tails.md)
+
+## Interfaces and access
+
+- [Credentials](credentials.md)
+- [Rights against a client that runs modified code](dishonest-clients.md)
+- [Export and import](export.md)
+- [The gateway and what it reports](gateway.md)
+- [The right `own`](owned-records.md)
+- [Watches without threads](gateway-watches.md)
+- [A stable client protocol](http-client.md)
+
+## Tests and method
+
+- [Fault tests on real processes](fault-tests.md)
+- [History checker](history-checker.md)
+- [When a random run counts as a known issue](known-issue-attribution.md)
+- [Model checking](model.md)
+- [Scenarios and mutations](mutations.md)
+- [Prior art](prior-art.md)
+- [Promises](promises.md)
+- [A quick edit loop](quick-build.md)
+- [The simulator](simulator.md)
+- [Unconfirmed leads](unconfirmed-leads.md)
