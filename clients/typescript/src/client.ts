@@ -9,7 +9,14 @@ import {
 } from "./http.js";
 import { runInScope, runUnnested } from "./nesting.js";
 import { Execution, type Transaction } from "./transaction.js";
-import type { Outcome, Snapshot, TransactionRequest, TransactionResult } from "./types.js";
+import type {
+  ListOptions,
+  Outcome,
+  RecordPage,
+  Snapshot,
+  TransactionRequest,
+  TransactionResult,
+} from "./types.js";
 import { Watches, type WatchOptions } from "./watch.js";
 import {
   decodeSnapshot,
@@ -53,6 +60,25 @@ export class QuorateClient {
   /** Reads `keys` in one snapshot. */
   getSnapshot(keys: readonly string[]): Promise<Snapshot> {
     return this.#readSnapshot(keys, this.#computeDeadline());
+  }
+
+  /**
+   * Reads one page of the records whose keys start with `partition`, which ends at its first `/~/`.
+   * Pages are separate reads: a key that exists throughout a listing appears exactly once.
+   */
+  async listRecords(partition: string, { limit, cursor }: ListOptions = {}): Promise<RecordPage> {
+    const query = Object.entries({ partition, limit, cursor })
+      .flatMap(([name, value]) =>
+        value === undefined || value === null ? [] : `${name}=${encodeURIComponent(value)}`,
+      )
+      .join("&");
+    const page = await this.#fetchWithRetries<SnapshotJson & Pick<RecordPage, "cursor">>(
+      { method: "GET", target: `list?${query}` },
+      this.#computeDeadline(),
+    );
+    const records = decodeSnapshot(page);
+    this.#watches.recordRead(records);
+    return { records, cursor: page.cursor };
   }
 
   /** Returns the median of the nodes' clocks, whatever this device's clock says. */

@@ -20,6 +20,21 @@ export interface VersionedValue {
 /** Records by key. It never shows part of a transaction. */
 export type Snapshot = ReadonlyMap<string, VersionedValue>;
 
+/** One page of a partition. It may be empty although more follow. */
+export interface RecordPage {
+  /** The records that have a value, in the order of their keys' hashes. */
+  readonly records: Snapshot;
+  /** Requests the next page, or is null on the last one. */
+  readonly cursor: string | null;
+}
+
+export interface ListOptions {
+  /** The most records, from 1 to the default of 1,000. */
+  readonly limit?: number;
+  /** That of the previous page. */
+  readonly cursor?: string | null;
+}
+
 /** Adds `delta` to a decimal 64-bit integer, if the sum is within `min` and `max`. */
 export interface Addition {
   readonly delta: number | bigint;

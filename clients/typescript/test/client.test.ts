@@ -35,6 +35,25 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
   before(() => network.startCluster(3));
   after(() => network.stopAll());
 
+  test("lists a partition in pages", async () => {
+    const client = network.createClient();
+    const partition = "item/é &+/~/";
+    const keys = ["drill", "ladder", "saw"].map((name) => partition + name);
+    await client.runTransaction((transaction) => {
+      for (const key of [...keys, "item/oak/~/tent"]) {
+        transaction.put(key, "free");
+      }
+    });
+
+    const first = await client.listRecords(partition, { limit: 2, cursor: null });
+    const second = await client.listRecords(partition, { cursor: first.cursor });
+
+    assert.deepEqual(listValues(first.records), ["free", "free"]);
+    assert.deepEqual([...first.records.keys(), ...second.records.keys()].sort(), keys);
+    assert.equal(second.cursor, null);
+    await assert.rejects(client.listRecords("item/"), /must end at its first/);
+  });
+
   test("round-trips unusual keys, bytes and 64-bit integers", async () => {
     const bytes = new Uint8Array(256 * 1024).fill(255);
     await network.createClient().runTransaction((transaction) => {

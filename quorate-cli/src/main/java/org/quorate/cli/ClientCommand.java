@@ -122,6 +122,10 @@ abstract class ClientCommand implements Callable<Integer> {
     spec.commandLine().getOut().println(json ? jsonForm.get() : textForm.get());
   }
 
+  final boolean printsJson() {
+    return json;
+  }
+
   final void printInvite(Invite invite) {
     printResult(() -> JsonForms.formatFields(Map.of("invite", invite.encode())), invite::encode);
   }

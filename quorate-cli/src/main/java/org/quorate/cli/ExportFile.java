@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.gateway.json.RecordLineReader;
@@ -40,12 +41,13 @@ final class ExportFile implements Closeable {
    * @throws IllegalArgumentException if it is not a finished export
    */
   static ExportSummary readSummary(Path file) throws IOException {
-    return requireNonNull(Iterables.getLast(readLines(file).getSummaries()));
+    return requireNonNull(Iterables.getLast(readLines(file, version -> {}).getSummaries()));
   }
 
   /** Returns the summaries of the exports in {@code file}, of which one has to be a full export. */
-  static List<ExportSummary> readFullExport(Path file) throws IOException {
-    RecordLineReader lines = readLines(file);
+  static List<ExportSummary> readFullExport(Path file, LongConsumer versionListener)
+      throws IOException {
+    RecordLineReader lines = readLines(file, versionListener);
     checkArgument(
         !lines.hasOnlySelections(),
         "export %s is not a full export: it was made with --prefix or --since, or lacks a shard",
@@ -53,10 +55,11 @@ final class ExportFile implements Closeable {
     return lines.getSummaries();
   }
 
-  private static RecordLineReader readLines(Path file) throws IOException {
+  private static RecordLineReader readLines(Path file, LongConsumer versionListener)
+      throws IOException {
     try (InputStream input = ImportFile.openFile(file)) {
       RecordLineReader lines = new RecordLineReader(input);
-      lines.forEachRemaining(record -> {});
+      lines.forEachRemaining(record -> versionListener.accept(record.getValue().getVersion()));
       checkArgument(!lines.getSummaries().isEmpty(), "it lacks an export's first and last lines");
       return lines;
     } catch (IllegalArgumentException exception) {

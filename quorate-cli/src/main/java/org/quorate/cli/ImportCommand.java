@@ -13,6 +13,7 @@ import org.quorate.client.ImportCounts;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.JsonForms;
+import org.quorate.protocol.KeyLayout;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -94,7 +95,7 @@ final class ImportCommand extends ClientCommand {
         Files.size(path) > 0, "the input is empty; even the export of an empty store has 2 lines");
     ImportFile input;
     try {
-      input = new ImportFile(path);
+      input = new ImportFile(path, KeyLayout.fromGenesis(inviteOption.getInvite().getGenesis()));
       totalCount = input.getRecordCount();
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(

@@ -1,10 +1,11 @@
 package org.quorate.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,37 +21,46 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.RecordLineReader;
+import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.bulk.ExportOrigin;
 
 /** A checked input of {@code import}, of which one line for each key applies. */
 final class ImportFile {
-  /** {@code maxVersion} is the highest version of this line and the earlier ones of its key. */
-  private record Line(long number, long maxVersion) {
+  /**
+   * {@code maxVersion} is the highest version of this line and the earlier ones of its key. {@code
+   * key} is a text if one of those lines has it.
+   */
+  private record Line(long number, long maxVersion, String key) {
     /** The later line wins, unless it has a version and an earlier line has a higher one. */
     Line selectLine(Line later) {
+      String text = HashedKeys.isHashedKey(key) ? later.key : key;
       return later.maxVersion != 0 && later.maxVersion < maxVersion
-          ? this
-          : new Line(later.number, Math.max(maxVersion, later.maxVersion));
+          ? new Line(number, maxVersion, text)
+          : new Line(later.number, Math.max(maxVersion, later.maxVersion), text);
     }
   }
 
   private final Path path;
   private final long recordCount;
+  private final KeyLayout layout;
   private boolean hasOnlySelections;
   private final List<ExportSummary> summaries = new ArrayList<>();
 
   /** The line that applies, for each key that may be repeated. */
-  private final Map<HashCode, Line> selectedLines = new HashMap<>();
+  private final Map<ByteString, Line> selectedLines = new HashMap<>();
 
   /**
    * Reads the whole file. It holds 8 bytes for each key, so that millions fit in a small heap.
    *
    * @throws IllegalArgumentException if a line is invalid
    */
-  ImportFile(Path path) throws IOException {
+  ImportFile(Path path, KeyLayout networkLayout) throws IOException {
     this.path = path;
     LongStream.Builder builder = LongStream.builder();
     readLines(
@@ -62,6 +72,7 @@ final class ImportFile {
           }
           hasOnlySelections = lines.hasOnlySelections();
         });
+    layout = requireNonNullElse(ExportOrigin.findLayout(summaries), networkLayout);
     long[] hashes = builder.build().sorted().toArray();
     recordCount = hashes.length;
     long[] repeatedHashes =
@@ -115,10 +126,7 @@ final class ImportFile {
                 Streams.stream(lines)
                     .filter(
                         record -> {
-                          Line selected =
-                              selectedLines.isEmpty()
-                                  ? null
-                                  : selectedLines.get(hashKey(record.getKey()));
+                          Line selected = findSelectedLine(record.getKey());
                           if (selected == null || selected.number() == lines.getLineNumber()) {
                             return lines.getPrefix().isEmpty()
                                 || !HashedKeys.isHashedKey(record.getKey())
@@ -127,7 +135,23 @@ final class ImportFile {
                           repeatedKeyListener.accept(record.getKey(), lines.getLineNumber());
                           return false;
                         })
+                    .map(this::restoreKeyText)
                     .iterator()));
+  }
+
+  private @Nullable Line findSelectedLine(String key) {
+    return selectedLines.isEmpty() ? null : selectedLines.get(identifyRecord(key));
+  }
+
+  private ByteString identifyRecord(String key) {
+    return layout.hashKey(Keys.encodeKey(key));
+  }
+
+  /** A network of another layout needs the text of a deleted key for its position. */
+  private Map.Entry<String, VersionedValue> restoreKeyText(
+      Map.Entry<String, VersionedValue> record) {
+    Line selected = findSelectedLine(record.getKey());
+    return selected == null ? record : Map.entry(selected.key(), record.getValue());
   }
 
   private void selectLines(RecordLineReader lines, long[] repeatedHashes) {
@@ -135,8 +159,9 @@ final class ImportFile {
       Map.Entry<String, VersionedValue> record = requireNonNull(lines.next());
       HashCode hash = hashKey(record.getKey());
       if (Arrays.binarySearch(repeatedHashes, hash.asLong()) >= 0) {
-        Line line = new Line(lines.getLineNumber(), record.getValue().getVersion());
-        selectedLines.merge(hash, line, Line::selectLine);
+        Line line =
+            new Line(lines.getLineNumber(), record.getValue().getVersion(), record.getKey());
+        selectedLines.merge(identifyRecord(record.getKey()), line, Line::selectLine);
       }
     }
   }
@@ -147,8 +172,8 @@ final class ImportFile {
     }
   }
 
-  /** Returns the same hash for a key and for its hashed key. */
+  /** Returns the same hash for a key and for its hashed key in any layout. */
   static HashCode hashKey(String key) {
-    return Hashing.murmur3_128().hashUnencodedChars(HashedKeys.hashKey(key));
+    return HashCode.fromBytes(Keys.computeKeyHash(Keys.encodeKey(key)).toByteArray());
   }
 }

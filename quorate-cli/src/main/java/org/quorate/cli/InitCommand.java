@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Genesis;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,9 +92,16 @@ final class InitCommand implements Callable<Integer> {
           option);
     }
     Invite oldInvite = inviteOption.getInvite();
-    List<ExportSummary> exports = ExportFile.readFullExport(file);
+    LongAccumulator highestVersion = new LongAccumulator(Math::max, 0);
+    List<ExportSummary> exports =
+        ExportFile.readFullExport(
+            file,
+            version ->
+                highestVersion.accumulate(
+                    version < VersionFloors.MIN_IGNORED_VERSION ? version : 0));
     Invite invite =
-        QuorateNode.restoreNetwork(nodeOptions.createConfig().build(), oldInvite, exports);
+        QuorateNode.restoreNetwork(
+            nodeOptions.createConfig().build(), oldInvite, exports, highestVersion.get());
     PrintWriter errors = spec.commandLine().getErr();
     errors.printf(
         "Created generation %s of network %s. It is closed until 'quorate import' has finished.%n",

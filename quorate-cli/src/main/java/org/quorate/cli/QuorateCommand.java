@@ -61,6 +61,7 @@ public final class QuorateCommand {
           RecoverCommand.class,
           GatewayCommand.class,
           GetCommand.class,
+          ListCommand.class,
           WatchCommand.class,
           PutCommand.class,
           DeleteCommand.class,

@@ -51,7 +51,7 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
             : directory;
     Invite invite = readInvite(inviteDirectory);
     OptionalLong newGeneration =
-        selectGeneration(/* isCluster= */ !nodeDirectories.contains(directory));
+        selectGeneration(invite, /* isCluster= */ !nodeDirectories.contains(directory));
     output.println(LOSSES);
 
     confirmation.requireConsent("adopt the stores");
@@ -134,12 +134,12 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
   }
 
   /** A cluster is adopted by one command, so it can take a generation that no other copy has. */
-  private OptionalLong selectGeneration(boolean isCluster) {
+  private OptionalLong selectGeneration(Invite invite, boolean isCluster) {
 
     if (generation != null) {
       return OptionalLong.of(generation);
     }
-    return isCluster ? OptionalLong.of(Adoption.drawGeneration()) : OptionalLong.empty();
+    return isCluster ? OptionalLong.of(Adoption.drawGeneration(invite)) : OptionalLong.empty();
   }
 
   private Invite readInvite(Path directory) {

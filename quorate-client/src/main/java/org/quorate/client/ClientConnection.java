@@ -30,6 +30,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.protocol.Credentials;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -144,7 +145,12 @@ final class ClientConnection {
     importMarker = new ImportMarker(addressSelector);
     SilenceDetector network = new SilenceDetector(importMarker, scheduler, this::replaceSocket);
     Environment environment = new Environment(scheduler, network, new SecureRandom(), counters);
-    session = new ClientSession(environment, bootstrapAddresses, IdScope.fromInvite(invite));
+    session =
+        new ClientSession(
+            environment,
+            bootstrapAddresses,
+            IdScope.fromInvite(invite),
+            KeyLayout.fromGenesis(invite.getGenesis()));
     savedRoutes.forEach(session.getRouteCache()::addRoute);
     RejectionMonitor rejections =
         new RejectionMonitor(
@@ -404,6 +410,10 @@ final class ClientConnection {
         && route.getShard() == Shards.ROOT
         && route.owners().size() == 1
         && Epochs.getGeneration(route.getEpoch()) == 0;
+  }
+
+  KeyLayout getLayout() {
+    return session.getRouteCache().getLayout();
   }
 
   Invite getInvite() {

@@ -13,11 +13,13 @@ import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
+import org.quorate.protocol.PageRequest;
 
 /**
  * Carries the calls of a {@link TransportClient} to the network. It is no part of the supported
@@ -100,6 +102,9 @@ public interface ClientTransport {
   /** Starts a snapshot of {@code keys}, which are distinct and valid. */
   CompletableFuture<Map<String, VersionedValue>> startSnapshot(
       List<String> keys, long timeoutMillis);
+
+  /** Starts {@link RecordClient#listRecords}. */
+  CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis);
 
   /** Starts {@link RecordClient#commit}. */
   CompletableFuture<TransactionResult> startCommit(

@@ -18,11 +18,13 @@ import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.transaction.MemberRights;
 
 /**
@@ -97,6 +99,12 @@ final class FallbackTransport implements ClientTransport {
   public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
       List<String> keys, long timeoutMillis) {
     return startCall((transport, millis) -> transport.startSnapshot(keys, millis), timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis) {
+    return startCall(
+        (transport, millis) -> transport.startPageRead(request, millis), timeoutMillis);
   }
 
   @Override

@@ -58,7 +58,7 @@ final class ImportFloors {
                         }))));
   }
 
-  private static long computePosition(String key) {
-    return Keys.computePosition(Keys.encodeKey(key));
+  private long computePosition(String key) {
+    return connection.getLayout().computePosition(Keys.encodeKey(key));
   }
 }

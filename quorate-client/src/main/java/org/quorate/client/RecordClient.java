@@ -11,10 +11,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
+import org.quorate.api.ForbiddenException;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
@@ -207,6 +210,24 @@ public interface RecordClient extends AutoCloseable {
 
   /** Starts {@link #getSnapshot(Collection)}. */
   CompletableFuture<Map<String, VersionedValue>> getSnapshotAsync(Collection<String> keys);
+
+  /**
+   * Reads one page of the records whose keys start with {@code partition}. A page never shows part
+   * of a transaction, and has every commit that was acknowledged before the call. Pages are
+   * separate reads: a key that exists throughout a listing appears exactly once.
+   *
+   * @param partition the text of the keys through their first {@code /~/}
+   * @param limit the most records, from 1 to {@link Limits#MAX_PAGE_RECORD_COUNT}
+   * @param cursor that of the previous page, or null for the first one
+   * @throws IllegalArgumentException if an argument is invalid, or the network has no partitions
+   * @throws ForbiddenException if the invite may not read the whole partition
+   * @throws UnavailableException if the timeout expires or the client is closed first
+   */
+  RecordPage listRecords(String partition, int limit, @Nullable String cursor);
+
+  /** Starts {@link #listRecords}. */
+  CompletableFuture<RecordPage> listRecordsAsync(
+      String partition, int limit, @Nullable String cursor);
 
   /**
    * Passes a snapshot of {@code keys} to {@code listener}, and then a newer one after each change,

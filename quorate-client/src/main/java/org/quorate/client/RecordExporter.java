@@ -119,7 +119,7 @@ final class RecordExporter {
       throw new UnavailableException(failure.get());
     }
     return new ExportSummary(
-        new ExportOrigin(network, restoreIds, pinOrigins).encode(),
+        new ExportOrigin(network, connection.getLayout(), restoreIds, pinOrigins).encode(),
         timestamp,
         options.prefix(),
         missingShards,

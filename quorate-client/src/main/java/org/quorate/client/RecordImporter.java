@@ -12,6 +12,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -133,24 +134,16 @@ final class RecordImporter {
     PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
     ImportWindow limit = new ImportWindow(connection);
     try {
+      DeletionMatcher deletions =
+          new DeletionMatcher(connection.getLayout(), ExportOrigin.findLayout(exports), mode);
       while (records.hasNext()) {
-        Collection<Item> window = readWindow(records);
-        List<List<Item>> batches =
-            Batches.groupByPosition(
-                window.iterator(), Item::key, Item::getSize, ThreadLocalRandom.current());
-        // Two windows may have a key in common, and its records apply in input order.
-        waitForBatches(0);
-        for (List<Item> batch : batches) {
-          waitForCapacity(limit.getBatchCount());
-          int byteCount = batch.stream().mapToInt(Item::getSize).sum();
-          QuorateClient worker = selectWorker();
-          pendingBytes += byteCount;
-          pendingBatches.add(
-              new PendingBatch(
-                  AsyncCalls.supplyInBackground(() -> importBatch(worker, batch)), byteCount));
+        writeRecords(Iterators.peekingIterator(deletions.deferDeletions(records)), limit);
+        if (deletions.hasDeletions()) {
+          writeRecords(
+              Iterators.peekingIterator(deletions.matchDeletions(selectWorker()).iterator()),
+              limit);
         }
       }
-      waitForBatches(0);
       return counts;
     } finally {
       limit.close();
@@ -164,6 +157,32 @@ final class RecordImporter {
       }
       workers.forEach(QuorateClient::close);
     }
+  }
+
+  private void writeRecords(
+      PeekingIterator<Map.Entry<String, VersionedValue>> records, ImportWindow limit) {
+    while (records.hasNext()) {
+      Collection<Item> window = readWindow(records);
+      List<List<Item>> batches =
+          Batches.groupByPosition(
+              connection.getLayout(),
+              window.iterator(),
+              Item::key,
+              Item::getSize,
+              ThreadLocalRandom.current());
+      // Two windows may have a key in common, and its records apply in input order.
+      waitForBatches(0);
+      for (List<Item> batch : batches) {
+        waitForCapacity(limit.getBatchCount());
+        int byteCount = batch.stream().mapToInt(Item::getSize).sum();
+        QuorateClient worker = selectWorker();
+        pendingBytes += byteCount;
+        pendingBatches.add(
+            new PendingBatch(
+                AsyncCalls.supplyInBackground(() -> importBatch(worker, batch)), byteCount));
+      }
+    }
+    waitForBatches(0);
   }
 
   private QuorateClient selectWorker() {
@@ -215,21 +234,22 @@ final class RecordImporter {
   }
 
   private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {
-    Map<Long, Item> window = new HashMap<>();
+    Map<ByteString, Item> window = new HashMap<>();
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
         && records.hasNext()) {
-      // A key and its hashed key have the same position.
-      long position = Keys.computePosition(Keys.encodeKey(requireNonNull(records.peek()).getKey()));
-      if (window.containsKey(position)) {
+      // No transaction may have both a key and its hashed key of any layout.
+      ByteString hash =
+          Keys.computeKeyHash(Keys.encodeKey(requireNonNull(records.peek()).getKey()));
+      if (window.containsKey(hash)) {
         break;
       }
       Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
       Limits.checkImportedRecord(record.getKey(), record.getValue());
       Item item = new Item(record.getKey(), record.getValue());
       byteCount += item.getSize();
-      window.put(position, item);
+      window.put(hash, item);
     }
     return window.values();
   }

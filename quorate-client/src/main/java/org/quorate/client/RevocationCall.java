@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.quorate.protocol.Keys;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.wire.Revocation;
 import org.quorate.transport.Issuer;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class RevocationCall {
   /** Blocks until the revocation is durable, and a credential issued here is dated after it. */
   void publishRevocation() {
     delivery.storeRevocations(
-        Keys.computePosition(ByteString.copyFromUtf8("revocation/" + subject)),
+        KeyLayout.UNPARTITIONED.computePosition(ByteString.copyFromUtf8("revocation/" + subject)),
         /* awaitsRoute= */ true,
         this::signRevocation);
     long lagMillis = cutoffMillis - System.currentTimeMillis();

@@ -23,10 +23,12 @@ import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.PageRequest;
 
 /**
  * What every client does whatever its transport: input checks, the outbox, transaction functions
@@ -214,6 +216,21 @@ public abstract class TransportClient implements RecordClient {
       Collection<String> keys) {
     transport.checkRecordAccess();
     return asyncCalls.startCall(() -> transport.startSnapshot(checkKeys(keys), getTimeoutMillis()));
+  }
+
+  @Override
+  public final RecordPage listRecords(String partition, int limit, @Nullable String cursor) {
+    transport.checkRecordAccess();
+    return ClientConnection.waitForResult(
+        transport.startPageRead(new PageRequest(partition, limit, cursor), getTimeoutMillis()));
+  }
+
+  @Override
+  public final CompletableFuture<RecordPage> listRecordsAsync(
+      String partition, int limit, @Nullable String cursor) {
+    transport.checkRecordAccess();
+    PageRequest request = new PageRequest(partition, limit, cursor);
+    return asyncCalls.startCall(() -> transport.startPageRead(request, getTimeoutMillis()));
   }
 
   @Override

@@ -15,11 +15,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.MemberRights;
 
@@ -144,6 +146,15 @@ final class UdpTransport implements ClientTransport {
   }
 
   @Override
+  public CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis) {
+    return startOperation(
+        "the owners are overloaded, or no quorum answered the listing",
+        timeoutMillis,
+        (session, callback) ->
+            session.getCoordinator().listRecords(request, timeoutMillis, callback));
+  }
+
+  @Override
   public CompletableFuture<TransactionResult> startCommit(
       TransactionId id, TransactionRequest request, long timeoutMillis) {
     return startCommit(id, new RequestBody(request, /* isFromFunction= */ false), timeoutMillis);
@@ -231,7 +242,7 @@ final class UdpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<KeyLocation> startLookup(String key, long timeoutMillis) {
-    long position = Keys.computePosition(ByteString.copyFromUtf8(key));
+    long position = connection.getLayout().computePosition(ByteString.copyFromUtf8(key));
     return this.<ShardRoute>startOperation(
             "no route for key \"" + key + "\"",
             timeoutMillis,

@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -25,6 +28,7 @@ import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.KeyListParser;
 import org.quorate.gateway.json.TransactionParser;
+import org.quorate.protocol.PageRequest;
 
 /** The endpoints that map one request to one call of the client. See openapi.json. */
 final class ApiEndpoints {
@@ -63,6 +67,25 @@ final class ApiEndpoints {
         records ->
             exchange.sendResponse(
                 200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
+  }
+
+  void listRecords(Exchange exchange, QuorateClient client) throws IOException {
+    exchange.parseQuery("partition", "limit", "cursor", TIMEOUT);
+    String partition = exchange.findParameter("partition");
+    if (partition == null) {
+      throw new IllegalArgumentException("missing query parameter \"partition\"");
+    }
+    Long limit = findNumber(exchange, "limit", Limits.MAX_PAGE_RECORD_COUNT);
+    PageRequest request =
+        new PageRequest(
+            partition,
+            limit == null ? Limits.MAX_PAGE_RECORD_COUNT : limit.intValue(),
+            exchange.findParameter("cursor"));
+    try (MemoryBudget.Reservation reservation = snapshots.createReservation()) {
+      RecordPage page =
+          SnapshotReader.readPage(applyTimeout(exchange, client), request, reservation);
+      exchange.sendResponse(200, Exchange.JSON_TYPE, output -> JsonForms.writePage(output, page));
+    }
   }
 
   void locateKey(Exchange exchange, QuorateClient client) throws IOException {
@@ -215,15 +238,20 @@ final class ApiEndpoints {
   /** Also reports the clock by which callers compute their deadlines. */
   private static QuorateClient applyTimeout(Exchange exchange, QuorateClient client) {
     exchange.setHeader("Quorate-Clock-Ms", Long.toString(System.currentTimeMillis()));
-    String text = exchange.findParameter(TIMEOUT);
-    if (text == null) {
-      return client;
-    }
-    Long millis = Longs.tryParse(text);
-    if (millis == null || millis < 1 || millis > MAX_TIMEOUT_MILLIS) {
-      throw new IllegalArgumentException(
-          "%s must be from 1 to %s, got \"%s\"".formatted(TIMEOUT, MAX_TIMEOUT_MILLIS, text));
-    }
-    return client.withTimeout(Duration.ofMillis(millis));
+    Long millis = findNumber(exchange, TIMEOUT, MAX_TIMEOUT_MILLIS);
+    return millis == null ? client : client.withTimeout(Duration.ofMillis(millis));
+  }
+
+  /** Returns the parameter {@code name}, which is from 1 to {@code maxValue}, or null. */
+  private static @Nullable Long findNumber(Exchange exchange, String name, long maxValue) {
+    String text = exchange.findParameter(name);
+    Long number = text == null ? null : Longs.tryParse(text);
+    checkArgument(
+        text == null || (number != null && number >= 1 && number <= maxValue),
+        "%s must be from 1 to %s, got \"%s\"",
+        name,
+        maxValue,
+        text);
+    return number;
   }
 }

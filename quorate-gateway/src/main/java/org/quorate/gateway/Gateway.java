@@ -79,6 +79,7 @@ public final class Gateway implements AutoCloseable {
       addApiRoute(method, "/v1/snapshot", api::readSnapshot);
       router.addRoute(method, "/v1/watch", selectClient(watchLimit, watches));
     }
+    addApiRoute("GET", "/v1/list", api::listRecords);
     addApiRoute("GET", "/v1/time", api::readTime);
     addApiRoute("GET", "/v1/network", api::describeNetwork);
     addApiRoute("POST", "/v1/ids", api::createId);

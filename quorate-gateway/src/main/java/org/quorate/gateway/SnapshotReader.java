@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.quorate.api.Limits;
+import org.quorate.api.RecordPage;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
+import org.quorate.protocol.PageRequest;
 
 /** Reads snapshots within a share of the heap. Only those with large values wait for it. */
 final class SnapshotReader {
@@ -60,6 +62,24 @@ final class SnapshotReader {
       }
     }
     return records;
+  }
+
+  MemoryBudget.Reservation createReservation() {
+    return budget.createReservation();
+  }
+
+  /** Returns a page of a partition, and leaves its size in {@code reservation}. */
+  static RecordPage readPage(
+      QuorateClient client, PageRequest request, MemoryBudget.Reservation reservation) {
+    long startNanos = System.nanoTime();
+    reservation.setSize(
+        PageRequest.MAX_PAGE_BYTES + Limits.MAX_VALUE_BYTES, client.getTimeout().dividedBy(2));
+    RecordPage page =
+        client
+            .withTimeout(getRemainingTimeout(client, startNanos))
+            .listRecords(request.partition(), request.limit(), request.cursor());
+    reservation.setSize(sumValueBytes(page.records()), Duration.ZERO);
+    return page;
   }
 
   private static Duration getRemainingTimeout(QuorateClient client, long startNanos) {

@@ -18,7 +18,9 @@ import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
 import org.quorate.node.storage.StoreOptions;
+import org.quorate.protocol.Generations;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.RoleState;
 
@@ -62,7 +64,12 @@ public final class Adoption {
           (bootstrapAddresses.isEmpty()
                   ? current
                   : current.withBootstrapAddresses(bootstrapAddresses))
-              .withGeneration(generation.orElseGet(Adoption::drawGeneration));
+              .withGeneration(generation.orElseGet(() -> drawGeneration(current)));
+      checkGeneration(
+          next.getGenesis().equals(current.getGenesis()),
+          dataDirectory,
+          "has another layout of keys than generation " + next.getGeneration(),
+          current.withGeneration(drawGeneration(current)));
       checkNewGeneration(
           next.getGeneration() != 0
               && !IdScope.fromInvite(current).earlierGenerations().contains(next.getGeneration()),
@@ -136,11 +143,12 @@ public final class Adoption {
         isNew,
         dataDirectory,
         "has had generation " + next.getGeneration(),
-        next.withGeneration(drawGeneration()));
+        next.withGeneration(drawGeneration(next)));
   }
 
-  /** Returns a generation that no other copy of a network has. */
-  public static long drawGeneration() {
-    return new SecureRandom().nextLong() >>> 1;
+  /** Returns a generation that no other copy of the network of {@code invite} has. */
+  public static long drawGeneration(Invite invite) {
+    return Generations.drawGeneration(
+        KeyLayout.fromGenesis(invite.getGenesis()), new SecureRandom());
   }
 }

@@ -38,6 +38,7 @@ import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.StoreDamage;
 import org.quorate.protocol.Epochs;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Release;
@@ -101,7 +102,7 @@ public final class NodeStateMachine implements MessageHandler {
     StartLineage lineage =
         new StartLineage(
             store, environment.createId(), !damage.hasLostVotes() && settings.storeAuthentic());
-    routes = new RouteCache();
+    routes = new RouteCache(KeyLayout.fromGenesis(settings.genesis()));
     dht =
         new Dht(
             environment,
@@ -116,7 +117,7 @@ public final class NodeStateMachine implements MessageHandler {
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
     roles = new RoleTable(peer, store, lineage, settings.self(), settings.idScope());
     roles.recordLostRegions(damage.lostRegions());
-    rows = new RowStore(environment, store);
+    rows = new RowStore(environment, store, routes.getLayout());
     ReadMarks readMarks = new ReadMarks(store);
     TimestampFilter timestamps =
         new TimestampFilter(
@@ -181,7 +182,8 @@ public final class NodeStateMachine implements MessageHandler {
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
   public static void createNetwork(Storage storage, Peer self, Genesis genesis, Random random) {
-    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ false);
+    createFirstRole(
+        storage, self, genesis, random, /* awaitsImport= */ false, /* versionFloor= */ 0);
   }
 
   /** Like {@link #createNetwork}, for a network that is closed until an import has finished. */
@@ -190,16 +192,23 @@ public final class NodeStateMachine implements MessageHandler {
       Peer self,
       Genesis genesis,
       Random random,
+      long versionFloor,
       Set<Revocation> authenticRevocations) {
-    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ true);
+    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ true, versionFloor);
     RevocationTable.storeRevocations(storage, authenticRevocations);
   }
 
   private static void createFirstRole(
-      Storage storage, Peer self, Genesis genesis, Random random, boolean awaitsImport) {
+      Storage storage,
+      Peer self,
+      Genesis genesis,
+      Random random,
+      boolean awaitsImport,
+      long versionFloor) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage lineage = new StartLineage(store, random.nextLong() | 1, /* isAuthentic= */ true);
-    RoleTable.createFirstRole(store, self, lineage.getIncarnation(), genesis, awaitsImport);
+    RoleTable.createFirstRole(
+        store, self, lineage.getIncarnation(), genesis, awaitsImport, versionFloor);
   }
 
   /** Lets a moved or restored store resume its roles, on an operator's word. Does not sync. */

@@ -30,7 +30,10 @@ import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.node.storage.OpenedStore;
 import org.quorate.node.storage.SqliteEngine;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.VersionFloors;
+import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Revocation;
@@ -110,19 +113,32 @@ public final class QuorateNode implements AutoCloseable {
    * full export has finished, or {@code quorate recover --open} has run.
    *
    * @param exports a full export of that network, and any later ones
+   * @param highestVersion the highest version below 2^60 in {@code exports}. If their network had
+   *     no partitions, the restored one gains them, and all its versions rise above this one
    * @throws IllegalArgumentException also if {@code fullInvite} is a member's or a node's, or an
    *     export is of another network or has a revocation with a wrong signature
    */
   public static Invite restoreNetwork(
-      NodeConfig config, Invite fullInvite, List<ExportSummary> exports) throws IOException {
+      NodeConfig config, Invite fullInvite, List<ExportSummary> exports, long highestVersion)
+      throws IOException {
     Invite invite = RestoredInvite.createInvite(fullInvite, exports);
+    checkArgument(
+        highestVersion >= 0 && highestVersion < VersionFloors.MIN_IGNORED_VERSION,
+        "highestVersion must be in [0, 2^60), got %s",
+        highestVersion);
+    // A tombstone of the other layout may be a key's in a partition, whose position is unknown.
+    long versionFloor =
+        ExportOrigin.findLayout(exports) == KeyLayout.PARTITIONED
+            ? 0
+            : VersionFloors.computeFloor(
+                highestVersion, /* unknownFloorCount= */ 0, exports.get(0).timestamp());
     Set<Revocation> revocations = ExportedRevocations.selectAuthentic(fullInvite, exports);
     return createFirstNode(
         config,
         invite,
         (storage, self) ->
             NodeStateMachine.restoreNetwork(
-                storage, self, invite.getGenesis(), new SecureRandom(), revocations));
+                storage, self, invite.getGenesis(), new SecureRandom(), versionFloor, revocations));
   }
 
   private static Invite createFirstNode(

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import java.security.SecureRandom;
 import java.util.List;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.api.Principal;
+import org.quorate.protocol.Generations;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.bulk.ExportOrigin;
 
 /** Derives the invite of a network that is restored from exports. */
@@ -15,9 +18,9 @@ final class RestoredInvite {
   private RestoredInvite() {}
 
   /**
-   * Returns {@code fullInvite} with a random generation and no address. It remembers the
-   * generations of {@code exports} too, so that members may ask for the outcomes of their IDs from
-   * those.
+   * Returns {@code fullInvite} with a random generation, partitions and no address. It remembers
+   * the generations of {@code exports} too, so that members may ask for the outcomes of their IDs
+   * from those.
    */
   static Invite createInvite(Invite fullInvite, List<ExportSummary> exports) {
     checkArgument(
@@ -34,6 +37,7 @@ final class RestoredInvite {
           invite.withGeneration(
               ExportOrigin.parseGeneration(export.network(), invite.getNetworkId()));
     }
-    return invite.withGeneration(Adoption.drawGeneration());
+    return invite.withGeneration(
+        Generations.drawGeneration(KeyLayout.PARTITIONED, new SecureRandom()));
   }
 }

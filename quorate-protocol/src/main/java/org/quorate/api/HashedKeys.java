@@ -2,6 +2,7 @@ package org.quorate.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 
 /**
@@ -12,9 +13,17 @@ import org.quorate.protocol.Keys;
 public final class HashedKeys {
   private HashedKeys() {}
 
-  /** Returns the hashed key of {@code key}. Idempotent. */
+  /**
+   * Returns the hashed key of {@code key} in a network without partitions. Unless {@code key}
+   * contains {@code /~/}, it is the same in every network. Idempotent.
+   */
   public static String hashKey(String key) {
-    return Keys.decodeKey(Keys.hashKey(Keys.encodeKey(key)));
+    return KeyLayout.UNPARTITIONED.hashKey(key);
+  }
+
+  /** Returns the hashed key of {@code key} in the network of {@code invite}. Idempotent. */
+  public static String hashKey(String key, Invite invite) {
+    return KeyLayout.fromGenesis(invite.getGenesis()).hashKey(key);
   }
 
   /** Returns whether {@code key} is a hashed key. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Credentials;
+import org.quorate.protocol.Generations;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.InviteData;
 
@@ -33,12 +34,13 @@ public final class Invite {
   /** The most bootstrap addresses in one invite. */
   public static final int MAX_BOOTSTRAP_ADDRESSES = 64;
 
-  /** Retention of 7 days, eligibility after 30 seconds and a split at 64 MiB. */
+  /** Retention of 7 days, eligibility after 30 seconds, a split at 64 MiB, and partitions. */
   public static final Genesis DEFAULT_GENESIS =
       Genesis.newBuilder()
           .setRetentionMillis(TimeUnit.DAYS.toMillis(7))
           .setEligibilityMillis(TimeUnit.SECONDS.toMillis(30))
           .setSplitBytes(64L * 1024 * 1024)
+          .setPartitioned(true)
           .build();
 
   private static final String PREFIX = "quorate:";
@@ -254,9 +256,11 @@ public final class Invite {
     return formatNetworkId(data);
   }
 
-  /** Returns the parameters that were fixed when the network was created. */
+  /** Returns the parameters that were fixed when the network was created or restored. */
   public Genesis getGenesis() {
-    return data.getGenesis();
+    return Generations.isPartitioned(getGeneration())
+        ? data.getGenesis().toBuilder().setPartitioned(true).build()
+        : data.getGenesis();
   }
 
   /** Returns the bootstrap addresses as HOST:PORT. */

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterables;
+import java.util.Arrays;
 import java.util.Set;
+import org.quorate.protocol.KeyLayout;
 
 /** Size limits of keys, values and transactions. */
 public final class Limits {
@@ -27,6 +29,9 @@ public final class Limits {
    * reach, so every export can be imported. No commit follows it.
    */
   public static final long MAX_IMPORTED_VERSION = (1L << 62) + (1L << 61) + 1;
+
+  /** The most records in one page of a partition. */
+  public static final int MAX_PAGE_RECORD_COUNT = 1_000;
 
   /** The most open watches of one client. */
   public static final int MAX_WATCH_COUNT = 20_000;
@@ -72,7 +77,9 @@ public final class Limits {
     if (Iterables.any(keys, HashedKeys::isHashedKey)) {
       for (String key : keys) {
         checkArgument(
-            HashedKeys.isHashedKey(key) || !keys.contains(HashedKeys.hashKey(key)),
+            HashedKeys.isHashedKey(key)
+                || Arrays.stream(KeyLayout.values())
+                    .noneMatch(layout -> keys.contains(layout.hashKey(key))),
             "the transaction names \"%s\" by both its key and its hashed key",
             key);
       }

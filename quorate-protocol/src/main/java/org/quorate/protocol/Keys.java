@@ -1,5 +1,7 @@
 package org.quorate.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
@@ -45,8 +47,16 @@ public final class Keys {
         : key.toStringUtf8();
   }
 
-  /** Returns the position that decides which shard holds {@code key}. */
+  /**
+   * Returns the position of a receipt, a hashed key or a key in no partition. That of any other key
+   * depends on the {@link KeyLayout}.
+   */
   public static long computePosition(ByteString key) {
+    checkArgument(Partitions.findPartition(key) == null, "a key in a partition needs a KeyLayout");
+    return computeUnpartitionedPosition(key);
+  }
+
+  static long computeUnpartitionedPosition(ByteString key) {
     if (isHashedKey(key)) {
       return ByteBuffer.wrap(key.toByteArray()).getLong(1);
     }
@@ -54,14 +64,8 @@ public final class Keys {
         >>> (Long.SIZE - Shards.POSITION_BITS);
   }
 
-  /**
-   * Returns the name of a user's {@code key} that omits its text: 0xFE, the position, and the first
-   * 16 bytes of the key's SHA-256. A tombstone keeps only this name. Idempotent.
-   */
+  /** Returns {@link KeyLayout#hashKey} of a key that has the same position in every layout. */
   public static ByteString hashKey(ByteString key) {
-    if (isHashedKey(key)) {
-      return key;
-    }
     return createHashedKey(computePosition(key), computeKeyHash(key));
   }
 

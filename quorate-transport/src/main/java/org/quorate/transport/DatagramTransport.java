@@ -119,7 +119,9 @@ public final class DatagramTransport implements Network {
 
   /** Returns the ID of the request that a page of a shard copy answers; 0 for other messages. */
   private static long getPageRequestId(Message message) {
-    return message.hasRangeReply() || message.hasDeltaReply() ? message.getRequestId() : 0;
+    return message.hasRangeReply() || message.hasDeltaReply() || message.hasListReply()
+        ? message.getRequestId()
+        : 0;
   }
 
   /** Returns whether {@code message} is a page of a shard copy or of an export. */

@@ -24,6 +24,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
@@ -107,6 +108,21 @@ public final class JsonForms {
   public static void writeRecords(OutputStream output, Map<String, VersionedValue> records)
       throws IOException {
     writeObject(output, json -> writeRecordArray(json, records));
+  }
+
+  /** Returns {@link #formatRecords} with {@code "cursor"}, which is null on the last page. */
+  public static String formatPage(RecordPage page) {
+    return formatObject(json -> writePageFields(json, page));
+  }
+
+  /** Writes {@link #formatPage} to {@code output} in UTF-8. */
+  public static void writePage(OutputStream output, RecordPage page) throws IOException {
+    writeObject(output, json -> writePageFields(json, page));
+  }
+
+  private static void writePageFields(JsonGenerator json, RecordPage page) throws IOException {
+    writeRecordArray(json, page.records());
+    json.writeStringField("cursor", page.cursor());
   }
 
   private static void writeRecordArray(JsonGenerator json, Map<String, VersionedValue> records)

@@ -23,6 +23,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -78,16 +79,26 @@ final class ApiJson {
   /** Returns the records of a snapshot, which must be those of {@code keys}. */
   static Map<String, VersionedValue> decodeRecords(JsonObject snapshot, Collection<String> keys)
       throws IOException {
-    Map<String, VersionedValue> records = new LinkedHashMap<>();
-    for (JsonObject record : snapshot.getObjects("records")) {
-      records.put(
-          record.getString("key"),
-          new VersionedValue(record.getLong("version"), decodeValue(record)));
-    }
+    Map<String, VersionedValue> records = decodeRecordArray(snapshot);
     if (!Iterables.elementsEqual(records.keySet(), keys)) {
       throw new IOException("the snapshot has other keys than the request");
     }
     return Collections.unmodifiableMap(records);
+  }
+
+  static RecordPage decodePage(JsonObject page) throws IOException {
+    return new RecordPage(decodeRecordArray(page), page.findString("cursor"));
+  }
+
+  private static Map<String, VersionedValue> decodeRecordArray(JsonObject answer)
+      throws IOException {
+    Map<String, VersionedValue> records = new LinkedHashMap<>();
+    for (JsonObject record : answer.getObjects("records")) {
+      records.put(
+          record.getString("key"),
+          new VersionedValue(record.getLong("version"), decodeValue(record)));
+    }
+    return records;
   }
 
   /** Returns a final result, and throws for an unknown one, so that the request is repeated. */

@@ -18,6 +18,7 @@ import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -25,6 +26,7 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
 import org.quorate.client.RepeatedCalls;
+import org.quorate.protocol.PageRequest;
 
 /** Carries a client's calls over version 1 of the HTTP API. */
 final class HttpTransport implements ClientTransport {
@@ -84,6 +86,22 @@ final class HttpTransport implements ClientTransport {
             .fetchAnswer(timeoutMillis);
     watches.observeRecords(records);
     return records;
+  }
+
+  @Override
+  public CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis) {
+    String target =
+        "list?partition="
+            + UrlEscapers.urlFormParameterEscaper().escape(request.partition())
+            + "&limit="
+            + request.limit()
+            + (request.cursor() == null ? "" : "&cursor=" + request.cursor());
+    return startRequest("GET", target, ApiJson::decodePage, timeoutMillis)
+        .thenApply(
+            page -> {
+              watches.observeRecords(page.records());
+              return page;
+            });
   }
 
   @Override

@@ -125,7 +125,8 @@ final class OpenAttempt {
     this.attemptId = attemptId;
     this.receiptKey = receiptKey;
     this.position = context.rows().getPosition(receiptKey);
-    this.proof = new OutcomeProof(transactionId, attemptId, peer::admitVoter);
+    this.proof =
+        new OutcomeProof(transactionId, attemptId, peer.routes().getLayout(), peer::admitVoter);
     this.subscribers = new Subscribers(peer);
     // The holders of an unconfirmed attempt's locks ask the current owners.
     this.refusals =
@@ -203,7 +204,7 @@ final class OpenAttempt {
       }
       hasNewQuorum |=
           votes.getOfferedTimestamp() != 0
-              && peer.admitVoter(Keys.computePosition(vote.getKey()), vote.getVoter())
+              && peer.admitVoter(peer.routes().computePosition(vote.getKey()), vote.getVoter())
               && conditionVotes.addVote(vote, votes.getOfferedTimestamp());
       proof.addVote(vote);
       if (vote.getRefusesWrite()) {

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.node.owner.JobWindow;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -43,7 +42,8 @@ final class WriteDelivery {
     context.countEvent("writes_pushed");
     Map<Long, Map<ByteString, KeyChange>> changesByShard = new LinkedHashMap<>();
     for (KeyChange write : writes) {
-      ShardRoute route = context.routes().findRoute(Keys.computePosition(write.getKey()));
+      ShardRoute route =
+          context.routes().findRoute(context.routes().computePosition(write.getKey()));
       changesByShard
           .computeIfAbsent(
               route == null ? UNKNOWN_SHARD : route.getShard(), unused -> new LinkedHashMap<>())
@@ -51,7 +51,7 @@ final class WriteDelivery {
     }
     changesByShard.forEach(
         (shard, changes) -> {
-          long position = Keys.computePosition(changes.keySet().iterator().next());
+          long position = context.routes().computePosition(changes.keySet().iterator().next());
           jobsByShard.put(
               shard, window.submitJob(position, priority, () -> startPush(changes, shard)));
         });

@@ -120,7 +120,7 @@ public final class AccessPolicy {
       throws DeniedException {
     boolean isClientRequest =
         switch (message.getBodyCase()) {
-          case SCAN_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST -> true;
+          case SCAN_REQUEST, LIST_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST -> true;
           case PIN_REQUEST -> message.getPinRequest().getStep() != PinRequest.Step.FLOOR;
           default -> false;
         };
@@ -138,6 +138,10 @@ public final class AccessPolicy {
       case DELEGATION_NOTICE ->
           checkOwnId(member, message.getDelegationNotice().getTransactionId());
       case READ_REQUEST -> checkRead(member, message.getReadRequest());
+      case LIST_REQUEST ->
+          checkAllowed(
+              MemberRights.canList(member, message.getListRequest().getPartition().toStringUtf8()),
+              "a listing needs the right read on the whole partition");
       case REPAIR_HINT -> checkReadable(member, message.getRepairHint().getKey());
       case WATCH_REQUEST -> {
         for (WatchRequest.Entry entry : message.getWatchRequest().getEntriesList()) {

@@ -90,6 +90,7 @@ public final class TimestampFilter {
   private static long findHighestTimestamp(Message message) {
     return switch (message.getBodyCase()) {
       case READ_REQUEST -> message.getReadRequest().getTimestamp();
+      case LIST_REQUEST -> message.getListRequest().getTimestamp();
       case PIN_REQUEST -> message.getPinRequest().getTimestamp();
       case LOCK_REQUEST ->
           Longs.max(

@@ -112,7 +112,7 @@ public final class RequestGate {
   /**
    * A shard that a revival has closed still serves decision records, so that other shards settle.
    */
-  private static boolean isClosed(Role role, Peer sender, Message message, long position) {
+  private boolean isClosed(Role role, Peer sender, Message message, long position) {
     Configuration configuration = role.getConfiguration();
     if (configuration.hasPendingRevival()) {
       return !isWriteDelivery(sender, message) && usesRecords(message, position);
@@ -138,9 +138,9 @@ public final class RequestGate {
             entry -> entry.getMode() == LockRequest.Mode.WRITE);
   }
 
-  private static boolean usesRecords(Message message, long position) {
+  private boolean usesRecords(Message message, long position) {
     Predicate<ByteString> isRecordKey =
-        key -> !Keys.isReceiptKey(key) && Keys.computePosition(key) == position;
+        key -> !Keys.isReceiptKey(key) && context.routes().computePosition(key) == position;
     return switch (message.getBodyCase()) {
       case READ_REQUEST ->
           Iterables.any(
@@ -148,7 +148,7 @@ public final class RequestGate {
       case LOCK_REQUEST ->
           Iterables.any(
               message.getLockRequest().getEntriesList(), entry -> isRecordKey.test(entry.getKey()));
-      case WATCH_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
+      case WATCH_REQUEST, LIST_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
       default -> false;
     };
   }

@@ -104,11 +104,12 @@ public final class Subscribers {
    * A proof needs only the positions and write IDs of the keys, whose text the subscriber may not
    * read.
    */
-  private static Message.Builder hideKeys(Message message) {
+  private Message.Builder hideKeys(Message message) {
     Message.Builder hidden = message.toBuilder();
     for (int index = 0; index < message.getVotes().getVotesCount(); index++) {
       Vote vote = message.getVotes().getVotes(index);
-      ByteString key = Keys.createHashedKey(Keys.computePosition(vote.getKey()), ByteString.EMPTY);
+      ByteString key =
+          Keys.createHashedKey(context.routes().computePosition(vote.getKey()), ByteString.EMPTY);
       hidden.setVotes(
           hidden.getVotes().toBuilder()
               .setVotes(

@@ -92,7 +92,12 @@ public final class RoleTable {
 
   /** Writes the only configuration that is made from nothing (R4). */
   public static void createFirstRole(
-      NodeStore store, Peer self, long incarnation, Genesis genesis, boolean awaitsImport) {
+      NodeStore store,
+      Peer self,
+      long incarnation,
+      Genesis genesis,
+      boolean awaitsImport,
+      long versionFloor) {
     Configuration configuration =
         Configuration.newBuilder()
             .setRoute(
@@ -100,6 +105,7 @@ public final class RoleTable {
                     .setShard(Shards.ROOT)
                     .setEpoch(FIRST_EPOCH)
                     .setImportWatermarkMillis(0)
+                    .setVersionFloor(versionFloor)
                     .addOwners(self.encode()))
             .addIncarnations(incarnation)
             .setAwaitsOwners(!genesis.getSingleNode())

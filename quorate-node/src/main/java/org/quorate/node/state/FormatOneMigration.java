@@ -1,6 +1,7 @@
 package org.quorate.node.state;
 
 import com.google.protobuf.ByteString;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Change;
@@ -15,10 +16,10 @@ public final class FormatOneMigration {
   /** Returns the storage key that replaces {@code oldKey}. */
   public static ByteString migrateKey(ByteString oldKey) {
     if (NodeStore.Table.RECORDS.containsKey(oldKey)) {
-      return RecordCodec.createStorageKey(NodeStore.getKeySuffix(oldKey));
+      return createStorageKey(oldKey);
     }
     return NodeStore.Table.LOCKS.containsKey(oldKey)
-        ? RecordCodec.createLockKey(NodeStore.getKeyNumber(oldKey), NodeStore.getKeySuffix(oldKey))
+        ? NodeStore.Table.LOCKS.createKey(NodeStore.getKeyNumber(oldKey), createStorageKey(oldKey))
         : oldKey;
   }
 
@@ -47,6 +48,10 @@ public final class FormatOneMigration {
           .toByteString();
     }
     return oldValue;
+  }
+
+  private static ByteString createStorageKey(ByteString oldKey) {
+    return RecordCodec.createStorageKey(NodeStore.getKeySuffix(oldKey), KeyLayout.UNPARTITIONED);
   }
 
   private static ByteString removeKeyList(ByteString receipt) {

@@ -172,7 +172,8 @@ public final class PinnedRows {
       if (record.getTimestamp() <= pin.timestamp()
           && nextTimestamp > pin.timestamp()
           && Shards.containsPosition(pin.range(), position)) {
-        ByteString copyKey = createCopyKey(pin, position, Keys.hashKey(record.getKey()));
+        ByteString copyKey =
+            createCopyKey(pin, position, rows.getLayout().hashKey(record.getKey()));
         // A row that was deleted and then merged again keeps its first copy.
         if (store.getValue(copyKey) == null) {
           environment.counters().increment("pinned_rows_copied");
@@ -192,7 +193,7 @@ public final class PinnedRows {
         createCopyKey(pin, end, ByteString.EMPTY),
         (key, value) -> {
           Row copy = NodeStore.parseValue(Row.parser(), cipher.applyKeyStream(key, value));
-          if (!boundary.admitRow(Keys.computePosition(copy.getRecord().getKey()))) {
+          if (!boundary.admitRow(rows.getPosition(copy.getRecord().getKey()))) {
             return false;
           }
           budget.addRow(value.size());
@@ -219,8 +220,8 @@ public final class PinnedRows {
     return new Page(kept, end);
   }
 
-  private static void putRow(Map<ByteString, Row> page, Row row) {
-    page.put(RecordCodec.createStorageKey(row.getRecord().getKey()), row);
+  private void putRow(Map<ByteString, Row> page, Row row) {
+    page.put(RecordCodec.createStorageKey(row.getRecord().getKey(), rows.getLayout()), row);
   }
 
   /** Keeps the locks that can commit at or below the pin, without what differs between owners. */

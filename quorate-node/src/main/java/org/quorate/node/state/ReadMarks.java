@@ -1,9 +1,11 @@
 package org.quorate.node.state;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.quorate.protocol.Partitions;
 
 /**
  * The highest timestamp at which each key was read. Evicted marks raise a floor for all keys, so a
@@ -36,7 +38,10 @@ public final class ReadMarks {
 
   /** Returns the mark of the keys at {@code position}. */
   public long getMark(long position) {
-    return Math.max(floor, marksByPosition.getOrDefault(position, 0L));
+    return Longs.max(
+        floor,
+        marksByPosition.getOrDefault(position, 0L),
+        marksByPosition.getOrDefault(getPartitionSlot(position), 0L));
   }
 
   /** Returns an upper bound of the marks of earlier incarnations. */
@@ -65,6 +70,11 @@ public final class ReadMarks {
     extendBound(timestamp);
   }
 
+  /** Records a read of every key, stored or not, in the partition's range at {@code position}. */
+  public void raisePartitionMark(long position, long timestamp) {
+    raiseMark(getPartitionSlot(position), timestamp);
+  }
+
   /** Raises the mark of every key, as when another owner's marks are merged. */
   public void raiseFloor(long timestamp) {
     raisedFloor = Math.max(raisedFloor, timestamp);
@@ -87,6 +97,11 @@ public final class ReadMarks {
   /** Returns whether a read at {@code timestamp} would be remembered after a crash. */
   public boolean isDurable(long timestamp) {
     return timestamp <= durableBound;
+  }
+
+  /** Returns a negative number, which is no key's position. */
+  private static long getPartitionSlot(long position) {
+    return ~Partitions.getRangeStart(position);
   }
 
   private void extendBound(long timestamp) {

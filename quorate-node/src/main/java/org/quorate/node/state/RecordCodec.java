@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
@@ -40,6 +41,11 @@ public final class RecordCodec {
   private RecordCodec() {}
 
   /** Returns the storage key of the record or receipt {@code key}. */
+  public static ByteString createStorageKey(ByteString key, KeyLayout layout) {
+    return createStorageKey(Keys.isReceiptKey(key) ? key : layout.hashKey(key));
+  }
+
+  /** Like the other overload, for a key that has the same position in every layout. */
   public static ByteString createStorageKey(ByteString key) {
     if (!Keys.isReceiptKey(key)) {
       ByteString hashedKey = Keys.hashKey(key);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -38,6 +39,7 @@ public final class RowStore {
 
   private final Environment environment;
   private final NodeStore store;
+  private final KeyLayout layout;
   private final ChangeLog changeLog;
   private final PinnedRows pinnedRows;
   private final RecordTable table;
@@ -59,7 +61,8 @@ public final class RowStore {
   private long loadedBytes;
 
   /** Loads every lock and register. */
-  public RowStore(Environment environment, NodeStore store) {
+  public RowStore(Environment environment, NodeStore store, KeyLayout layout) {
+    this.layout = layout;
     this.environment = environment;
     this.store = store;
     this.changeLog = new ChangeLog(environment);
@@ -85,6 +88,10 @@ public final class RowStore {
     versionFloors = floors;
   }
 
+  public KeyLayout getLayout() {
+    return layout;
+  }
+
   public PinnedRows getPinnedRows() {
     return pinnedRows;
   }
@@ -104,7 +111,7 @@ public final class RowStore {
   /** Returns the position of {@code key}, without reading the store. */
   public long getPosition(ByteString key) {
     LiveRow row = rowsByKey.get(key);
-    return row != null ? row.position : Keys.computePosition(key);
+    return row != null ? row.position : layout.computePosition(key);
   }
 
   /** Returns the row of {@code key}. */
@@ -299,11 +306,13 @@ public final class RowStore {
   }
 
   private LiveRow loadRow(ByteString key) {
-    ByteString storageKey = RecordCodec.createStorageKey(key);
+    ByteString storageKey = RecordCodec.createStorageKey(key, layout);
     LiveRow twin = findTwin(key, storageKey);
     return new LiveRow(
         key,
-        Keys.isReceiptKey(key) ? Keys.computePosition(key) : RecordCodec.decodePosition(storageKey),
+        Keys.isReceiptKey(key)
+            ? layout.computePosition(key)
+            : RecordCodec.decodePosition(storageKey),
         storageKey,
         largeRecords,
         position -> versionFloors.applyAsLong(position),

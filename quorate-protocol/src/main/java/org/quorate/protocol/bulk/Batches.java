@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.quorate.api.Limits;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 
 /** Groups records into transactions that each touch few shards. */
@@ -24,12 +25,17 @@ public final class Batches {
    * in random order so that concurrent batches go to different shards.
    */
   public static <T> List<List<T>> groupByPosition(
-      Iterator<T> items, Function<T, String> getKey, ToIntFunction<T> getSize, Random random) {
+      KeyLayout layout,
+      Iterator<T> items,
+      Function<T, String> getKey,
+      ToIntFunction<T> getSize,
+      Random random) {
     List<Positioned<T>> sorted = new ArrayList<>();
     items.forEachRemaining(
         item ->
             sorted.add(
-                new Positioned<>(Keys.computePosition(Keys.encodeKey(getKey.apply(item))), item)));
+                new Positioned<>(
+                    layout.computePosition(Keys.encodeKey(getKey.apply(item))), item)));
     sorted.sort(Comparator.comparingLong(Positioned::position));
     List<List<T>> batches = new ArrayList<>();
     List<T> batch = new ArrayList<>();

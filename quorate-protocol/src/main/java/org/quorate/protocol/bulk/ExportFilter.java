@@ -8,6 +8,7 @@ import java.util.Map;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
@@ -18,30 +19,31 @@ final class ExportFilter {
   private ExportFilter() {}
 
   /** Returns the selected records by key, and the deleted ones by hashed key. */
-  static Map<String, VersionedValue> selectRecords(List<Record> records, ExportOptions options) {
+  static Map<String, VersionedValue> selectRecords(
+      List<Record> records, ExportOptions options, KeyLayout layout) {
     ExportSummary since = options.since();
     boolean includesDeletions = options.prefix().isEmpty() || since != null;
     Map<String, VersionedValue> selected = new LinkedHashMap<>();
     for (Record record : records) {
       VersionedValue value = Records.toVersionedValue(record);
       String key =
-          Keys.decodeKey(value.isPresent() ? record.getKey() : Keys.hashKey(record.getKey()));
+          Keys.decodeKey(value.isPresent() ? record.getKey() : layout.hashKey(record.getKey()));
       if ((value.isPresent() ? key.startsWith(options.prefix()) : includesDeletions)
-          && (since == null || !isCovered(record, since))) {
+          && (since == null || !isCovered(record, since, layout))) {
         selected.put(key, value);
       }
     }
     return selected;
   }
 
-  private static boolean isCovered(Record record, ExportSummary earlier) {
+  private static boolean isCovered(Record record, ExportSummary earlier, KeyLayout layout) {
     return record.getTimestamp() <= earlier.timestamp()
         && !Iterables.any(
-            earlier.missingShards(), shard -> formatPosition(record).startsWith(shard));
+            earlier.missingShards(), shard -> formatPosition(record, layout).startsWith(shard));
   }
 
-  private static String formatPosition(Record record) {
-    long position = Keys.computePosition(record.getKey());
+  private static String formatPosition(Record record, KeyLayout layout) {
+    long position = layout.computePosition(record.getKey());
     return Strings.padStart(Long.toBinaryString(position), Shards.POSITION_BITS, '0');
   }
 }

@@ -10,12 +10,15 @@ import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.wire.QuorumOrigin;
 
 /**
@@ -26,7 +29,8 @@ import org.quorate.protocol.wire.QuorumOrigin;
  *     inherit theirs, and every adoption or revival makes a new one
  * @param pinOrigins the configurations that the records came from
  */
-public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
+public record ExportOrigin(
+    String network, KeyLayout layout, Set<String> restoreIds, Set<QuorumOrigin> pinOrigins) {
   private static final String SEPARATOR = "+";
   private static final String PIN_ORIGIN_PREFIX = "@";
   private static final Pattern NETWORK_PATTERN = Pattern.compile("([0-9a-f]{16})/([0-9]+)");
@@ -34,6 +38,7 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   /** Releases before 0.3.0 omit it. They could adopt a backup without a trace in the generation. */
   private static final String FORMAT_MARKER = "v3";
 
+  private static final String PARTITIONED_MARKER = "partitioned";
   private static final BaseEncoding ENCODING = BaseEncoding.base64Url().omitPadding();
 
   /** Returns the {@link #network} of the exports that the holder of {@code invite} makes. */
@@ -44,6 +49,26 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
   /** Returns the {@link #network} in {@code text}, which any release may have encoded. */
   public static String parseNetwork(String text) {
     return Splitter.on(SEPARATOR).splitToList(text).get(0);
+  }
+
+  /** Returns the layout of the export's hashed keys. Any release may have encoded {@code text}. */
+  public static KeyLayout parseLayout(String text) {
+    return Splitter.on(SEPARATOR).splitToList(text).contains(PARTITIONED_MARKER)
+        ? KeyLayout.PARTITIONED
+        : KeyLayout.UNPARTITIONED;
+  }
+
+  /**
+   * Returns the layout of all those {@code exports} that name a network, or null unless it is one.
+   */
+  public static @Nullable KeyLayout findLayout(List<ExportSummary> exports) {
+    Set<KeyLayout> layouts = EnumSet.noneOf(KeyLayout.class);
+    for (ExportSummary export : exports) {
+      if (!export.network().isEmpty()) {
+        layouts.add(parseLayout(export.network()));
+      }
+    }
+    return layouts.size() == 1 ? layouts.iterator().next() : null;
   }
 
   /**
@@ -86,11 +111,12 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
     for (String part : Iterables.skip(parts, 2)) {
       if (part.startsWith(PIN_ORIGIN_PREFIX)) {
         pinOrigins.add(parsePinOrigin(part.substring(PIN_ORIGIN_PREFIX.length())));
-      } else {
+      } else if (!part.equals(PARTITIONED_MARKER)) {
         restoreIds.add(part);
       }
     }
-    return new ExportOrigin(parts.get(0), restoreIds.build(), pinOrigins.build());
+    return new ExportOrigin(
+        parts.get(0), parseLayout(text), restoreIds.build(), pinOrigins.build());
   }
 
   /** Returns {@code network}, followed by each restore ID and each pin origin. */
@@ -98,6 +124,9 @@ public record ExportOrigin(String network, Set<String> restoreIds, Set<QuorumOri
     List<String> parts = new ArrayList<>();
     parts.add(network);
     parts.add(FORMAT_MARKER);
+    if (layout == KeyLayout.PARTITIONED) {
+      parts.add(PARTITIONED_MARKER);
+    }
     parts.addAll(restoreIds);
     pinOrigins.forEach(
         origin -> parts.add(PIN_ORIGIN_PREFIX + ENCODING.encode(origin.toByteArray())));

@@ -208,13 +208,15 @@ final class PageRead {
     for (ScanReply reply : Iterables.concat(earlierParts, replies)) {
       for (Row row : reply.getRowsList()) {
         Record record = row.getRecord();
-        if (reply.getEnd() > pageEnd && Keys.computePosition(record.getKey()) >= pageEnd) {
+        if (reply.getEnd() > pageEnd
+            && context.routes().computePosition(record.getKey()) >= pageEnd) {
           continue;
         }
         mergeRecord(record);
         for (RecordLock lock : RecordLock.decodeAll(row.getLocksList())) {
           locksByKey
-              .computeIfAbsent(Keys.hashKey(record.getKey()), key -> new ArrayList<>())
+              .computeIfAbsent(
+                  context.routes().getLayout().hashKey(record.getKey()), key -> new ArrayList<>())
               .add(lock);
           if (lock.isCommitted()) {
             decisionsByAttempt.put(
@@ -323,7 +325,7 @@ final class PageRead {
 
   private void mergeRecord(Record record) {
     recordsByKey.merge(
-        Keys.hashKey(record.getKey()),
+        context.routes().getLayout().hashKey(record.getKey()),
         record,
         (first, second) ->
             (first.getVersion() >= second.getVersion() ? first : second)

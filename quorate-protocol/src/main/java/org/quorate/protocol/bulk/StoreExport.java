@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -313,20 +312,22 @@ public final class StoreExport {
       if (failIfReplaced(ImmutableList.of(slice.pin()))) {
         return;
       }
-      Map<String, VersionedValue> page = ExportFilter.selectRecords(records, options);
+      Map<String, VersionedValue> page =
+          ExportFilter.selectRecords(records, options, context.routes().getLayout());
       session.getCoordinator().getWatches().observeRecords(page);
       listener.handlePage(page, () -> continueAt(end));
     }
 
     @Override
     public boolean isMissing(ByteString key) {
-      long position = Keys.computePosition(key);
+      long position = context.routes().computePosition(key);
       return Iterables.any(missingRanges, range -> Shards.containsPosition(range, position));
     }
 
     @Override
     public boolean tryMarkUnsettled(ByteString key) {
-      unsettledRanges.add(Shards.getShardAt(Keys.computePosition(key), Shards.MAX_DEPTH));
+      unsettledRanges.add(
+          Shards.getShardAt(context.routes().computePosition(key), Shards.MAX_DEPTH));
       return options.allowsPartial();
     }
 

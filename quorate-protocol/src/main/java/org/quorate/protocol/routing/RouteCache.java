@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
-import org.quorate.protocol.Keys;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
@@ -39,6 +39,26 @@ public final class RouteCache {
 
   private int maxDepth;
   private long maxGeneration;
+  private final KeyLayout layout;
+
+  /** Creates a cache that is asked for positions, or for keys in no partition. */
+  public RouteCache() {
+    this(KeyLayout.UNPARTITIONED);
+  }
+
+  /** Creates the cache of a network with {@code layout}. */
+  public RouteCache(KeyLayout layout) {
+    this.layout = layout;
+  }
+
+  public KeyLayout getLayout() {
+    return layout;
+  }
+
+  /** Returns the position of {@code key} in this network. */
+  public long computePosition(ByteString key) {
+    return layout.computePosition(key);
+  }
 
   /** Sets the test of whether an offered route replaces a cached one with which it conflicts. */
   public void setConflictPolicy(BiPredicate<ShardRoute, Route> policy) {
@@ -58,16 +78,16 @@ public final class RouteCache {
 
   /** Returns the owners of {@code key}, or none if its route is not known. */
   public List<Peer> findOwners(ByteString key) {
-    ShardRoute route = findRoute(Keys.computePosition(key));
+    ShardRoute route = findRoute(computePosition(key));
     return route == null ? ImmutableList.of() : route.owners();
   }
 
   /** Returns whether the shard of {@code shardKey} is known, and lacks one of {@code keys}. */
   public boolean hasKeyOutsideShard(ByteString shardKey, Set<ByteString> keys) {
-    ShardRoute route = findRoute(Keys.computePosition(shardKey));
+    ShardRoute route = findRoute(computePosition(shardKey));
     return route != null
         && !keys.stream()
-            .allMatch(key -> Shards.containsPosition(route.getShard(), Keys.computePosition(key)));
+            .allMatch(key -> Shards.containsPosition(route.getShard(), computePosition(key)));
   }
 
   /**

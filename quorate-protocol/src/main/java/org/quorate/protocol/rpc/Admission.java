@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
@@ -202,7 +201,8 @@ public final class Admission {
   }
 
   private void queryOwners() {
-    List<Long> positions = new ArrayList<>(Collections2.transform(keys, Keys::computePosition));
+    List<Long> positions =
+        new ArrayList<>(Collections2.transform(keys, context.routes()::computePosition));
     positions.removeIf(position -> context.routes().findRoute(position) == null);
     if (positions.isEmpty()) {
       runStep();

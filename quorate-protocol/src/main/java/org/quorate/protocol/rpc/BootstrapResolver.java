@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -151,7 +150,7 @@ public final class BootstrapResolver implements RouteResolver {
     }
     RouteRequest.Builder request = RouteRequest.newBuilder();
     for (String key : Iterables.limit(keys, MAX_TARGET_COUNT)) {
-      long position = Keys.computePosition(ByteString.copyFromUtf8(key));
+      long position = routes.computePosition(ByteString.copyFromUtf8(key));
       if (routes.findRoute(position) == null) {
         request.addTargets(createTarget(position, 0));
       }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Shards;
@@ -65,9 +64,9 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     /** True once a reply has been ignored, because it was from another configuration. */
     private boolean hasIgnoredReply;
 
-    private Target(ByteString key, Predicate<T> isPositive) {
+    private Target(ByteString key, long position, Predicate<T> isPositive) {
       this.key = key;
-      this.position = Keys.computePosition(key);
+      this.position = position;
       this.tally = new QuorumTally<>(isPositive);
     }
 
@@ -114,7 +113,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     this.context = context;
     clockOffsetMillis = context.clock().getMillis() - context.getMonotonicMillis();
     for (ByteString key : keys) {
-      targets.put(key, new Target<>(key, isPositive));
+      targets.put(key, new Target<>(key, context.routes().computePosition(key), isPositive));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.RouteCache;
@@ -33,14 +34,15 @@ public final class ClientSession implements MessageHandler {
 
   /** Creates a session of a network that has no invite, such as a simulated one. */
   public ClientSession(Environment environment, List<Peer> bootstrapPeers) {
-    this(environment, () -> bootstrapPeers, IdScope.WITHOUT_INVITE);
+    this(environment, () -> bootstrapPeers, IdScope.WITHOUT_INVITE, KeyLayout.PARTITIONED);
   }
 
   /** Creates a session that enters the network through the current {@code bootstrapPeers}. */
-  public ClientSession(Environment environment, BootstrapPeers bootstrapPeers, IdScope idScope) {
+  public ClientSession(
+      Environment environment, BootstrapPeers bootstrapPeers, IdScope idScope, KeyLayout layout) {
     this.bootstrapPeers = bootstrapPeers;
     Requester requester = new Requester(environment);
-    RouteCache routes = new RouteCache();
+    RouteCache routes = new RouteCache(layout);
     NetworkClock clock = new NetworkClock(environment.scheduler());
     RouteRequester routeRequester =
         new RouteRequester(environment, requester, routes, clock, bootstrapPeers);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
 import org.quorate.api.Principal;
+import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -32,6 +33,8 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.TransactionIdTag;
@@ -42,6 +45,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.transaction.read.PartitionRead;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.Change;
@@ -61,13 +65,17 @@ public final class Coordinator {
   private final BoundIds ids;
   private final ForeignIds foreignIds;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
-  private final WatchRegistry watches = new WatchRegistry();
+  private final WatchRegistry watches;
   private boolean isExemptFromShedding;
+
+  /** The owner that has sent the latest page, and so has an open congestion window. */
+  private @Nullable Peer pageSource;
 
   /** Creates a coordinator with no call in progress. */
   public Coordinator(PeerContext context, IdScope idScope) {
     this.context = context;
     this.idScope = idScope;
+    this.watches = new WatchRegistry(context.routes().getLayout());
     this.ids = new BoundIds(context, idScope);
     this.foreignIds = new ForeignIds(idScope);
   }
@@ -168,6 +176,33 @@ public final class Coordinator {
           admission.close();
           onTimeout.accept(read.getRetryCount());
         });
+  }
+
+  /** Reads one page of a partition; passes null if a quorum is unavailable. */
+  public void listRecords(
+      PageRequest request, long timeoutMillis, Consumer<@Nullable RecordPage> callback) {
+    context.routes().getLayout().checkListable();
+    MemberRights.checkListable(
+        context.environment().network().getLocalPrincipal(), request.partition());
+    Deadline deadline = new Deadline(timeoutMillis, () -> callback.accept(null));
+    Admission admission =
+        new Admission(context, computeSheddingRank(request.partition().hashCode()), timeoutMillis);
+    admission.setRefusalHandler(deadline::expire);
+    PartitionRead read =
+        new PartitionRead(
+            context,
+            request,
+            admission,
+            (page, source) -> {
+              deadline.timer.cancel();
+              pageSource = source;
+              if (page != null) {
+                watches.observeRecords(page.records());
+              }
+              callback.accept(page);
+            });
+    deadline.startWhenConnected(
+        ImmutableList.of(request.partition()), () -> read.start(pageSource), read::cancel);
   }
 
   /**

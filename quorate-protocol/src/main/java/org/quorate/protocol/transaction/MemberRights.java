@@ -108,6 +108,26 @@ public final class MemberRights {
     }
   }
 
+  /** Returns whether {@code principal} may read every key that starts with {@code partition}. */
+  public static boolean canList(Principal principal, String partition) {
+    return !principal.isMember()
+        || Iterables.any(
+            principal.permissions(),
+            permission ->
+                permission.rights().contains(Right.READ)
+                    && permission.keys().endsWith("*")
+                    && permission.coversKey(partition));
+  }
+
+  /** Throws {@link ForbiddenException} unless {@link #canList} holds. */
+  static void checkListable(Principal principal, String partition) {
+    if (!canList(principal, partition)) {
+      throw new ForbiddenException(
+          principal.describeHolder() + " lacks the right read on \"" + partition + "*\"",
+          partition);
+    }
+  }
+
   /**
    * Checks that a client of {@code principal} may use records at all.
    *

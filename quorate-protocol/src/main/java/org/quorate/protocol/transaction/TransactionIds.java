@@ -89,7 +89,7 @@ final class TransactionIds {
     ShardLatencies latencies = context.requester().getShardLatencies();
     Map<Long, Long> millisByShard = new HashMap<>();
     for (String key : keys) {
-      long position = Keys.computePosition(ByteString.copyFromUtf8(key));
+      long position = context.routes().computePosition(ByteString.copyFromUtf8(key));
       ShardRoute route = context.routes().findRoute(position);
       if (route == null) {
         millisByShard.put(Shards.getShardAt(position, guessedDepth), Long.MAX_VALUE);

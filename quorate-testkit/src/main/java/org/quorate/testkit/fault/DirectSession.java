@@ -13,6 +13,7 @@ import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.IdScope;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
@@ -45,7 +46,8 @@ final class DirectSession implements Network, AutoCloseable {
         new ClientSession(
             environment,
             new BootstrapAddresses(invite.getBootstrapAddresses()),
-            IdScope.fromInvite(invite));
+            IdScope.fromInvite(invite),
+            KeyLayout.fromGenesis(invite.getGenesis()));
     endpoint.start(
         (sender, message) -> {
           if (inboundFilter.test(message)) {

@@ -10,9 +10,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.VersionFloors;
 
 /**
@@ -65,6 +67,19 @@ public final class HistoryRecorder {
   public void recordSnapshot(long client, long startMicros, Map<String, VersionedValue> records) {
     recordOperation(
         new Operation.Snapshot(client, startMicros, getMicros(), convertReads(records)));
+  }
+
+  /** Records that {@code request} has just returned {@code page}. */
+  public void recordPage(long client, long startMicros, PageRequest request, RecordPage page) {
+    recordOperation(
+        new Operation.Page(
+            client,
+            startMicros,
+            getMicros(),
+            request.partition(),
+            request.cursor(),
+            page.cursor(),
+            convertReads(page.records())));
   }
 
   /** Records that a watch is delivering {@code records}. */

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Outcome;
+import org.quorate.protocol.KeyLayout;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Shards;
 
 /**
@@ -23,6 +26,7 @@ import org.quorate.protocol.Shards;
   @JsonSubTypes.Type(value = Operation.ConservedSum.class, name = "conserved_sum"),
   @JsonSubTypes.Type(value = Operation.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Operation.Snapshot.class, name = "snapshot"),
+  @JsonSubTypes.Type(value = Operation.Page.class, name = "page"),
   @JsonSubTypes.Type(value = Operation.WatchEvent.class, name = "watch_event"),
   @JsonSubTypes.Type(value = Operation.Resolution.class, name = "resolution"),
   @JsonSubTypes.Type(value = Operation.Settlement.class, name = "settlement"),
@@ -91,6 +95,35 @@ public sealed interface Operation {
     public Snapshot {
       checkInterval(startMicros, endMicros);
       reads = copyReads(reads);
+    }
+  }
+
+  /**
+   * One page of a listing. Each key of {@code partition} between the two cursors that {@code reads}
+   * lacks was absent. A null cursor stands for an end of the partition.
+   */
+  record Page(
+      long client,
+      long startMicros,
+      long endMicros,
+      String partition,
+      @Nullable String cursor,
+      @Nullable String nextCursor,
+      List<Read> reads)
+      implements Operation {
+    /** Validates the fields. */
+    public Page {
+      requireNonNull(partition, "partition is missing");
+      checkInterval(startMicros, endMicros);
+      reads = copyReads(reads);
+    }
+
+    /** Returns whether this page has to list {@code key} if it has a value. */
+    public boolean coversKey(String key) {
+      String hash = PageRequest.formatCursor(KeyLayout.PARTITIONED.hashKey(Keys.encodeKey(key)));
+      return key.startsWith(partition)
+          && (cursor == null || cursor.compareTo(hash) <= 0)
+          && (nextCursor == null || hash.compareTo(nextCursor) < 0);
     }
   }
 

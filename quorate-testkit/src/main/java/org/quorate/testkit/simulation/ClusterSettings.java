@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.testkit.simulation.network.DatagramSettings;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -31,11 +32,16 @@ public record ClusterSettings(
             .setRetentionMillis(Duration.ofDays(7).toMillis())
             .setEligibilityMillis(1_000)
             .setSplitBytes(64 << 20)
+            .setPartitioned(true)
             .build(),
         LinkModel.createUniform(Duration.ofMillis(5), Duration.ofMillis(15)),
         Duration.ofMillis(2),
         /* datagrams= */ null,
         /* checksInvariants= */ true);
+  }
+
+  public KeyLayout getLayout() {
+    return KeyLayout.fromGenesis(genesis);
   }
 
   /** Returns a copy whose genesis is changed by {@code change}. */

@@ -53,13 +53,13 @@ public final class DishonestClient {
     random = cluster.createRandom();
     tag = TransactionIdTag.createPortableTag(/* networkId= */ "").restrictTo(member);
     Set<ByteString> hashedKeys =
-        Set.copyOf(Lists.transform(writableKeys, key -> Keys.hashKey(Keys.encodeKey(key))));
+        Set.copyOf(Lists.transform(writableKeys, key -> Keys.computeKeyHash(Keys.encodeKey(key))));
     cluster.exemptKeys(
         key ->
             Keys.isReceiptKey(key)
                 ? tag.matchesUuid(
                     TransactionId.fromByteArray(Keys.getTransactionId(key).toByteArray()).uuid())
-                : hashedKeys.contains(Keys.hashKey(key)));
+                : hashedKeys.contains(Keys.computeKeyHash(key)));
     cluster
         .getNetwork()
         .addObserver(

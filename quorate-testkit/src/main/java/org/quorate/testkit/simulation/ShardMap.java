@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.quorate.protocol.Keys;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RolePhase;
@@ -45,7 +45,10 @@ public final class ShardMap {
 
   private final NavigableMap<Long, Entry> entriesByShard = new TreeMap<>();
 
-  ShardMap(List<SimulatedNode> runningNodes) {
+  private final KeyLayout layout;
+
+  ShardMap(List<SimulatedNode> runningNodes, KeyLayout layout) {
+    this.layout = layout;
     for (SimulatedNode node : runningNodes) {
       for (StatusReply.Role role : node.getStatus().getRolesList()) {
         if (role.getPhase() == RolePhase.ROLE_ACTIVE) {
@@ -72,7 +75,7 @@ public final class ShardMap {
 
   /** Returns the entry whose shard holds the wire form {@code key}, if an owner is active. */
   public Optional<Entry> findEntry(ByteString key) {
-    long position = Keys.computePosition(key);
+    long position = layout.computePosition(key);
     return IntStream.rangeClosed(0, Shards.MAX_DEPTH)
         .mapToObj(depth -> entriesByShard.get(Shards.getShardAt(position, depth)))
         .filter(Objects::nonNull)

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
-import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
@@ -31,6 +31,7 @@ import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
@@ -68,7 +69,10 @@ public final class SimulatedClient extends SimulatedPeer {
         startProcess(
             environment ->
                 new ClientSession(
-                    environment, () -> List.copyOf(bootstrapPeers), cluster.getIdScope()));
+                    environment,
+                    () -> List.copyOf(bootstrapPeers),
+                    cluster.getIdScope(),
+                    cluster.getSettings().getLayout()));
   }
 
   /** Returns the state machine. Calls on it belong in {@link #execute} and are not recorded. */
@@ -195,6 +199,25 @@ public final class SimulatedClient extends SimulatedPeer {
                     }));
   }
 
+  /** Starts to read a page of a partition. The result is empty if it is unavailable. */
+  public PendingResult<Optional<RecordPage>> startPageRead(PageRequest request) {
+    long startMicros = recorder.getMicros();
+    PendingResult<Optional<RecordPage>> result =
+        startOperation(
+            callback ->
+                session
+                    .getCoordinator()
+                    .listRecords(
+                        request,
+                        timeoutMillis,
+                        page -> callback.accept(Optional.ofNullable(page))));
+    result.addCallback(
+        page ->
+            page.ifPresent(
+                found -> recorder.recordPage(getHost().getIndex(), startMicros, request, found)));
+    return result;
+  }
+
   /** Starts a watch, whose every snapshot must be as new as the previous one's end. */
   public PendingResult<KeyWatch> startWatch(
       List<String> keys, Consumer<Map<String, VersionedValue>> listener) {
@@ -251,7 +274,7 @@ public final class SimulatedClient extends SimulatedPeer {
     Map<String, VersionedValue> records = new LinkedHashMap<>();
     PendingResult<ExportResult> result = new PendingResult<>(cluster.getQueue());
     Map<String, String> keysByHash = new HashMap<>();
-    knownKeys.forEach(key -> keysByHash.put(HashedKeys.hashKey(key), key));
+    knownKeys.forEach(key -> keysByHash.put(cluster.getSettings().getLayout().hashKey(key), key));
     StoreExport.Listener listener =
         new StoreExport.Listener() {
           @Override
@@ -277,7 +300,8 @@ public final class SimulatedClient extends SimulatedPeer {
                 getHost().getIndex(), startMicros, cluster.selectRecordedKeys(snapshot));
             onCompletion.accept(
                 new ExportSummary(
-                    new ExportOrigin("", restoreIds, pinOrigins).encode(),
+                    new ExportOrigin("", cluster.getSettings().getLayout(), restoreIds, pinOrigins)
+                        .encode(),
                     timestamp,
                     options.prefix(),
                     missingShards,

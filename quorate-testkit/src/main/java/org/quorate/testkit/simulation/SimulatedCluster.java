@@ -26,7 +26,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.HashedKeys;
 import org.quorate.api.Principal;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -201,7 +200,7 @@ public final class SimulatedCluster {
 
   /** Returns the current owners of all shards. Asks every running node. */
   public ShardMap getShardMap() {
-    return new ShardMap(getRunningNodes());
+    return new ShardMap(getRunningNodes(), settings.getLayout());
   }
 
   /** Returns the running, active owners of {@code key}. */
@@ -435,7 +434,7 @@ public final class SimulatedCluster {
 
   /** Leaves {@code keys}, whose writers are not recorded, out of the history of each export. */
   public void addUnrecordedKeys(Iterable<String> keys) {
-    keys.forEach(key -> unrecordedKeys.addAll(List.of(key, HashedKeys.hashKey(key))));
+    keys.forEach(key -> unrecordedKeys.addAll(List.of(key, settings.getLayout().hashKey(key))));
   }
 
   Map<String, VersionedValue> selectRecordedKeys(Map<String, VersionedValue> records) {

@@ -12,6 +12,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.bulk.Batches;
 import org.quorate.protocol.transaction.Coordinator;
 
@@ -46,7 +47,11 @@ final class BulkLoader {
   /** Splits {@code indexes} into batches that each touch few shards. */
   static List<int[]> groupByPosition(Dataset dataset, IntStream indexes, Random random) {
     return Batches.groupByPosition(
-            indexes.iterator(), dataset::getKey, dataset::getValueSize, random)
+            KeyLayout.PARTITIONED,
+            indexes.iterator(),
+            dataset::getKey,
+            dataset::getValueSize,
+            random)
         .stream()
         .map(Ints::toArray)
         .toList();

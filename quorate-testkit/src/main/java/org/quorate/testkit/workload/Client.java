@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Principal;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Counters;
@@ -161,7 +162,8 @@ final class Client {
         new ClientSession(
             new Environment(process, process, random, counters),
             () -> bootstrapPeers,
-            host.getIdScope());
+            host.getIdScope(),
+            KeyLayout.PARTITIONED);
   }
 
   private void handleMessage(Peer sender, Message message) {

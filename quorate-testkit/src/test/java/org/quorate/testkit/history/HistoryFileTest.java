@@ -16,11 +16,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.Outcome;
+import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.PageRequest;
 
 class HistoryFileTest {
   private static final String HEADER = "{\"format\":\"quorate-history\",\"version\":1}\n";
@@ -56,6 +58,7 @@ class HistoryFileTest {
             .build());
     call.finishWithResult(new TransactionResult.Refused(ID, RefusalReason.GUARD, ""));
     recorder.recordSnapshot(7, 0, createRecord("ledger/1", 1, "\u20ac"));
+    recorder.recordPage(1, 0, new PageRequest("a/~/", 1, null), new RecordPage(Map.of(), "00"));
     recorder.recordWatchEvent(7, 0, Map.of("absent", new VersionedValue(0, null)));
     recorder.recordResolution(7, ID, 0, Outcome.ABORTED);
     recorder.recordOperation(

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Principal;
 import org.quorate.protocol.wire.CommitListRequest;
+import org.quorate.protocol.wire.ListRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.ScanRequest;
@@ -25,6 +26,7 @@ class NodeCredentialScenarioTest extends MemberScenario {
     DishonestClient laptop = new DishonestClient(cluster, NODE, List.of());
 
     laptop.sendMessage(Message.newBuilder().setScanRequest(ScanRequest.getDefaultInstance()));
+    laptop.sendMessage(Message.newBuilder().setListRequest(ListRequest.getDefaultInstance()));
     laptop.sendMessage(Message.newBuilder().setPinRequest(PinRequest.getDefaultInstance()));
     laptop.sendMessage(Message.newBuilder().setWatchRequest(WatchRequest.getDefaultInstance()));
     laptop.sendMessage(
@@ -32,7 +34,7 @@ class NodeCredentialScenarioTest extends MemberScenario {
     runSeconds(1);
 
     assertThat(laptop.getReceivedMessages())
-        .hasSize(4 * 3)
+        .hasSize(5 * 3)
         .allMatch(reply -> reply.message().getForbidden().getDetail().startsWith("a node may not"));
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
@@ -45,7 +46,7 @@ final class NodeState {
   }
 
   static Record getStoredRecord(SimulatedNode node, ByteString key) {
-    ByteString storageKey = RecordCodec.createStorageKey(key);
+    ByteString storageKey = RecordCodec.createStorageKey(key, KeyLayout.PARTITIONED);
     ByteString value = node.getStorage().getVisibleEntries().get(storageKey);
     return value == null
         ? Record.getDefaultInstance()

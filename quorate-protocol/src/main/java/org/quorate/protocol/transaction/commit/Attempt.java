@@ -109,7 +109,11 @@ public final class Attempt implements RegisterCall.Listener {
     this.owners = new AttemptOwners(context, receiptKey);
     this.requests = new AttemptRequests(context, plan, owners);
     this.proof =
-        new OutcomeProof(plan.transactionId(), requests.getAttemptId(), context::admitVoter);
+        new OutcomeProof(
+            plan.transactionId(),
+            requests.getAttemptId(),
+            context.routes().getLayout(),
+            context::admitVoter);
     this.proposer = new Proposer(context, this, proof);
     this.progress = new ProgressSender(context, this);
     context.requester().registerHandler(requests.getAttemptId(), this::handleNotice);

@@ -97,7 +97,7 @@ final class AttemptRequests {
     readKeys.addAll(
         Sets.difference(keys, ImmutableSet.of(Keys.getReceiptKey(plan.transactionId()))));
     if (readKeys.size() <= MAX_POSITION_COUNT) {
-      readKeys.forEach(key -> request.addPositions(Keys.computePosition(key)));
+      readKeys.forEach(key -> request.addPositions(context.routes().computePosition(key)));
     }
     return request.setReadBound(readBound).setSnapshotTimestamp(plan.snapshotTimestamp());
   }

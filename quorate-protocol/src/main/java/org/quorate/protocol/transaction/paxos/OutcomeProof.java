@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
@@ -36,6 +37,7 @@ public final class OutcomeProof {
   private final BiPredicate<Long, Voter> admitsVoter;
   private final long receiptPosition;
   private final long attemptId;
+  private final KeyLayout layout;
 
   /**
    * Creates the proof of an attempt of {@code transactionId}.
@@ -43,7 +45,11 @@ public final class OutcomeProof {
    * @param admitsVoter tells whether a voter's reply about a position may count
    */
   public OutcomeProof(
-      ByteString transactionId, long attemptId, BiPredicate<Long, Voter> admitsVoter) {
+      ByteString transactionId,
+      long attemptId,
+      KeyLayout layout,
+      BiPredicate<Long, Voter> admitsVoter) {
+    this.layout = layout;
     this.attemptId = attemptId;
     this.admitsVoter = admitsVoter;
     this.receiptPosition = Keys.computePosition(Keys.getReceiptKey(transactionId));
@@ -84,7 +90,7 @@ public final class OutcomeProof {
     if (vote.getKind() != Vote.Kind.ACKNOWLEDGED) {
       return;
     }
-    long position = Keys.computePosition(vote.getKey());
+    long position = layout.computePosition(vote.getKey());
     if (admitsVoter.test(position, vote.getVoter())) {
       long writeId =
           vote.hasWriteId() ? vote.getWriteId() : computeWriteId(attemptId, vote.getKey());

@@ -41,7 +41,11 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
     this(
         context,
         request,
-        new OutcomeProof(request.getTransactionId(), request.getAttemptId(), context::admitVoter),
+        new OutcomeProof(
+            request.getTransactionId(),
+            request.getAttemptId(),
+            context.routes().getLayout(),
+            context::admitVoter),
         callback);
   }
 

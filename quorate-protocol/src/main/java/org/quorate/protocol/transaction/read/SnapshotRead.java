@@ -178,12 +178,22 @@ public final class SnapshotRead {
     round.start();
   }
 
+  /** Like {@link #startAt}, for a reader that has checked the freshness of {@code timestamp}. */
+  void startFollowingLocks(long timestamp) {
+    followsLocks = true;
+    startAt(timestamp);
+  }
+
+  private long computeTimestamp(long minTimestamp) {
+    return computeTimestamp(context, minTimestamp, lateRoundCount);
+  }
+
   /**
    * After two late rounds, the timestamp is ahead of the commits that can precede the request's
    * arrival. The lead over {@code minTimestamp} doubles, so that the oldest of several readers
    * succeeds where the commits are ahead of the clock.
    */
-  private long computeTimestamp(long minTimestamp) {
+  static long computeTimestamp(PeerContext context, long minTimestamp, int lateRoundCount) {
     long clockTimestamp = context.clock().getTimestamp();
     if (lateRoundCount < 2) {
       return Math.max(minTimestamp, clockTimestamp);

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
@@ -186,7 +185,7 @@ public final class ValueDownloads {
 
     /** The owners that answered the read with this version may all be faulty. */
     private void addRemainingOwners() {
-      ShardRoute route = context.routes().findRoute(Keys.computePosition(key));
+      ShardRoute route = context.routes().findRoute(context.routes().computePosition(key));
       if (route != null && !sourcesByKey.containsKey(key)) {
         sourcesByKey.put(
             key,

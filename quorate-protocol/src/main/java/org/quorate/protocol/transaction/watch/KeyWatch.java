@@ -389,7 +389,7 @@ public final class KeyWatch {
     WatchRequest.Builder request =
         WatchRequest.newBuilder().setWatchId(watchId).setLeaseMillis(LEASE_MILLIS);
     for (ByteString key : ownedKeys) {
-      ShardRoute route = context.routes().findRoute(Keys.computePosition(key));
+      ShardRoute route = context.routes().findRoute(context.routes().computePosition(key));
       request.addEntries(
           WatchRequest.Entry.newBuilder()
               .setKey(key)

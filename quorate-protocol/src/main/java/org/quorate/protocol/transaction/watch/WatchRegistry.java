@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 
 /**
@@ -23,7 +24,11 @@ public final class WatchRegistry {
   private final SetMultimap<Long, WatchedKey> keysByPosition =
       MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
 
-  public WatchRegistry() {}
+  private final KeyLayout layout;
+
+  public WatchRegistry(KeyLayout layout) {
+    this.layout = layout;
+  }
 
   /** Notes that a call of this client is about to return {@code records}. */
   public void observeRecords(Map<String, VersionedValue> records) {
@@ -73,7 +78,7 @@ public final class WatchRegistry {
         .forEach(watched -> watched.watch().requireVersion(watched.key(), version));
   }
 
-  private static long computePosition(String key) {
-    return Keys.computePosition(Keys.encodeKey(key));
+  private long computePosition(String key) {
+    return layout.computePosition(Keys.encodeKey(key));
   }
 }

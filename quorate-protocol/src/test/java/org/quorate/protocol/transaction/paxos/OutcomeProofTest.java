@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Decision;
@@ -22,6 +23,7 @@ class OutcomeProofTest {
       new OutcomeProof(
           ByteString.copyFrom(new byte[Keys.TRANSACTION_ID_BYTES]),
           /* attemptId= */ 0,
+          KeyLayout.PARTITIONED,
           (position, voter) -> true);
 
   @Test

@@ -71,7 +71,7 @@ public record CheckReport(
       case POSTPONED_DEADLINE -> CASE_ALLOWANCE + unknownCount / 2;
       case UNDETERMINED_EXECUTION -> CASE_ALLOWANCE + commitCount * percent / 100;
       case GUARD_REFUSAL, VERSION_JUMP -> CASE_ALLOWANCE + transactionCount * percent / 100;
-      case UNVERIFIED_NUMBER -> READ_ALLOWANCE + readCount * percent / 100;
+      case UNVERIFIED_NUMBER, AMBIGUOUS_ABSENCE -> READ_ALLOWANCE + readCount * percent / 100;
       // These are checked, by a weaker rule.
       case UNORDERED_WRITE, APPROXIMATE_NUMBER -> Long.MAX_VALUE;
     };

@@ -69,6 +69,7 @@ public final class HistoryChecker implements Consumer<Operation> {
       commitCount += collectCommit(transaction, commits) ? 1 : 0;
       unknownCount += transaction.calls.stream().anyMatch(SettlementCheck::isUnanswered) ? 1 : 0;
     }
+    new PageCheck(index, findings).checkPages();
     new SerializabilityCheck(index, findings).checkCycles(commits);
     return findings.createReport(
         index.transactions.getValues().size(), commitCount, unknownCount, index.readCount.sum());

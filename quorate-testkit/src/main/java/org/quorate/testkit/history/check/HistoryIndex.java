@@ -3,7 +3,9 @@ package org.quorate.testkit.history.check;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -20,15 +22,17 @@ import org.quorate.testkit.history.Request;
  */
 final class HistoryIndex {
 
-  private static final Comparator<Observation> BY_VERSION =
-      Comparator.comparingLong(Observation::version);
+  static final Comparator<Observation> BY_VERSION = Comparator.comparingLong(Observation::version);
 
   final Timeline timeline;
   final Registry<String, RecordHistory> records = new Registry<>(RecordHistory::new);
   final Registry<UUID, TransactionHistory> transactions = new Registry<>(TransactionHistory::new);
 
-  /** The reads that must be atomic: snapshots and executions with more than one read. */
+  /** The reads that must be atomic: pages, and snapshots and executions with more than one read. */
   final List<ReadSet> atomicReadSets = Collections.synchronizedList(new ArrayList<>());
+
+  final Map<ReadSet, Operation.Page> pagesByReadSet =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   /** The last request of each call that a guard refused. */
   final List<Candidate> guardRefusals = Collections.synchronizedList(new ArrayList<>());
@@ -72,6 +76,17 @@ final class HistoryIndex {
               null,
               event.reads().size()),
           event.reads());
+    } else if (operation instanceof Operation.Page page) {
+      ReadSet readSet =
+          new ReadSet(
+              ReadSet.Kind.PAGE,
+              page.client(),
+              page.startMicros(),
+              page.endMicros(),
+              null,
+              page.reads().size());
+      addReads(readSet, page.reads());
+      pagesByReadSet.put(readSet, page);
     } else if (operation instanceof Operation.Resolution resolution) {
       updateTransaction(resolution.id(), transaction -> addResolution(transaction, resolution));
     } else if (operation instanceof Operation.Settlement settlement) {
@@ -211,7 +226,8 @@ final class HistoryIndex {
       readSet.observations.add(observation);
     }
     readCount.add(reads.size());
-    if (readSet.kind != ReadSet.Kind.AUDIT && reads.size() > 1) {
+    if (readSet.kind == ReadSet.Kind.PAGE
+        || (readSet.kind != ReadSet.Kind.AUDIT && reads.size() > 1)) {
       atomicReadSets.add(readSet);
     }
   }

@@ -14,6 +14,7 @@ final class ReadSet implements Evidence {
   enum Kind {
     SNAPSHOT,
     WATCH_EVENT,
+    PAGE,
     EXECUTION,
     AUDIT
   }

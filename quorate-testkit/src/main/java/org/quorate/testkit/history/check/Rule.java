@@ -32,6 +32,8 @@ public enum Rule {
   VERSION_DECREASED(Promise.FORWARD_ONLY),
   /** A read misses a commit or a read that ended before it began. */
   STALE_READ(Promise.FORWARD_ONLY),
+  /** A page lacks a record that had a value throughout its read, or has one outside its range. */
+  WRONG_PAGE(Promise.FORWARD_ONLY),
   /** No request submitted in time can have produced an observed version. */
   UNEXPLAINED_VERSION(Promise.SERIALIZABILITY),
   /** A guard refused a request although it held throughout the call. */

@@ -67,7 +67,8 @@ final class SerializabilityCheck {
       List<Candidate> commits, Event[] acknowledgements, int firstTimeNode) {
     List<ReadSet> snapshots =
         index.atomicReadSets.stream()
-            .filter(reads -> reads.kind != ReadSet.Kind.EXECUTION)
+            .filter(
+                reads -> reads.kind != ReadSet.Kind.EXECUTION && reads.kind != ReadSet.Kind.PAGE)
             .toList();
     if (snapshots.isEmpty()) {
       return;

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.testkit.history.CallResult;
 import org.quorate.testkit.history.Operation;
@@ -90,7 +91,7 @@ final class SettlementCheck {
                 transaction.candidates.stream()
                     .flatMap(candidate -> candidate.accesses.stream())
                     .map(access -> ByteString.copyFromUtf8(access.record.key)))
-            .mapToLong(Keys::computePosition)
+            .mapToLong(KeyLayout.PARTITIONED::computePosition)
             .toArray();
     long startMicros =
         transaction.calls.stream().mapToLong(CallSummary::startMicros).min().orElse(Long.MIN_VALUE);

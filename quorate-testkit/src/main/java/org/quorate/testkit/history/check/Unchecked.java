@@ -11,6 +11,7 @@ public enum Unchecked {
   UNORDERED_WRITE("committed writes of unknown version, checked by counts and sums only"),
   APPROXIMATE_NUMBER("numbers checked against a range, because many updates were concurrent"),
   UNVERIFIED_NUMBER("numbers not checked against the guarded updates"),
+  AMBIGUOUS_ABSENCE("keys that a page lacks at an unknown version"),
   GUARD_REFUSAL("guard refusals whose records' values cannot be bounded"),
   CONSERVED_SUM("conserved sums that the audit does not cover"),
   LOCK_COUNT("final lock counts that are missing");

@@ -114,7 +114,7 @@ public final class VersionInvariant implements MessageObserver {
     }
     // A copied tombstone has only the hashed key.
     values.checkValue(
-        new Version(Keys.isReceiptKey(key) ? key : Keys.hashKey(key), record.getVersion()),
+        new Version(Keys.isReceiptKey(key) ? key : Keys.computeKeyHash(key), record.getVersion()),
         record.hasValue() ? Optional.of(record.getValue()) : Optional.empty(),
         sender);
   }

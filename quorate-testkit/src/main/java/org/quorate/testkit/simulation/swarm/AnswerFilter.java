@@ -54,6 +54,8 @@ final class AnswerFilter {
     boolean isDiscarded = false;
     if (operation instanceof Operation.Snapshot read) {
       isDiscarded = hasAnswer(read.client(), null, read.startMicros(), read.endMicros());
+    } else if (operation instanceof Operation.Page page) {
+      isDiscarded = hasAnswer(page.client(), null, page.startMicros(), page.endMicros());
     } else if (operation instanceof Operation.WatchEvent event) {
       isDiscarded = hasAnswer(event.client(), null, event.startMicros(), event.endMicros());
     } else if (operation instanceof Operation.Resolution query) {

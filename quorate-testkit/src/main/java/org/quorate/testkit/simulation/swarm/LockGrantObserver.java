@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.RecordCodec;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
@@ -154,7 +155,8 @@ final class LockGrantObserver implements MessageObserver {
                             process, new Grant(grant.attemptId(), grant.reply()))
                         && !entries.containsKey(
                             NodeStore.Table.LOCKS.createKey(
-                                grant.attemptId(), RecordCodec.createStorageKey(grant.key()))));
+                                grant.attemptId(),
+                                RecordCodec.createStorageKey(grant.key(), KeyLayout.PARTITIONED))));
       }
     }
     runningProcesses =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.wire.KeyChange;
@@ -159,7 +160,7 @@ final class MessageForger {
 
   private ByteString drawBytes(String field) {
     if (choices.drawChance(IMPLAUSIBLE_FRACTION)) {
-      return Keys.hashKey(Keys.encodeKey(choices.drawElement(otherKeys)));
+      return KeyLayout.PARTITIONED.hashKey(Keys.encodeKey(choices.drawElement(otherKeys)));
     }
     return switch (field) {
       case "TransactionId" -> attempt.transactionId();

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.RoleId;
@@ -81,7 +80,11 @@ final class QuorumMonitor {
   long getLastOutageMillis(Set<ByteString> keys) {
     return keys.stream()
         .mapToLong(
-            key -> requireNonNullElse(outageMillisByPosition.get(Keys.computePosition(key)), 0L))
+            key ->
+                requireNonNullElse(
+                    outageMillisByPosition.get(
+                        cluster.getSettings().getLayout().computePosition(key)),
+                    0L))
         .reduce(0, Math::max);
   }
 
@@ -92,7 +95,7 @@ final class QuorumMonitor {
 
   /** Returns whether {@code node} was usable and served {@code key} at the last sample. */
   boolean isActiveOwner(SimulatedNode node, ByteString key) {
-    long position = Keys.computePosition(key);
+    long position = cluster.getSettings().getLayout().computePosition(key);
     return Iterables.any(
         usableStatuses.getOrDefault(node, StatusReply.getDefaultInstance()).getRolesList(),
         role ->

@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation.swarm;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -20,15 +21,19 @@ final class RandomObservers {
   private final SimulatedCluster cluster;
   private final Counters counters;
   private final Choices choices;
-  private final TransactionGenerator generator;
+  private final List<String> exportedKeys;
   private final List<String> watchedKeys;
   private final SimulatedClient client;
   private Map<String, VersionedValue> watchedRecords = Map.of();
 
-  RandomObservers(SimulatedCluster cluster, TransactionGenerator generator, Counters counters) {
+  RandomObservers(
+      SimulatedCluster cluster,
+      TransactionGenerator generator,
+      List<String> otherKeys,
+      Counters counters) {
     this.cluster = cluster;
     this.counters = counters;
-    this.generator = generator;
+    exportedKeys = Stream.concat(generator.getAllKeys().stream(), otherKeys.stream()).toList();
     choices = new Choices(cluster.createRandom());
     watchedKeys = generator.drawKeys();
     client = cluster.addClient();
@@ -58,7 +63,7 @@ final class RandomObservers {
       throw new SimulationFailure(
           "stale_watch", client + " has " + watchedRecords + ", expected " + expected);
     }
-    String problem = reader.startExport(generator.getAllKeys(), () -> 0).awaitResult().problem();
+    String problem = reader.startExport(exportedKeys, () -> 0).awaitResult().problem();
     if (problem != null) {
       throw new SimulationFailure("failed_export", problem);
     }
@@ -77,7 +82,7 @@ final class RandomObservers {
     // A slow consumer stretches the export over many commits and faults.
     long maxDelayMillis = choices.drawLogUniform(2, 10_000);
     client
-        .startExport(generator.getAllKeys(), () -> choices.drawLogUniform(1, maxDelayMillis))
+        .startExport(exportedKeys, () -> choices.drawLogUniform(1, maxDelayMillis))
         .addCallback(
             result ->
                 counters.increment(

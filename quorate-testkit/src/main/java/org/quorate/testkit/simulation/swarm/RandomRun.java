@@ -7,6 +7,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Route;
@@ -139,7 +140,9 @@ public final class RandomRun {
         new SettlementMonitor(cluster, faults.getQuorums(), lockGrants, counters);
     settlement.start();
     workload.start();
-    RandomObservers observers = new RandomObservers(cluster, workload.getGenerator(), counters);
+    List<String> listedKeys = plan.hasPartitions() ? ListingWorkload.KEYS : List.of();
+    RandomObservers observers =
+        new RandomObservers(cluster, workload.getGenerator(), listedKeys, counters);
     observers.start(plan.faultPhaseMillis());
     MemberWorkload members =
         plan.hasMembers()
@@ -150,6 +153,11 @@ public final class RandomRun {
     }
     OrderWorkload order = new OrderWorkload(cluster, plan);
     order.start();
+    ListingWorkload listings =
+        plan.hasPartitions() ? new ListingWorkload(cluster, plan, counters) : null;
+    if (listings != null) {
+      listings.start();
+    }
     faults.start();
     cluster.runFor(Duration.ofMillis(plan.faultPhaseMillis()));
     faults.stopFaults();
@@ -165,6 +173,7 @@ public final class RandomRun {
         () ->
             workload.isFinished()
                 && order.isFinished()
+                && (listings == null || listings.isFinished())
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
@@ -187,7 +196,11 @@ public final class RandomRun {
       members.checkFinalState(
           new AnswerFilter(cluster.getClients(), rollbacks.listForkedAnswers()));
     }
-    progress.auditRecords(order.getKeys());
+
+    if (listings != null) {
+      listings.checkFinalState();
+    }
+    progress.auditRecords(Stream.concat(order.getKeys().stream(), listedKeys.stream()).toList());
     order.checkFinalState();
   }
 

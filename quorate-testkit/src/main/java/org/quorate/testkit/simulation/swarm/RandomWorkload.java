@@ -65,7 +65,7 @@ final class RandomWorkload {
     this.counters = counters;
     plan = runPlan.workload();
     choices = new Choices(cluster.createRandom());
-    generator = new TransactionGenerator(plan, choices);
+    generator = new TransactionGenerator(plan, runPlan.hasPartitions(), choices);
     cluster.getRecorder().declareLedgers(TransactionGenerator.LEDGER_PREFIX);
   }
 

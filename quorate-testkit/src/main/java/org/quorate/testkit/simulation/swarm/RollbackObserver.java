@@ -212,6 +212,10 @@ final class RollbackObserver implements MessageObserver {
               .distinct()
               .toList();
       case REGISTER_REPLY -> List.of(message.getRegisterReply().getVoter());
+      case LIST_REPLY ->
+          message.getListReply().hasVoter()
+              ? List.of(message.getListReply().getVoter())
+              : List.of();
       default -> List.of();
     };
   }

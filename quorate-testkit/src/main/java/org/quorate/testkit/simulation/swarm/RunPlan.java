@@ -19,6 +19,7 @@ import org.quorate.testkit.simulation.network.LinkModel;
  * @param triggeredFraction the fraction of faults that are injected just after a message is sent
  * @param cpuSlowdowns the factors on the CPU time of the nodes, in rotation
  * @param hasMembers whether the clients are members, one of which is dishonest
+ * @param hasPartitions whether the keys are in partitions, which clients list
  */
 record RunPlan(
     int nodeCount,
@@ -36,7 +37,8 @@ record RunPlan(
     List<FaultKind> faults,
     WorkloadPlan workload,
     List<Double> cpuSlowdowns,
-    boolean hasMembers) {
+    boolean hasMembers,
+    boolean hasPartitions) {
   private static final long SHORT_RETENTION_MILLIS = 60_000;
 
   static RunPlan drawPlan(Choices choices) {
@@ -67,7 +69,8 @@ record RunPlan(
             (double) choices.drawLogUniform(1, 4),
             1.0,
             (double) choices.drawLogUniform(1, 16)),
-        choices.drawChance(0.25));
+        choices.drawChance(0.25),
+        choices.drawChance(0.3));
   }
 
   boolean hasShortRetention() {

@@ -38,11 +38,13 @@ final class TransactionGenerator {
   private static final int COUNTER_BOUND = 20;
 
   private final WorkloadPlan plan;
+  private final boolean hasPartitions;
   private final Choices choices;
   private final List<String> allKeys = new ArrayList<>();
   private int valueCount;
 
-  TransactionGenerator(WorkloadPlan plan, Choices choices) {
+  TransactionGenerator(WorkloadPlan plan, boolean hasPartitions, Choices choices) {
+    this.hasPartitions = hasPartitions;
     this.plan = plan;
     this.choices = choices;
     addKeys(ITEM_PREFIX, plan.itemCount());
@@ -136,7 +138,9 @@ final class TransactionGenerator {
 
   private String createKey(String prefix, int index) {
     return Strings.padEnd(
-        prefix + index, plan.reachesLimits() && index % 8 == 1 ? Limits.MAX_KEY_BYTES : 0, '.');
+        prefix + (hasPartitions ? "~/" : "") + index,
+        plan.reachesLimits() && index % 8 == 1 ? Limits.MAX_KEY_BYTES : 0,
+        '.');
   }
 
   /** In a function that reads every key, each counter and ledger may still get a guarded update. */

@@ -20,6 +20,7 @@ import org.quorate.node.state.LockTable.Ticket;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
 import org.quorate.node.state.RowStore;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -93,7 +94,7 @@ class LockTableTest {
       new NodeStore(
           new SimulatedStorage(queue, process, new Random(1), () -> 1_000, DiskImage.EMPTY),
           () -> 0);
-  private final RowStore rows = new RowStore(environment, store);
+  private final RowStore rows = new RowStore(environment, store, KeyLayout.PARTITIONED);
   private final ReadMarks readMarks = new ReadMarks(store);
   private final LockTable locks = rows.getLockTable();
   private final LiveRow row = rows.getRow(KEY);
@@ -120,7 +121,7 @@ class LockTableTest {
 
     assertThat(describeState() + (work == LockTable.RemainingWork.NONE ? "" : " " + work))
         .isEqualTo(expected);
-    RowStore reloaded = new RowStore(environment, store);
+    RowStore reloaded = new RowStore(environment, store, KeyLayout.PARTITIONED);
     assertThat(reloaded.getRow(KEY).getLocks()).containsExactlyInAnyOrderElementsOf(row.getLocks());
     assertThat(reloaded.getLockTable().getByteCount()).isEqualTo(locks.getByteCount());
   }

@@ -20,6 +20,7 @@ import org.quorate.node.state.Region;
 import org.quorate.node.state.RowStore;
 import org.quorate.node.state.RowTotals;
 import org.quorate.node.state.StoredRecord;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
@@ -258,7 +259,8 @@ class RowStoreTest {
   private RowStore openRows() {
     return new RowStore(
         new Environment(process, new UnusedNetwork(), random, new Counters()),
-        new NodeStore(storage, () -> 0));
+        new NodeStore(storage, () -> 0),
+        KeyLayout.PARTITIONED);
   }
 
   private ByteString createReceiptKey(long offsetMillis) {

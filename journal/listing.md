@@ -1,0 +1,51 @@
+# Listing a partition
+
+**Problem.** Nothing listed a neighborhood's items. An app that kept an index and read snapshots moved 21.6 MB for 5,000 items of 300 bytes,
+because all 7 owners send every value. The target is 2.2 MB and 10 s under the delays of `standard`.
+
+## The read
+
+[Protocol](../docs/protocol.md#listing) has the steps, and `model/Listing.tla` the read mark. The model has no handoff, and takes the
+read of one key from `Snapshot.tla`. The rejected options were not built.
+
+| Option | Verdict |
+|---|---|
+| The export's `PageRead`: rows from one owner, then digests from others | It needs a pin, or a write between its two steps repeats the download. It would also send members the locks and tombstones of other keys in the range. |
+| Digests from a quorum, and meanwhile rows from one owner | Chosen. The rows need no timestamp, so a repeated round keeps them. Locks, folds and disagreements go to `SnapshotRead`. |
+| Always an outline of every record | 6 outlines add about half of the data. They are sent only after digests have differed. |
+
+A key that changes faster than a round trip would repeat the page without end. After two repetitions the page ends before that key, and the
+next page is that key alone, which is a snapshot at any timestamp.
+
+## Measurements
+
+`ListingBenchmark` on 9 node processes with `--network-profile standard`, on 4 shared cores that also ran builds. Each listing is by a new member,
+includes its connection, and is compared with the loaded items. Bytes are UDP payload in both directions.
+
+| Items of 300 bytes | Listings | Pages | Time: least, median, most | Bytes |
+|---|---|---|---|---|
+| 10 | 10 | 1 | 0.7, 1.0, 2.1 s | 12 to 14 kB |
+| 5,000 | 26 | 9 | 6.1, 7.4, 10.8 s | 1.74 to 1.96 MB |
+| 100,000 | 3 | 168 | 122, 138, 144 s | 34.7 to 35.0 MB |
+
+The higher byte counts have one page from a second source.
+
+## The layout
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does code get a position? | From the `KeyLayout` of its `RouteCache` or `RowStore`. The static `Keys.computePosition` throws for a key in a partition, so a missed caller fails. | A marker byte in the wire form gives one text two records. |
+| How does an issued invite learn of a restore's partitions? | The generation's upper 32 bits are a tag, because `invite --generation` gets only that number. A random generation of 0.2.0 has the tag with a probability of 2^-31. | A flag that the conversion sets is lost by an invite that skips a generation. Its node would then store keys at other positions. |
+| How is a hashed deletion of the other layout placed? | By a scan of the importing network, which holds the earlier exports of the chain. | A search of the files needs the whole chain in one call. |
+
+An unmatched deletion stays at its old position, which is right unless its key has `/~/`. So `init --restore` sets a version floor. A plain import into a
+new network has none, and such a key starts again at version 0. The stray tombstone can be exported beside a later record of its key. The first importer put
+both into one transaction, which was refused; it now separates them, and converts a deletion with a version only if it knows the export's layout.
+
+`HashedKeys.hashKey(key)` cannot equal the exported hash in both layouts, because a tombstone has only one position. It keeps its released result.
+
+## Random runs
+
+In 30% of the seeds every key of the main workload is in a partition. A page does not give the version of a key that it lacks, so `PageCheck` infers it.
+With the partition's read mark ignored, 14 of the first 20 such seeds fail with `non_atomic_read`. The first workload found it in 1 of 28, because its
+reader's clock was usually ahead by less than one commit takes, or the insert overtook the page.

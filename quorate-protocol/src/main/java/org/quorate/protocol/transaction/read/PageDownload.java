@@ -1,0 +1,104 @@
+package org.quorate.protocol.transaction.read;
+
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.rpc.ProbedCall;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.ListReply;
+import org.quorate.protocol.wire.ListRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Fetches one owner's page with its values. It adds a source whenever the earlier ones are slow.
+ */
+final class PageDownload {
+  private static final long MIN_HEDGE_DELAY_MILLIS = 1_000;
+  private static final long MAX_SILENCE_MILLIS = 8_000;
+
+  private final PeerContext context;
+  private final PageRequest request;
+  private final BiConsumer<Peer, ListReply> callback;
+  private final Set<Peer> spareSources = new LinkedHashSet<>();
+  private final Map<Peer, Timer> callsBySource = new LinkedHashMap<>();
+  private Timer hedgeTimer = Timer.NONE;
+  private boolean needsSource = true;
+
+  PageDownload(PeerContext context, PageRequest request, BiConsumer<Peer, ListReply> callback) {
+    this.context = context;
+    this.request = request;
+    this.callback = callback;
+  }
+
+  /** Asks {@code owner} now if no other source is in time, and otherwise keeps it as a spare. */
+  void addSource(Peer owner) {
+    if (!callsBySource.containsKey(owner)) {
+      spareSources.add(owner);
+    }
+    if (needsSource) {
+      askNextSource();
+    }
+  }
+
+  /** Ends the download without a callback. */
+  void cancel() {
+    needsSource = false;
+    hedgeTimer.cancel();
+    callsBySource.values().forEach(Timer::cancel);
+  }
+
+  private void askNextSource() {
+    hedgeTimer.cancel();
+    Peer source = Iterables.getFirst(spareSources, null);
+    needsSource = source == null;
+    if (source == null) {
+      return;
+    }
+    spareSources.remove(source);
+    ProbedCall.Probe probe =
+        new ProbedCall.Probe(
+            Message.newBuilder().setListRequest(request.encode().clearLimit()),
+            MAX_SILENCE_MILLIS,
+            Message::hasListReply);
+    long epoch = getEpoch();
+    ListRequest.Builder values =
+        request.encode().setDetail(ListRequest.Detail.VALUES).setEpoch(epoch);
+    long delayMillis = Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS);
+    hedgeTimer = context.schedule(delayMillis << callsBySource.size(), this::askNextSource);
+    callsBySource.put(
+        source,
+        new ProbedCall(context, source, probe, reply -> handleReply(source, epoch, reply))
+            .start(Message.newBuilder().setListRequest(values)));
+  }
+
+  private long getEpoch() {
+    ShardRoute route = context.routes().findRoute(Keys.computePosition(request.getStart()));
+    return route == null ? 0 : route.getEpoch();
+  }
+
+  private void handleReply(Peer source, long epoch, @Nullable Message reply) {
+    callsBySource.remove(source);
+    if (reply != null && reply.hasListReply()) {
+      cancel();
+      callback.accept(source, reply.getListReply());
+      return;
+    }
+    if (reply != null) {
+      reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
+    }
+    if (reply == null || getEpoch() != epoch) {
+      spareSources.addAll(context.routes().findOwners(request.getStart()));
+      spareSources.removeAll(callsBySource.keySet());
+    }
+    askNextSource();
+  }
+}
