@@ -52,6 +52,7 @@ public final class CopyManager {
 
   private final ShardContext context;
   private final AdoptedRows adoptedRows;
+  private final CopySources sources;
   private final ForkGuard forks;
   private final OutcomeBackfill backfill;
   private final Nominations nominations;
@@ -64,6 +65,7 @@ public final class CopyManager {
   public CopyManager(ShardContext context, LongConsumer onCopyDropped, Runnable onCopyAbandoned) {
     this.onCopyAbandoned = onCopyAbandoned;
     this.context = context;
+    this.sources = new CopySources(context.store());
     this.adoptedRows = new AdoptedRows(context.store());
     this.backfill = new OutcomeBackfill(context);
     this.nominations = new Nominations(context);
@@ -115,6 +117,9 @@ public final class CopyManager {
             && !forks.isDiscarded(id.shard())
             && (own != null || discardAdoptedRows(id.shard()))
             && discardEarlierGenerations(request))) {
+      if (own == null && !copies.containsKey(id)) {
+        sources.addSource(id.source());
+      }
       ShardCopy copy = startCopy(id, request);
       // A copy can exceed its estimate, and the store measures it only at the next checkpoint.
       boolean fits = own != null || context.store().hasRoomForUnmeasuredWrites();
@@ -181,7 +186,17 @@ public final class CopyManager {
     return fits;
   }
 
+  /** Returns whether the rows from {@code source} are gone, or an active role names their chain. */
+  private boolean isSourceObsolete(Route source) {
+    return !Iterables.any(copies.keySet(), id -> id.source().equals(source))
+        && (Iterables.any(
+                context.roles().findOverlappingRoles(source.getShard()),
+                role -> role.isActive() && role.id.getEpoch() > source.getEpoch())
+            || context.rows().isEmpty(source.getShard()));
+  }
+
   private void closeForkedCopies() {
+    sources.removeSources(context.peer().routes()::isOutsideChain).forEach(forks::discardRows);
     copies.forEach(
         (id, copy) -> {
           boolean isFork = context.peer().routes().isOutsideChain(id.source());
@@ -221,6 +236,7 @@ public final class CopyManager {
 
   public void handleTick() {
     closeForkedCopies();
+    sources.removeSources(this::isSourceObsolete);
     forks.releaseShards(this::pollDeletion);
     context.roles().getRoles().forEach(this::startJoinIfDue);
     backfill.handleTick();
