@@ -22,13 +22,17 @@ next page is that key alone, which is a snapshot at any timestamp.
 `ListingBenchmark` on 9 node processes with `--network-profile standard`, on 4 shared cores that also ran builds. Each listing is by a new member,
 includes its connection, and is compared with the loaded items. Bytes are UDP payload in both directions.
 
-| Items of 300 bytes | Listings | Pages | Time: least, median, most | Bytes |
-|---|---|---|---|---|
-| 10 | 10 | 1 | 0.7, 1.0, 2.1 s | 12 to 14 kB |
-| 5,000 | 26 | 9 | 6.1, 7.4, 10.8 s | 1.74 to 1.96 MB |
-| 100,000 | 3 | 168 | 122, 138, 144 s | 34.7 to 35.0 MB |
+| Items of 300 bytes | Prefetch | Listings | Pages | Time: least, median, most | Bytes |
+|---|---|---|---|---|---|
+| 10 | Not used | 10 | 1 | 0.7, 1.0, 2.1 s | 12 to 14 kB |
+| 5,000 | No | 21 | 9 | 5.7, 7.1, 12.2 s | 1.74 to 1.95 MB |
+| 5,000 | Yes | 21 | 9 | 4.6, 6.0, 7.1 s | 1.74 to 2.16 MB |
+| 100,000 | No | 3 | 168 | 122, 138, 144 s | 34.7 to 35.0 MB |
+| 100,000 | Yes | 3 | 168 | 74, 78, 91 s | 34.9 to 35.0 MB |
 
-The higher byte counts have one page from a second source.
+The two rows of 5,000 ran at the same time. Without the prefetch 2 of them exceeded 10 s, as had 2 of 26 earlier ones. A page has about 170 datagrams, so nearly
+every page waits for a lost one. From the second page on, the client therefore starts the next download as soon as one owner has named the page's end. That holds
+one more page in memory, and wastes it if the caller stops. The higher byte counts have one or two pages from a second source; a third would exceed 2.2 MB.
 
 ## The layout
 

@@ -34,7 +34,6 @@ import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.TransactionIdTag;
@@ -45,6 +44,7 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
+import org.quorate.protocol.transaction.read.PageSources;
 import org.quorate.protocol.transaction.read.PartitionRead;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
 import org.quorate.protocol.wire.AdmissionLimit;
@@ -66,15 +66,14 @@ public final class Coordinator {
   private final ForeignIds foreignIds;
   private final Map<TransactionId, TransactionCall> firstCalls = new HashMap<>();
   private final WatchRegistry watches;
+  private final PageSources pageSources;
   private boolean isExemptFromShedding;
-
-  /** The owner that has sent the latest page, and so has an open congestion window. */
-  private @Nullable Peer pageSource;
 
   /** Creates a coordinator with no call in progress. */
   public Coordinator(PeerContext context, IdScope idScope) {
     this.context = context;
     this.idScope = idScope;
+    this.pageSources = new PageSources(context);
     this.watches = new WatchRegistry(context.routes().getLayout());
     this.ids = new BoundIds(context, idScope);
     this.foreignIds = new ForeignIds(idScope);
@@ -192,17 +191,17 @@ public final class Coordinator {
         new PartitionRead(
             context,
             request,
+            pageSources,
             admission,
-            (page, source) -> {
+            page -> {
               deadline.timer.cancel();
-              pageSource = source;
+
               if (page != null) {
                 watches.observeRecords(page.records());
               }
               callback.accept(page);
             });
-    deadline.startWhenConnected(
-        ImmutableList.of(request.partition()), () -> read.start(pageSource), read::cancel);
+    deadline.startWhenConnected(ImmutableList.of(request.partition()), read::start, read::cancel);
   }
 
   /**

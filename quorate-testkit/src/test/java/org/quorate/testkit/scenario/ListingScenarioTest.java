@@ -195,6 +195,22 @@ class ListingScenarioTest extends Scenario {
   }
 
   @Test
+  void pageHasCommitAfterItsPrefetch() {
+    startCluster(3);
+    writeItems(3, "free");
+    SimulatedClient reader = addClient();
+    String cursor = readPage(reader, new PageRequest(PARTITION, 1, null)).cursor();
+    cursor = readPage(reader, new PageRequest(PARTITION, 1, cursor)).cursor();
+    runSeconds(1);
+    writeItems(3, "lent");
+    List<Envelope> downloads = watchMessages(DOWNLOAD);
+
+    assertThat(readPage(reader, new PageRequest(PARTITION, 1, cursor)).records().values())
+        .containsExactly(createValue(2, "lent"));
+    assertThat(downloads).isEmpty();
+  }
+
+  @Test
   void cursorSurvivesSplitOfPartition() {
     startCluster(3, createSettings().withGenesis(genesis -> genesis.setSplitBytes(40_000)));
     List<String> keys = writeItems(40, "small");

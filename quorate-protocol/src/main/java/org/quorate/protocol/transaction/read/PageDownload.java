@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
@@ -27,16 +27,31 @@ final class PageDownload {
 
   private final PeerContext context;
   private final PageRequest request;
-  private final BiConsumer<Peer, ListReply> callback;
+
   private final Set<Peer> spareSources = new LinkedHashSet<>();
   private final Map<Peer, Timer> callsBySource = new LinkedHashMap<>();
   private Timer hedgeTimer = Timer.NONE;
   private boolean needsSource = true;
+  private @Nullable Consumer<Peer> listener;
+  private @Nullable ListReply values;
 
-  PageDownload(PeerContext context, PageRequest request, BiConsumer<Peer, ListReply> callback) {
+  PageDownload(PeerContext context, PageRequest request) {
     this.context = context;
     this.request = request;
-    this.callback = callback;
+  }
+
+  PageRequest getRequest() {
+    return request;
+  }
+
+  /** Returns the page, or null until it has arrived. */
+  @Nullable ListReply getValues() {
+    return values;
+  }
+
+  /** Makes {@code listener} get the source if the page arrives from now on. */
+  void setListener(Consumer<Peer> listener) {
+    this.listener = listener;
   }
 
   /** Asks {@code owner} now if no other source is in time, and otherwise keeps it as a spare. */
@@ -89,13 +104,17 @@ final class PageDownload {
     callsBySource.remove(source);
     if (reply != null && reply.hasListReply()) {
       cancel();
-      callback.accept(source, reply.getListReply());
+      values = reply.getListReply();
+      if (listener != null) {
+        listener.accept(source);
+      }
       return;
     }
     if (reply != null) {
       reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
     }
-    if (reply == null || getEpoch() != epoch) {
+    // A prefetch that no read has taken ends with its source.
+    if (listener != null && (reply == null || getEpoch() != epoch)) {
       spareSources.addAll(context.routes().findOwners(request.getStart()));
       spareSources.removeAll(callsBySource.keySet());
     }

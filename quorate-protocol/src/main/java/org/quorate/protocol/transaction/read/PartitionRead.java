@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.RecordPage;
@@ -36,42 +36,39 @@ public final class PartitionRead {
   private final PeerContext context;
   private final PageRequest request;
   private final Admission admission;
-  private final BiConsumer<@Nullable RecordPage, @Nullable Peer> callback;
+  private final Consumer<@Nullable RecordPage> callback;
   private final PageDownload download;
-  private @Nullable Peer source;
-  private @Nullable ListReply values;
+  private final PageSources sources;
   private @Nullable Round round;
   private @Nullable SnapshotRead keyRead;
   private ListRequest.Detail detail = ListRequest.Detail.DIGEST;
+  private boolean hasPrefetched;
   private int roundCount;
   private int overtakenRoundCount;
 
-  /**
-   * Creates a read whose {@code callback} gets the page, or null if a quorum is unavailable, and
-   * the owner from which to download the next page.
-   */
+  /** Creates a read whose {@code callback} gets the page, or null if a quorum is unavailable. */
   public PartitionRead(
       PeerContext context,
       PageRequest request,
+      PageSources sources,
       Admission admission,
-      BiConsumer<@Nullable RecordPage, @Nullable Peer> callback) {
+      Consumer<@Nullable RecordPage> callback) {
     this.context = context;
     this.request = request;
     this.admission = admission;
     this.callback = callback;
-    download = new PageDownload(context, request, this::handleValues);
+    this.sources = sources;
+    download = sources.takeDownload(request);
   }
 
-  /** Starts the read. If {@code earlierSource} is an owner, the download waits for no reply. */
-  public void start(@Nullable Peer earlierSource) {
+  /** Starts the read once it is admitted. */
+  public void start() {
     admission.runWhenAdmitted(
         ImmutableList.of(request.getStart()),
         () -> {
           startRound(/* minTimestamp= */ 0);
-          if (earlierSource != null
-              && context.routes().findOwners(request.getStart()).contains(earlierSource)) {
-            download.addSource(earlierSource);
-          }
+          download.setListener(this::handleValues);
+          sources.offerSource(download);
         });
   }
 
@@ -94,15 +91,23 @@ public final class PartitionRead {
     round.start();
   }
 
-  private void handleValues(Peer sender, ListReply reply) {
-    source = sender;
-    values = reply;
+  private void handleValues(Peer sender) {
+    sources.setSource(sender);
     requireNonNull(round).mergeIfComplete();
+  }
+
+  /** A caller that has passed a cursor is likely to pass the next one too. */
+  private void prefetchNextPage(ByteString start) {
+    if (request.cursor() != null && !start.isEmpty() && !hasPrefetched) {
+      hasPrefetched = true;
+      sources.prefetchPage(
+          new PageRequest(request.partition(), request.limit(), PageRequest.formatCursor(start)));
+    }
   }
 
   private void finish(@Nullable RecordPage page) {
     cancel();
-    callback.accept(page, source);
+    callback.accept(page);
   }
 
   private final class Round extends QuorumCall<ListReply> {
@@ -143,6 +148,7 @@ public final class PartitionRead {
       latestTimestamp = Math.max(latestTimestamp, reply.getLatestTimestamp());
       if (reply.getLatestTimestamp() == 0) {
         digestsByOwner.put(sender, reply.getDigest());
+        prefetchNextPage(reply.getEnd());
       }
       if (isComplete()) {
         close();
@@ -166,19 +172,20 @@ public final class PartitionRead {
     @Override
     protected void handleOverload() {
       close();
-      PartitionRead.this.start(source);
+      PartitionRead.this.start();
     }
 
     void mergeIfComplete() {
+      ListReply values = download.getValues();
       if (values == null || !isComplete()) {
         return;
       }
       ByteString digest = values.getDigest();
       List<ListReply> replies = target.getTally().getPositiveReplies();
       if (!Iterables.all(replies, reply -> reply.getDigest().equals(digest))) {
-        source =
+        sources.setSource(
             Collections.max(
-                digestsByOwner.keySet(), Comparator.comparingInt(this::countEqualDigests));
+                digestsByOwner.keySet(), Comparator.comparingInt(this::countEqualDigests)));
         if (detail == ListRequest.Detail.DIGEST) {
           detail = ListRequest.Detail.OUTLINE;
           startRound(timestamp);
