@@ -7,24 +7,30 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.RouteRequest;
 
 /**
  * Reads every record at one timestamp, page by page and in no particular order.
@@ -290,6 +296,25 @@ public final class StoreExport {
     listener.handleFailure(problem, /* wasPinned= */ activeSliceCount > 0);
   }
 
+  /** Passes the number of {@code peers} that answer a request, unless the export has ended. */
+  private void countReplies(List<Peer> peers, IntConsumer callback) {
+    List<Boolean> results = new ArrayList<>();
+    for (Peer peer : peers) {
+      context
+          .requester()
+          .call(
+              peer,
+              Message.newBuilder().setRouteRequest(RouteRequest.getDefaultInstance()),
+              PinRound.ROUTE_TIMEOUT_MILLIS,
+              reply -> {
+                results.add(reply != null);
+                if (results.size() == peers.size() && !isClosed) {
+                  callback.accept(Collections.frequency(results, true));
+                }
+              });
+    }
+  }
+
   /** Reads the first page of a slice. */
   private final class SliceReader implements PageRead.Listener {
     private final Slice slice;
@@ -349,14 +374,28 @@ public final class StoreExport {
       }
     }
 
-    /** A shard with a later epoch has probably lost only the snapshot, and not its quorum. */
+    /** A shard whose later epoch has a quorum has lost only the snapshot. */
     private void omitUnlessHandedOff(@Nullable ShardRoute route, String problem) {
       if (isClosed) {
         return;
       }
       if (route != null && route.getEpoch() > slice.pin().getRequest().getEpoch()) {
-        fail(problem);
-      } else if (omitRanges(ImmutableSet.of(slice.pin().getRequest().getRange()), problem)) {
+        countReplies(
+            route.owners(),
+            replyCount -> {
+              if (replyCount >= Shards.getQuorumSize(route.owners().size())) {
+                fail(problem);
+              } else {
+                omitPin(problem);
+              }
+            });
+      } else {
+        omitPin(problem);
+      }
+    }
+
+    private void omitPin(String problem) {
+      if (omitRanges(ImmutableSet.of(slice.pin().getRequest().getRange()), problem)) {
         slices.removeIf(other -> other.pin().equals(slice.pin()));
         continueAt(slice.end());
       }
