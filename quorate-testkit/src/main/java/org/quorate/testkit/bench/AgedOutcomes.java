@@ -19,7 +19,6 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.ClockInterval;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
-import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.StatusReply;
@@ -36,20 +35,25 @@ public record AgedOutcomes(double outcomesPerSecond, long retentionMillis, long 
   /** This part of a period is older than the retention, so that the watermarks delete it. */
   private static final double EXPIRED_FRACTION = 0.05;
 
-  /** Returns outcomes that end when the network of {@code statuses} was founded. */
+  /**
+   * Returns outcomes that end before the hour in which the network of {@code statuses} was founded.
+   */
   static AgedOutcomes createBefore(List<StatusReply> statuses, double outcomesPerSecond) {
     long foundedMillis =
         statuses.stream()
             .flatMap(status -> status.getRolesList().stream())
-            .flatMap(role -> role.getConfiguration().getRoute().getResumptionsList().stream())
-            .mapToLong(Resumption::getClockMillis)
+            .flatMap(role -> role.getConfiguration().getClockHistoryList().stream())
+            .filter(interval -> interval.getDurationMillis() > 0)
+            .mapToLong(interval -> interval.getEndMillis() - interval.getDurationMillis())
             .min()
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
                         "aged stores need an owner on every machine, in a network of at least 3 nodes"));
+    // The shards of different machines have slightly different histories.
+    long endMillis = foundedMillis - foundedMillis % SLICE_MILLIS;
     return new AgedOutcomes(
-        outcomesPerSecond, Invite.DEFAULT_GENESIS.getRetentionMillis(), foundedMillis);
+        outcomesPerSecond, Invite.DEFAULT_GENESIS.getRetentionMillis(), endMillis);
   }
 
   int countSlices() {
