@@ -177,6 +177,10 @@ class BenchmarkRunTest {
 
     testbed.waitUntilReady();
     JsonNode footprint = testbed.measureFootprint(Duration.ofSeconds(10));
+    // The limit on traffic is for an idle network, and the last moves may fall into the first 10 s.
+    if (footprint.path("message_bytes_per_second_by_kind").has("handoff")) {
+      footprint = testbed.measureFootprint(Duration.ofSeconds(10));
+    }
 
     assertThat(footprint.at("/key_space_share/mean").asDouble()).isCloseTo(1, within(1e-9));
     assertThat(footprint.at("/routing_entries/p50").asInt()).isBetween(32, 80);

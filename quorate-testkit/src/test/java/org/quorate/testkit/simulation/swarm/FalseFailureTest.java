@@ -54,7 +54,8 @@ class FalseFailureTest {
     cluster.getQueue().scheduleMillis(2_000, proposals::release);
 
     assertThatCode(() -> cluster.runFor(TIMEOUT)).doesNotThrowAnyException();
-    assertThat(counters.getCounts()).containsExactly(Map.entry("settlement_in_time", 1L));
+    assertThat(counters.getCounts())
+        .isEqualTo(Map.of("settlement_in_time", 1L, "settlement_of_minority_id", 1L));
   }
 
   @Test
