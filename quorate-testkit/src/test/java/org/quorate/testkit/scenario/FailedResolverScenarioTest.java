@@ -1,0 +1,53 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionId;
+import org.quorate.testkit.simulation.ClusterSettings;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.LinkModel;
+
+/** One of three owners fails while it aborts IDs, so that each later step needs both others. */
+class FailedResolverScenarioTest extends Scenario {
+  private static final int ID_COUNT = 150;
+
+  @Test
+  @ExpectedToFail(value = "failed-resolver-delays-abort", withExceptions = AssertionError.class)
+  void settlesEveryIdOnSlowLossyLinks() {
+    LongStream.rangeClosed(1, 8).forEach(this::verifySettlement);
+  }
+
+  private void verifySettlement(long seed) {
+    LinkModel links = LinkModel.createUniform(Duration.ofMillis(240), Duration.ofMillis(300));
+    startCluster(3, ClusterSettings.createDefault(seed).withLinks(links.withLoss(0.1)));
+    SimulatedClient client = addClient();
+    List<TransactionId> ids = new ArrayList<>();
+    for (int index = 0; index < ID_COUNT; index++) {
+      List<String> keys = List.of("orphan/" + index);
+      ids.add(
+          startTransaction(client, transaction -> transaction.read(keys, records -> {}, () -> {}))
+              .id());
+      cluster.runFor(Duration.ofMillis(7));
+    }
+    runSeconds(1);
+    client.crash();
+    runSeconds(15);
+
+    nodeA.crash();
+    runSeconds(15);
+
+    assertThat(ids)
+        .allMatch(
+            id ->
+                cluster.getRunningNodes().stream()
+                    .anyMatch(
+                        node ->
+                            NodeState.getStoredRecord(node, getReceiptKey(id)).getVersion() > 0));
+  }
+}
