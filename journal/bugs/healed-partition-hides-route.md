@@ -13,8 +13,14 @@ route lookups searched their own side. In 235526 the stale answers also counted 
 
 **Cost.** While a requested shard has no reachable owner, a node tries missing addresses every 8 s instead of every 30 s. Not measured.
 
-**What is left.** In 237138 every address that the two nodes knew had changed, so only the other side could make contact. That side misses nothing, and
-tries failed peers every 30 s. A shorter interval would add traffic to every network that has ever lost a node, and was not tried.
+**A second cause.** In 237138 every address that the two nodes knew had changed, so only the other side could make contact. That side misses nothing, and
+tried failed peers every 30 s, with four transmissions within about a second.
+
+**Its fix.** Those four transmissions are now 7.5 s apart, so their number is the same. An interval of 8 s would have nearly quadrupled them in every network that has
+ever lost a node, and was not built.
+
+**What is left.** A node with six or more peers tries one missing address in each interval, so many lost nodes can delay the contact. That is from the source:
+a scenario with 8 nodes and 40 lost ones did not show it on five seeds; in the one that was traced, the isolated node still got heartbeats.
 A client that has seen the outage can also fail one more call while its nodes make contact.
 
-**Tests.** `IsolatedSpareScenarioTest.readsThroughSparesThatKnowAddressOfOwner`, and its mutation. `readsThroughSpareThatKnowsNoAddress` is expected to fail.
+**Tests.** `readsThroughSparesThatKnowAddressOfOwner` and `readsThroughSpareThatKnowsNoAddress` in `IsolatedSpareScenarioTest`, and their mutations.

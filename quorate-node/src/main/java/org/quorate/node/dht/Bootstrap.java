@@ -85,7 +85,7 @@ final class Bootstrap {
   /** Contacts peers now, and resets the backoff. */
   void restart() {
     retryMillis = MIN_RETRY_MILLIS;
-    contactPeers();
+    contactPeers(this::contactAddress);
   }
 
   /** Resumes the frequent retries if the routing table has become empty. */
@@ -103,7 +103,7 @@ final class Bootstrap {
    */
   void mergeIfDue() {
     if (environment.getMonotonicMillis() - contactMillis >= MAX_RETRY_MILLIS) {
-      contactPeers();
+      contactPeers(this::contactAddress);
     }
   }
 
@@ -133,7 +133,8 @@ final class Bootstrap {
     return addresses;
   }
 
-  private void contactPeers() {
+  /** Unless the routing table is empty, {@code merger} gets the addresses to try. */
+  private void contactPeers(Consumer<InetSocketAddress> merger) {
     contactMillis = environment.getMonotonicMillis();
     Set<InetSocketAddress> addresses = new LinkedHashSet<>();
     // Until the first merge interval has passed, the table of a joining node is still filling.
@@ -150,15 +151,15 @@ final class Bootstrap {
       checkAlone();
     } else {
       if (isTableSmall) {
-        addresses.forEach(this::contactAddress);
+        addresses.forEach(merger);
       } else if (!addresses.isEmpty()) {
-        contactAddress(
+        merger.accept(
             ImmutableList.copyOf(addresses).get(environment.random().nextInt(addresses.size())));
       }
       delayMillis = MERGE_INTERVAL_MILLIS;
     }
     timer.cancel();
-    timer = environment.scheduler().schedule(delayMillis, this::contactPeers);
+    timer = environment.scheduler().schedule(delayMillis, () -> contactPeers(this::probeAddress));
   }
 
   /** Returns a random sample of the addresses of {@code peers} that the table lacks. */
@@ -178,18 +179,31 @@ final class Bootstrap {
         FindPeersRequest.newBuilder(),
         response -> {
           pendingCount--;
-          if (response != null) {
-            table.clearFailures(address);
-          }
-          if (response != null && response.contact().position() == table.getOwnPosition()) {
-            ownAddresses.add(address);
-          } else if (response != null) {
-            ownAddresses.remove(address);
-            answered = true;
-            responderListener.accept(response.contact());
-          }
+          handleResponse(address, response);
           checkAlone();
         });
+  }
+
+  /** Does so throughout a merge interval, because a partition may end at any time. */
+  private void probeAddress(InetSocketAddress address) {
+    queries.sendProbes(
+        new Peer(Peer.UNKNOWN_KEY, address),
+        MERGE_INTERVAL_MILLIS,
+        response -> handleResponse(address, response));
+  }
+
+  private void handleResponse(InetSocketAddress address, PeerQueries.@Nullable Response response) {
+    if (response == null) {
+      return;
+    }
+    table.clearFailures(address);
+    if (response.contact().position() == table.getOwnPosition()) {
+      ownAddresses.add(address);
+    } else {
+      ownAddresses.remove(address);
+      answered = true;
+      responderListener.accept(response.contact());
+    }
   }
 
   private void checkAlone() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +83,16 @@ final class PeerQueries {
 
   /** Sends {@code request} with this node's state. The listener runs in a later task. */
   void sendQuery(Peer peer, FindPeersRequest.Builder request, Listener listener) {
-    Query query = new Query(peer, request.setSender(ownState.get()).build(), listener);
+    startQuery(new Query(peer, request, /* intervalMillis= */ 0, listener));
+  }
+
+  /** Pings {@code peer}, and spreads the transmissions evenly over {@code timeoutMillis}. */
+  void sendProbes(Peer peer, long timeoutMillis, Listener listener) {
+    startQuery(
+        new Query(peer, FindPeersRequest.newBuilder(), timeoutMillis / MAX_SEND_COUNT, listener));
+  }
+
+  private void startQuery(Query query) {
     queriesById.put(query.id, query);
     environment.counters().increment("dht_queries");
     query.start();
@@ -123,18 +133,25 @@ final class PeerQueries {
   private final class Query extends RetransmittedCall {
     final long id = environment.createId() & ~TRANSMISSION_MASK;
     final long[] sentAtMillis = new long[MAX_SEND_COUNT];
-    final long timeoutMillis =
-        Math.max(
-            MIN_TIMEOUT_MILLIS,
-            Math.round(TIMEOUT_ROUND_TRIP_COUNT * policy.computeDelayMillis(1)));
+
+    /** The time between transmissions, or 0 if it follows the round trip. */
+    final long intervalMillis;
+
+    final long timeoutMillis;
     final Peer peer;
     final FindPeersRequest request;
     final Listener listener;
 
-    Query(Peer peer, FindPeersRequest request, Listener listener) {
+    Query(Peer peer, FindPeersRequest.Builder request, long intervalMillis, Listener listener) {
       super(environment.scheduler(), policy::computeDelayMillis);
       this.peer = peer;
-      this.request = request;
+      this.request = request.setSender(ownState.get()).build();
+      this.intervalMillis = intervalMillis;
+      this.timeoutMillis =
+          Longs.max(
+              MIN_TIMEOUT_MILLIS,
+              Math.round(TIMEOUT_ROUND_TRIP_COUNT * policy.computeDelayMillis(1)),
+              MAX_SEND_COUNT * intervalMillis);
       this.listener = listener;
     }
 
@@ -152,7 +169,10 @@ final class PeerQueries {
       Message message =
           Message.newBuilder()
               .setRequestId(id | getSendCount())
-              .setFindPeersRequest(request)
+              .setFindPeersRequest(
+                  intervalMillis > 0
+                      ? request.toBuilder().setSender(ownState.get()).build()
+                      : request)
               .build();
       environment.network().send(peer, message, Math.min(replyBytes, MAX_REPLY_BYTES));
     }
@@ -167,6 +187,9 @@ final class PeerQueries {
     /** A lookup waits for its dead peers, so the few transmissions do not back off. */
     @Override
     protected long computeRetransmitMillis() {
+      if (intervalMillis > 0) {
+        return intervalMillis;
+      }
       return getSendCount() < MAX_SEND_COUNT
           ? policy.computeDelayMillis(1) / Math.min(getSendCount(), 2)
           : timeoutMillis;

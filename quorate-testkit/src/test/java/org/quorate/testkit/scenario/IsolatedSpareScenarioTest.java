@@ -8,9 +8,11 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.DatagramSettings;
 
 /** A new client knows only nodes that have started in a partition, which then heals. */
 class IsolatedSpareScenarioTest extends Scenario {
@@ -30,9 +32,14 @@ class IsolatedSpareScenarioTest extends Scenario {
     assertReadThrough(List.of(first, second));
   }
 
-  @Test
-  @ExpectedToFail(value = "healed-partition-hides-route", withExceptions = AssertionError.class)
-  void readsThroughSpareThatKnowsNoAddress() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsThroughSpareThatKnowsNoAddress(boolean usesDatagrams) {
+    startCluster(
+        4,
+        usesDatagrams
+            ? createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000))
+            : createSettings());
     SimulatedNode spare = healPartitionOfWipedSpare();
 
     assertReadThrough(List.of(spare));
@@ -40,6 +47,7 @@ class IsolatedSpareScenarioTest extends Scenario {
 
   @Test
   void readsThroughSpareThatKnowsNoAddressAfterMergeInterval() {
+    startCluster(4);
     SimulatedNode spare = healPartitionOfWipedSpare();
     runSeconds(30);
 
@@ -48,7 +56,6 @@ class IsolatedSpareScenarioTest extends Scenario {
 
   /** The partition ends just after the owners have tried the address of the returned node. */
   private SimulatedNode healPartitionOfWipedSpare() {
-    startCluster(4);
     SimulatedNode spare =
         Iterables.find(cluster.getNodes(), node -> !cluster.getOwners(KEY).contains(node));
     SimulatedNode lost = cluster.addNode();
