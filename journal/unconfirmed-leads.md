@@ -42,3 +42,15 @@ At 08135469 those IDs had no outcome 30 to 33 s after their shards regained a qu
 - `admitsNoMoreDeclinesThanItCanSettle` is near its lower bound of admitted IDs, so an unrelated change can break it.
 - The traffic bound of `formsALargeNetwork` held on its own seed but not on seeds 2 and 4, so an unrelated change can break it.
 - The benchmark divides its figures for each node by the number of nodes that answered at its start, which is too low under overload.
+
+## Restores, revivals and gateways
+
+- A gateway committed nothing for 200 s after two unrelated revivals, for 50 s after a second restore, and for 22 s after nodes had swapped addresses; one run each.
+- In one run, a refused transaction's append appeared after a later revival, probably from a former owner's copy.
+- A revival's list omitted nine half-applied transactions, probably because later writes had replaced their keys.
+- After a restore, a revival and an import, two retried IDs were refused although their effects had been imported.
+- An import confirms revocations at one shard's quorum, so a restored network of many nodes may briefly accept a revoked member. Any full export opens it, even another network's.
+- An export of a restored network can hold a stale tombstone beside its recreated `/~/` key.
+- Over HTTP, a function under the ID of an empty commit is reported as committed, and a portable ID's first call can report `byEarlierCall`.
+- `FallbackClient` stays on UDP if only large datagrams are dropped.
+- A modified member held a lock for 32.7 s with progress messages, in one simulated run.

@@ -84,6 +84,25 @@ class FallbackClientTest extends NetworkTest {
   void reportsTheOneOutcomeWhenUdpEndsInMidCommit(boolean isMember, boolean hasGivenId)
       throws Exception {
     Invite invite = exemptGateway(isMember ? network.createMember("ada") : network.invite);
+    Set<Boolean> hasFirstExecutionCommitted = new HashSet<>();
+
+    // Progress messages can use up a client's datagrams, so that no cut of a round follows a
+    // proposal.
+    for (int round = 0; round < 5 && hasFirstExecutionCommitted.size() < 2; round++) {
+      network.relay.exemptClients();
+      network.relay.setBlocked(false);
+      hasFirstExecutionCommitted.addAll(verifyCuts(invite, hasGivenId, round * CUT_COUNT));
+    }
+
+    assertThat(hasFirstExecutionCommitted).as("cuts before and after the proposal").hasSize(2);
+  }
+
+  /**
+   * Returns, for the clients that have moved to the gateway, whether their first execution
+   * committed.
+   */
+  private Set<Boolean> verifyCuts(Invite invite, boolean hasGivenId, int firstIndex)
+      throws IOException {
     Phaser readsDone =
         new Phaser(CUT_COUNT) {
           @Override
@@ -98,7 +117,7 @@ class FallbackClientTest extends NetworkTest {
         AtomicInteger executionCount,
         CompletableFuture<TransactionResult> result) {}
     List<Booking> bookings = new ArrayList<>();
-    for (int index = 0; index < CUT_COUNT; index++) {
+    for (int index = firstIndex; index < firstIndex + CUT_COUNT; index++) {
       FallbackClient client =
           connectClient(
               invite,
@@ -137,10 +156,10 @@ class FallbackClientTest extends NetworkTest {
         hasFirstExecutionCommitted.add(result.isCommitted() && booking.executionCount().get() == 1);
       }
     }
-    assertThat(hasFirstExecutionCommitted).as("cuts before and after the proposal").hasSize(2);
     try (Stream<Path> files = Files.walk(directory)) {
       assertThat(files).as("outbox entries").noneMatch(file -> file.toString().endsWith(".id"));
     }
+    return hasFirstExecutionCommitted;
   }
 
   @Test
