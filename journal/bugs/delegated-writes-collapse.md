@@ -27,6 +27,7 @@ Refusals took 0.4 to 0.5 s at the median, and 2 to 5 s at the 90th percentile: a
 The last two rows were measured while owners still counted an admitted call twice as an offer, which cost the first two rows 2 to 3 points.
 
 7 real nodes on one core, one run at 6 times a closed loop's 71 commits/s: 84 commits/s from the 15th second on, no unknown call, and refusals after 389 ms at the median.
+One run at 20 times 92 commits/s, with the fourth fix of the [collapse](overload-collapse.md): 78 commits/s, no unknown call, and 379 ms.
 
 **Not kept.**
 
