@@ -29,7 +29,7 @@ public final class RandomRun {
 
   /** The failures that follow if no shard serves after the faults. */
   private static final Set<String> OUTAGE_KINDS =
-      Set.of("not_resumed", "unsettled_id", "unresolved_id", "not_committed");
+      Set.of("not_resumed", "late_settlement", "unsettled_id", "unresolved_id", "not_committed");
 
   private final long seed;
   private final RunPlan plan;
