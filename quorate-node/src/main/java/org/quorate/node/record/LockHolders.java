@@ -161,6 +161,10 @@ final class LockHolders {
         request.getTimestamp(), holder == null ? Long.MAX_VALUE : holder.startTimestamp);
   }
 
+  boolean containsAttempt(long attemptId) {
+    return holdersByAttempt.containsKey(attemptId);
+  }
+
   boolean hasRecordLock(long attemptId) {
     Holder holder = holdersByAttempt.get(attemptId);
     return holder != null && !Iterables.all(holder.keys, Keys::isReceiptKey);

@@ -161,6 +161,7 @@ public final class RecordOwner {
         abandonedNonce == 0
             ? 0
             : AttemptIds.computeAttemptId(request.getTransactionId(), abandonedNonce);
+    boolean endsLocks = abandonedId != 0 && holders.containsAttempt(abandonedId);
     if (abandonedId != 0 && !context.recentDecisions().containsKey(abandonedId)) {
       applyOutcome(
           AttemptOutcome.newBuilder()
@@ -174,6 +175,10 @@ public final class RecordOwner {
       applyLateRequest(request, decision.getCommitTimestamp());
     }
     lockRequests.handleRequest(sender, message);
+    // The missed release may have asked for a report, and no lock is left to prompt one.
+    if (endsLocks && !holders.containsAttempt(request.getAttemptId())) {
+      releases.scheduleReport(request.getTransactionId(), abandonedId);
+    }
   }
 
   /** Applies the writes of a request that its own COMMIT has overtaken, which saves their fetch. */
@@ -221,7 +226,7 @@ public final class RecordOwner {
       measureCommit(lockedKeys, attemptId, heldMillis);
     }
     if (outcome.getNeedsReport() && !lockedKeys.isEmpty()) {
-      releases.scheduleReport(outcome);
+      releases.scheduleReport(outcome.getTransactionId(), attemptId);
     }
     if (outcome.getDeclined()) {
       lockedKeys.forEach(key -> voter.recordDecline(context.rows().getRow(key)));

@@ -11,7 +11,6 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.read.CommittedRead;
-import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Record;
 import org.slf4j.LoggerFactory;
@@ -47,9 +46,9 @@ final class ReleaseReporter {
     this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
   }
 
-  void scheduleReport(AttemptOutcome release) {
-    if (addReport(release.getTransactionId(), release.getAttemptId(), DELAY_MILLIS)) {
-      unreportedIds.addAttempt(release.getTransactionId(), release.getAttemptId());
+  void scheduleReport(ByteString transactionId, long attemptId) {
+    if (addReport(transactionId, attemptId, DELAY_MILLIS)) {
+      unreportedIds.addAttempt(transactionId, attemptId);
     }
   }
 

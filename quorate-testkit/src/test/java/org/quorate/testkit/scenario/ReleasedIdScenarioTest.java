@@ -7,12 +7,14 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -44,13 +46,27 @@ class ReleasedIdScenarioTest extends Scenario {
     verifyAborted(id);
   }
 
+  /** The release is lost, and the restarted owner grants the next attempt no lock. */
+  @Test
+  void settlesIdWhoseNextAttemptEndsItsOnlyLock() {
+    SimulatedClient client = isolateClientWithFormerOwner();
+    dropMessages(matchSenders(client).and(Messages.OUTCOME));
+    Call call = startCommit(client, createBlindPut("0"));
+    awaitMessage(Messages.matchVote(Vote.Kind.GRANTED));
+    nodeA.restart();
+    awaitMessage(matchMessage(message -> message.getLockRequest().getAbandonedAttemptNonce() != 0));
+    client.crash();
+    runSeconds(1);
+
+    reconnectFormerOwner();
+    cluster.runFor(SETTLE_BOUND.minusSeconds(1));
+
+    verifyAborted(call.id());
+  }
+
   /** Returns 1 s after the release of an ID that is dated {@code idOffset} after network time. */
   private TransactionId releaseIdOnFormerOwner(Duration idOffset) {
-    Duration delay = Duration.ofMillis(300);
-    startCluster(4, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
-    SimulatedClient client = addClient();
-    cluster.isolatePeers(List.of(client, nodeA));
-    waitUntil(() -> !cluster.getOwners(KEY).contains(nodeA) && cluster.getOwners(KEY).size() == 3);
+    SimulatedClient client = isolateClientWithFormerOwner();
     List<Envelope> releases =
         watchMessages(
             matchSenders(client)
@@ -66,10 +82,22 @@ class ReleasedIdScenarioTest extends Scenario {
     assertThat(releases).isNotEmpty();
     client.crash();
     runSeconds(1);
+    reconnectFormerOwner();
+    return id;
+  }
 
+  private SimulatedClient isolateClientWithFormerOwner() {
+    Duration delay = Duration.ofMillis(300);
+    startCluster(4, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
+    SimulatedClient client = addClient();
+    cluster.isolatePeers(List.of(client, nodeA));
+    waitUntil(() -> !cluster.getOwners(KEY).contains(nodeA) && cluster.getOwners(KEY).size() == 3);
+    return client;
+  }
+
+  private void reconnectFormerOwner() {
     cluster.getNetwork().healPartitions();
     dropMessages(matchMessage(Message::hasStageRequest).and(matchRecipients(nodeA)));
-    return id;
   }
 
   private void verifyAborted(TransactionId id) {
