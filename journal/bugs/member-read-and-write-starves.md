@@ -17,6 +17,9 @@ the versions as before, so the barrier affects progress only, and the [member's 
 
 **Cost.** Such a call waits for up to 9 s for its period, and delays the key's other writers by up to 4 s.
 
+**A later fix.** Of two members that shared a lease, the loser's rerun outlasted it, and its read asked for the next one only after three retries.
+It missed that period and timed out. Such a read now asks at its first retry.
+
 **What is left.** The reads, the function and the delegate's first round have to fit in those 4 s. Members that read the same key take
 turns in no fixed order.
 

@@ -233,7 +233,11 @@ public final class OrderedRead {
     long minCommitCount =
         Math.max(BUSY_KEY_COMMIT_COUNT, Collections.max(commitCounts) / BUSY_KEY_COMMIT_COUNT);
     int busyKeyCount = Collections2.filter(commitCounts, count -> count >= minCommitCount).size();
-    return read.hasBusyKey() || busyKeyCount > 1 || retryCount >= MAX_RETRIES_WITHOUT_BARRIER;
+    // A call keeps its barrier once it has had a stale read.
+    return (!ownsBarrier && barrier.isPeriodic())
+        || read.hasBusyKey()
+        || busyKeyCount > 1
+        || retryCount >= MAX_RETRIES_WITHOUT_BARRIER;
   }
 
   private boolean isOvertaken(Map<ByteString, Record> records) {

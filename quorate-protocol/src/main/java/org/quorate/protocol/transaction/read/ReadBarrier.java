@@ -44,6 +44,11 @@ public final class ReadBarrier {
     return request.getTimestamp();
   }
 
+  /** Returns whether a periodic lease has been requested and not released. It may have expired. */
+  boolean isPeriodic() {
+    return periodMillis > 0;
+  }
+
   /** Repeats the request for the current lease, or starts a new lease if that has expired. */
   public void requestLease(Collection<ByteString> keys, boolean isPeriodic) {
     if (context.getMonotonicMillis() >= expiryMillis) {
