@@ -23,7 +23,8 @@ final routes continue from a resumption of that configuration.
   The history is still checked, with the older chain as the chosen one. No other kind of failure is attributed.
 
 **What it can still hide.** A wrong answer to an operation that a fork's quorum has answered too, unless it leaves a trace in the records.
-`ForkedLockCheck` and `OldEpochCheck` cover two such cases.
+`ForkedLockCheck` and `OldEpochCheck` cover some such cases. The first also fails a run in which the chosen chain serves a record that
+was written under a fork's lock. A record that a guarded update has written names no writer, so only the history covers it.
 
 **What it does not attribute.** Half of a transaction that has reached a fork of one shard and the real owners of another. That follows from the
 known issue, but the run fails, so that somebody reads it.

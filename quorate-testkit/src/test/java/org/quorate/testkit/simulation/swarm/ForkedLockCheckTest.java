@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.Route;
@@ -56,6 +58,34 @@ class ForkedLockCheckTest {
     sendGrant(1, createVoter(3, 1));
 
     assertThatCode(this::commitAndCheck).doesNotThrowAnyException();
+  }
+
+  @Test
+  void rejectsServedRecordOfFork() {
+    sendGrant(2, createVoter(3, 0).setBranch(7));
+    sendGrant(2, createVoter(3, 1).setBranch(7));
+    sendRecord(2, createVoter(CHOSEN_EPOCH, 0));
+
+    assertThatThrownBy(this::commitAndCheck).hasMessageStartingWith("forked_record_served");
+  }
+
+  @Test
+  void acceptsRecordThatOnlyItsForkServes() {
+    sendGrant(2, createVoter(3, 0).setBranch(7));
+    sendGrant(2, createVoter(3, 1).setBranch(7));
+    sendRecord(2, createVoter(3, 0).setBranch(7));
+
+    assertThatCode(this::commitAndCheck).doesNotThrowAnyException();
+  }
+
+  private void sendRecord(long attemptId, Voter.Builder voter) {
+    Record.Builder record =
+        Record.newBuilder().setKey(ByteString.copyFromUtf8("key")).setWriter(attemptId);
+    sendMessage(
+        Message.newBuilder()
+            .setReadReply(
+                ReadReply.newBuilder()
+                    .addEntries(ReadReply.Entry.newBuilder().setRecord(record).setVoter(voter))));
   }
 
   private void commitAndCheck() {
