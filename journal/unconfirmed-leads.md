@@ -7,7 +7,6 @@ reading the code unless a run is named.
 
 - In one run of 40 nodes on overloaded processors, a connected watch of three busy keys delivered nothing for 28 s, and four calls overran their timeouts.
 - In one run with wide-area delays, nothing committed for 13 s after nine of ten nodes had restarted.
-- An ID may settle late if the only holder of its lock is down for a few seconds, or if it is postdated.
 - A member that can only read may defer the writers of a lightly used key for half of the time.
 - `set-aside/` can fill a small disk.
 - Growth from 1 to 3 owners keeps no margin below the disk limit.
@@ -25,15 +24,14 @@ reading the code unless a run is named.
 
 ## Random seeds without a diagnosis
 
-A seed reproduces only at its commit. None of these has a test.
+Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These older ones reproduce only at their commits.
 
-| Commit | Seeds run | `late_settlement` | Other lack of progress |
+| Commit | Seed | Failure | What is known |
 |---|---|---|---|
-| c8224072 | About 15,000 | | 272117 and 273306 (`not_resumed`) |
-| 08135469 | 25,000 | 293466, 296030, 296948, 310553, 311801 | 299783 and 302739 (`unavailable`); 306017 and 307859 (`not_committed`) |
-
-At 08135469 those IDs had no outcome 30 to 33 s after their shards regained a quorum. Four of the five seeds fail at dee6b202 too.
-273306 fits [one-lost-owner-stops-recreated-containers](bugs/one-lost-owner-stops-recreated-containers.md).
+| c8224072 | 272117 | `not_resumed` | Nothing |
+| c8224072 | 273306 | `not_resumed` | It fits [one-lost-owner-stops-recreated-containers](bugs/one-lost-owner-stops-recreated-containers.md). |
+| 08135469 | 311801 | `late_settlement` | One of three owners was lost and two had moved. They resumed after 26 s. |
+| 08135469 | 306017 | `not_committed` | The former sole owner of all shards had a lossy link, so it may equal 307859. |
 
 ## Tests
 

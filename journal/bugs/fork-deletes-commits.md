@@ -37,4 +37,4 @@ Two more results follow from run 1, because no participant can tell it from run 
 **Tests.** `ReplacedConfigurationScenarioTest.forkSetsItsCommitsAside`. `forkAcknowledgesNoRivalToNewClient` is run 1, and is
 expected to fail. So is the test of an [expected version](since-continues-fork-export.md#the-same-for-an-expected-version) that came from a fork.
 
-**In the random runs.** About one seed in 600 shows it; see [how a run is attributed](../known-issue-attribution.md).
+**In the random runs.** About one seed in 350 shows it; see [how a run is attributed](../known-issue-attribution.md).

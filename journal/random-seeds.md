@@ -1,0 +1,47 @@
+# The random seeds of 0.3.0
+
+Five batches of 4,000 new seeds ran after the recovery rules had changed. A seed reproduces only at its commit.
+
+| Commit | Seeds | Attributed to `fork-deletes-commits` | Other failures | Inconclusive |
+|---|---|---|---|---|
+| 145fe175 | 410001 to 414000 | 5 | 410137, 410445, 413451 | 4 |
+| e3cae96f | 414001 to 418000 | 10 | 414274 | 1 |
+| d02d924e | 418001 to 422000 | 10 | 419215, 421073 | 3 |
+| a46d3d46 | 422001 to 426000 | 13 | 422165, 423754, 423941 | 2 |
+| 5812584a | 426001 to 430000 | 18 | | 1 |
+
+An inconclusive run has no violation, but the checker left over 40% of some kind of case undecided.
+
+| Seeds | Failure | Diagnosis | State |
+|---|---|---|---|
+| 414274 | An owner rejected a release | [rerun-exceeds-key-limit](bugs/rerun-exceeds-key-limit.md) | Fixed |
+| 423754 | `late_settlement` | [next-attempt-drops-release-report](bugs/next-attempt-drops-release-report.md) | Fixed |
+| 410137, 410445, 413451, 419215, 421073, 422165 | No shard serves | [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) | Open by design |
+| 423941 | `history_partial_commit` | [fork-deletes-commits](bugs/fork-deletes-commits.md), across shards | Open |
+
+## The attributed seeds
+
+All 56 were replayed with a log of each node's roles. In each, restored owners of an earlier configuration were cut off and resumed it, which
+they cannot tell from a power cut. In 49 that configuration had one owner. In 6 all three owners were restored, and in 415929 two of three were rolled back at block level.
+The network's chain survived in all of them, and `ForkedLockCheck` found none in which it served a fork's record.
+
+The log polls each node's status, which changed the later part of some runs: 417837 then failed with another violation.
+
+## 423941
+
+A fork had split once when its partition healed. A new client learned the real routes of one half of the key space, and kept the fork's route of the other.
+Its transaction committed at a real decision shard, and the fork's half of the writes was lost. No owner refused a write.
+
+The client did hold routes with two different resumptions of epoch 1. `Branches` compares only overlapping shards, and a route does not say in which epoch
+it split from another. Discarding every cached route with a known fork's resumption would narrow this case. That was not built.
+
+## Older seeds
+
+The seeds of 5c9cbfaa have [their own file](bugs/seeds-of-5c9cbfaa.md). Those of 08135469 were replayed at that commit, but not with the fixes.
+
+| Seeds | What the trace shows |
+|---|---|
+| 299783, 302739 | [slow-client-skips-invite](bugs/slow-client-skips-invite.md) |
+| 296030, 296948, 310553 | A restart in a handoff, and [a second resumption](bugs/interrupted-handoff-resumes-twice.md) |
+| 293466 | The ID's holder was cut off until 11 s before the check failed, as in 322612 |
+| 307859 | Stale routes named one silent node, as in 323595 |
