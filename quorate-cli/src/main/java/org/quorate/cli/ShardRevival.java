@@ -119,7 +119,7 @@ record ShardRevival(
     List<String> failures = new ArrayList<>(report.failures());
     if (failures.isEmpty() && !report.openedShards().containsAll(mergedShards)) {
       failures.add(
-          "the owner of a merged shard stopped answering. Start it, or erase its directory, before you start any lost owner: on its return it replaces their commits");
+          "the owner of a merged shard stopped answering. Start it, or erase its directory, before you start any lost owner: if it has opened the shard, it replaces their commits");
     }
     if (!failures.isEmpty()) {
       failures.add(

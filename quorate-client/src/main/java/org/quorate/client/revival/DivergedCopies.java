@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Route;
@@ -41,6 +42,13 @@ final class DivergedCopies {
       }
     }
     return diverged;
+  }
+
+  /** Returns whether {@code fence} is merged, and {@code node} has not rejoined the lost chain. */
+  static boolean hasMergedCopy(NodeStatus node, Fence fence) {
+    return fence.getMerged()
+        && !Iterables.any(
+            node.listHeldRoutes(), held -> RevivalIds.hasOvertaken(held, fence.getRoute()));
   }
 
   private static boolean hasDiverged(
@@ -79,7 +87,7 @@ final class DivergedCopies {
         routes.add(role.getConfiguration().getRoute());
       }
       for (Fence fence : role.getFencesList()) {
-        if (fence.getMerged()) {
+        if (hasMergedCopy(node, fence)) {
           routes.add(fence.getRoute());
         }
       }

@@ -204,6 +204,7 @@ public record RevivalPlan(
                 Route.newBuilder()
                     .setShard(shard)
                     .setEpoch(Epochs.computeRevivalEpoch(findHighestEpoch(status)))
+                    .setLostEpoch(findLostEpoch(status, shard))
                     .addAllRevivalIds(listKnownRevivals(status, shard, lostRoute))
                     .addOwners(owner.peer().encode()))
             .setAwaitsImport(generation < 0)
@@ -334,7 +335,8 @@ public record RevivalPlan(
       generation =
           Math.max(generation, Epochs.getGeneration(role.getConfiguration().getRoute().getEpoch()));
       for (Fence fence : role.getFencesList()) {
-        if (fence.getMerged() && Shards.containsShard(fence.getRoute().getShard(), shard)) {
+        if (DivergedCopies.hasMergedCopy(node, fence)
+            && Shards.containsShard(fence.getRoute().getShard(), shard)) {
           generation = Math.max(generation, Epochs.getGeneration(fence.getRoute().getEpoch()));
         }
       }
@@ -367,6 +369,13 @@ public record RevivalPlan(
   /** Looks at all shards, because nobody may remember the route of the lost one. */
   private static long findHighestEpoch(NetworkStatus status) {
     return listRoutesAndFences(status).stream().mapToLong(Route::getEpoch).max().orElse(0);
+  }
+
+  private static long findLostEpoch(NetworkStatus status, long shard) {
+    return status.listKnownRoutes().stream()
+        .filter(route -> Shards.overlaps(route.getShard(), shard))
+        .mapToLong(RevivalIds::getLastOpenEpoch)
+        .reduce(0, Math::max);
   }
 
   /** Without {@code lostRoute}, only other shards show the revivals of a common ancestor. */

@@ -1,5 +1,6 @@
 package org.quorate.client.revival;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,10 +13,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.Route;
 
 /**
  * Finishes the revival of every shard that a {@link Revival} has left closed, on a client's event
@@ -109,7 +113,17 @@ public final class RevivalSettlement {
   private void openShards(InDoubtList listed) {
     inDoubt = listed;
     options.onListed().accept(listed);
+    List<Route> knownRoutes = status.listKnownRoutes();
     for (Configuration configuration : closed) {
+      // Its owner may not have heard of the conflict.
+      if (Iterables.any(
+          knownRoutes,
+          route ->
+              Shards.overlaps(route.getShard(), configuration.getRoute().getShard())
+                  && RevivalIds.hasOvertaken(route, configuration.getRoute()))) {
+        addFailure(configuration, "its lost owners have a later epoch; keep one branch");
+        continue;
+      }
       Revival.pollStep(
           context,
           Peer.decode(configuration.getRoute().getOwners(0)),
@@ -121,7 +135,9 @@ public final class RevivalSettlement {
               openedShards.add(configuration.getRoute().getShard());
               reportIfFinished();
             } else {
-              addFailure(configuration, "its owner stopped answering or restarted");
+              addFailure(
+                  configuration,
+                  "its owner stopped answering or restarted. That node may still open the shard, so start it, or erase its directory, before you start any lost owner");
             }
           });
     }

@@ -33,6 +33,26 @@ class DivergedCopiesTest {
         .containsExactly(source);
   }
 
+  @Test
+  void keepsSourceThatHasRejoinedLostChain() {
+    Route keptRoute = createRoute(LOST_EPOCH + 2);
+    Route unopened = createRevivedRoute(-13).toBuilder().setLostEpoch(LOST_EPOCH).build();
+    Fence.Builder fence = Fence.newBuilder().setMerged(true).setRoute(unopened);
+    NodeStatus owner = createHolder(1, createRole(keptRoute));
+    NodeStatus source =
+        new NodeStatus(
+            createPeer(2),
+            StatusReply.newBuilder()
+                .addRoles(createRole(createRoute(LOST_EPOCH)).addFences(fence))
+                .addRoles(createRole(keptRoute))
+                .build());
+
+    assertThat(
+            DivergedCopies.findDivergedHolders(
+                List.of(owner, source), Shards.ROOT, ShardRoute.decode(keptRoute)))
+        .isEmpty();
+  }
+
   private static Route createRoute(long epoch) {
     return Route.newBuilder()
         .setShard(Shards.ROOT)

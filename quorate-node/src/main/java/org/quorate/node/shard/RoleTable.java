@@ -24,6 +24,7 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RevivalIds;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.ForeignIds;
@@ -291,7 +292,8 @@ public final class RoleTable {
     Route pointer =
         requireNonNull(pointersByShard.get(id.getShard())).getConfiguration().getRoute();
     long generation = Epochs.getGeneration(id.getEpoch());
-    return generation > 0 && generation < Epochs.getGeneration(pointer.getEpoch());
+    return generation < Epochs.getGeneration(pointer.getEpoch())
+        && (generation > 0 || id.getEpoch() > RevivalIds.getLastOpenEpoch(pointer));
   }
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */

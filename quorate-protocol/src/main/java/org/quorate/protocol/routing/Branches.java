@@ -166,7 +166,7 @@ public final class Branches {
   public static boolean isConflict(Route route, Route other) {
     if (!haveCommonEpoch(route, other)) {
       return Shards.overlaps(route.getShard(), other.getShard())
-          && RevivalIds.hasUnrelatedRevivals(route, other);
+          && RevivalIds.hasRevivalConflict(route, other);
     }
     return findUnsharedResumption(route, other) != null
         && !isFork(route, other)

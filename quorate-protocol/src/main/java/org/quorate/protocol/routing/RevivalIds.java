@@ -12,7 +12,7 @@ import org.quorate.protocol.wire.Route;
 /**
  * Names the revivals of a shard (R7). A revival replaces those that it lists, and has a later
  * generation than they have. The generations of two revivals that do not know of each other say
- * nothing about their order.
+ * nothing about their order. Until it opens, a revival replaces no chain beyond its lost epoch.
  */
 public final class RevivalIds {
   /** A list of this length takes 2 KB. */
@@ -46,8 +46,28 @@ public final class RevivalIds {
     return ImmutableList.copyOf(Iterables.skip(ids, Math.max(0, ids.size() + 1 - MAX_ID_COUNT)));
   }
 
+  /** Returns whether a revival separates the routes, and neither replaces the other. */
+  public static boolean hasRevivalConflict(Route first, Route second) {
+    return hasUnrelatedRevivals(first, second)
+        || hasOvertaken(first, second)
+        || hasOvertaken(second, first);
+  }
+
+  /** Returns the epoch of {@code route}, or its lost epoch if its revival has not opened. */
+  public static long getLastOpenEpoch(Route route) {
+    return route.hasLostEpoch() ? route.getLostEpoch() : route.getEpoch();
+  }
+
+  /** Returns whether {@code route} may have commits from after the unopened {@code revived}. */
+  public static boolean hasOvertaken(Route route, Route revived) {
+    return revived.hasLostEpoch()
+        && Epochs.getGeneration(route.getEpoch()) < Epochs.getGeneration(revived.getEpoch())
+        && !route.hasLostEpoch()
+        && route.getEpoch() > revived.getLostEpoch();
+  }
+
   /** Returns whether both routes were revived, and neither lists the other's latest revival. */
-  public static boolean hasUnrelatedRevivals(Route first, Route second) {
+  private static boolean hasUnrelatedRevivals(Route first, Route second) {
     return Epochs.getGeneration(first.getEpoch()) > 0
         && Epochs.getGeneration(second.getEpoch()) > 0
         && !knowsRevival(first, getLatestId(second))

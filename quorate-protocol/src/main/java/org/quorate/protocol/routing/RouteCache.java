@@ -35,7 +35,7 @@ public final class RouteCache {
   private BiPredicate<ShardRoute, Route> conflictPolicy =
       (cached, offered) ->
           outageMillisByShard.containsKey(cached.getShard())
-              && RevivalIds.hasUnrelatedRevivals(cached.wire(), offered);
+              && RevivalIds.hasRevivalConflict(cached.wire(), offered);
 
   private int maxDepth;
   private long maxGeneration;

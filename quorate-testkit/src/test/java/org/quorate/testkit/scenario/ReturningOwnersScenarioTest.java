@@ -6,12 +6,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** B and C return after a revival on A. */
-class ReturningOwnersScenarioTest extends Scenario {
+class ReturningOwnersScenarioTest extends ConflictScenario {
   @BeforeEach
   void loseMajority() {
     startCluster(3, createSettings().withoutInvariantChecks());
@@ -37,20 +36,19 @@ class ReturningOwnersScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
   void revivalThatNeverOpenedReplacesNoLaterCommit() {
     var unused = cluster.addClient().startRecovery();
     awaitMessage(Messages.matchMessage(Message::hasReceiptLockRequest));
     nodeA.crash();
     startLostOwners();
-    var result = startCommit(createBlindPut("later")).awaitResult();
+    assertCommitted(startCommit(createBlindPut("later")));
 
     nodeA.start();
     runSeconds(60);
+    keepBranchOf(nodeB);
 
     assertThat(cluster.addClient().startSnapshot(List.of(KEY)).awaitResult())
-        .contains(
-            Map.of(KEY, result.isCommitted() ? createValue(2, "later") : createValue(1, "10")));
+        .contains(Map.of(KEY, createValue(getFloor() + 2, "later")));
   }
 
   private void startLostOwners() {

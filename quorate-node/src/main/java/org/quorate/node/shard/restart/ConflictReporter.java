@@ -91,7 +91,7 @@ public final class ConflictReporter {
     if (isFirstOffer) {
       sendMessage(cached.owners(), Message.newBuilder().setConflictingRoute(offered));
     }
-    return RevivalIds.hasUnrelatedRevivals(cached.wire(), offered);
+    return RevivalIds.hasRevivalConflict(cached.wire(), offered);
   }
 
   /** Sends {@code report} to the owners of both chains, with each own conflicting configuration. */

@@ -55,6 +55,7 @@ public final class RevivalCompletion {
       VersionFloors.replaceFloor(route, role.nextVersionFloor);
     } else {
       configuration.clearPendingRevival();
+      route.clearLostEpoch();
     }
   }
 

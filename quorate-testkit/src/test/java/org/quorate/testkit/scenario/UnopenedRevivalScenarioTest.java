@@ -1,0 +1,289 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.TransactionRequest;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.revival.RevivalPlan;
+import org.quorate.client.revival.RevivalSettlement;
+import org.quorate.client.status.ConflictingBranch;
+import org.quorate.client.status.NetworkStatus;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testkit.simulation.ClusterSettings;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** A revival's owner fails before the opening, and returns after the lost owners have committed. */
+class UnopenedRevivalScenarioTest extends ConflictScenario {
+  private static final Predicate<Envelope> FINISH =
+      Messages.matchMessage(
+          message -> message.getReviveRequest().getStep() == ReviveRequest.Step.FINISH);
+
+  enum Fault {
+    CRASH,
+    PAUSE,
+    PARTITION
+  }
+
+  /** The last event at the owner before its fault. */
+  enum Step {
+    MERGE,
+    BARRIER,
+    RESTART
+  }
+
+  private final List<String> committedKeys = new ArrayList<>();
+  private List<SimulatedNode> lostOwners;
+  private List<SimulatedNode> survivors;
+
+  @CartesianTest
+  void operatorKeepsLaterCommits(@CartesianTest.Enum Fault fault, @CartesianTest.Enum Step step) {
+    loseMajority(3, createSettings());
+    runRevivalUntil(step);
+
+    commitDuringFault(fault, survivors);
+    endFault(fault, survivors);
+
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    assertBothChainsAreStopped();
+    keepBranchOf(lostOwners.get(0));
+    assertOneChainServes("later");
+  }
+
+  @Test
+  void ownerRestartsWithItsFloor() {
+    loseMajority(3, createSettings());
+    var unused = cluster.addClient().startRecovery();
+    cluster.waitUntil(
+        () -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty(),
+        Duration.ofMinutes(5));
+
+    commitDuringFault(Fault.CRASH, survivors);
+    endFault(Fault.CRASH, survivors);
+
+    assertBothChainsAreStopped();
+    keepBranchOf(lostOwners.get(0));
+    assertOneChainServes("later");
+  }
+
+  @Test
+  void operatorKeepsRevival() {
+    loseMajority(3, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    commitDuringFault(Fault.CRASH, survivors);
+    endFault(Fault.CRASH, survivors);
+
+    keepBranchOf(survivors.get(0));
+
+    assertOneChainServes("10");
+    assertThat(listArchivedValues(lostOwners)).contains("later");
+  }
+
+  @Test
+  void commandThatReachesBothChainsOpensNeither() {
+    loseMajority(3, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    commitDuringFault(Fault.CRASH, survivors);
+    dropMessages(
+        envelope ->
+            Iterables.any(cluster.getNodes(), node -> node.getHost().equals(envelope.sender()))
+                && Messages.matchRecipients(
+                        envelope.sender().equals(survivors.get(0).getHost())
+                            ? lostOwners
+                            : survivors)
+                    .test(envelope));
+    endFault(Fault.CRASH, survivors);
+
+    var options = new RevivalSettlement.Options(true, null, unused -> {});
+    var report = cluster.addClient().startSettlement(options).awaitResult();
+    var ownerReport = addClientOf(survivors.get(0)).startSettlement(options).awaitResult();
+
+    assertThat(Iterables.concat(report.openedShards(), ownerReport.openedShards())).isEmpty();
+    removeNetworkFaults();
+    runSeconds(30);
+    keepBranchOf(lostOwners.get(0));
+    assertOneChainServes("later");
+  }
+
+  @Test
+  void repeatedRevivalInheritsLostEpoch() {
+    loseMajority(5, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    findOwners(Configuration::hasPendingRevival).forEach(SimulatedNode::crash);
+    runSeconds(30);
+    runRevivalUntil(Step.BARRIER);
+    List<SimulatedNode> owners = findOwners(Configuration::hasPendingRevival);
+
+    commitDuringFault(Fault.CRASH, owners);
+    endFault(Fault.CRASH, owners);
+
+    keepBranchOf(lostOwners.get(0));
+    assertOneChainServes("later");
+  }
+
+  @Test
+  void otherSurvivorReturnsWithoutOwner() {
+    loseMajority(5, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    List<SimulatedNode> sources = new ArrayList<>(survivors);
+    sources.removeAll(findOwners(Configuration::hasPendingRevival));
+
+    commitDuringFault(Fault.CRASH, survivors);
+    endFault(Fault.CRASH, sources);
+
+    assertOneChainServes("later");
+    assertThat(cluster.addClient().getNetworkStatus().findConflictingBranches()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
+  void cutOffMajorityCommitsInLostEpoch() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    cluster.isolatePeers(List.of(nodeB, nodeC));
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(15);
+    runRevivalUntil(Step.BARRIER);
+    nodeA.crash();
+    runSeconds(1);
+    removeNetworkFaults();
+    cluster.setBootstrapNodes(List.of(nodeB, nodeC));
+    runSeconds(60);
+    var result = startCommit(createBlindPut("later")).awaitResult();
+
+    endFault(Fault.CRASH, List.of(nodeA));
+
+    keepLostChains();
+    assertOneChainServes(result.isCommitted() ? "later" : "10");
+  }
+
+  /** The nodes that keep running may spread the revived routes, or may never have learned them. */
+  @ParameterizedTest
+  @MethodSource("org.quorate.testkit.scenario.RandomRevivalTest#listSeeds")
+  void keepsLaterCommitsAfterRandomFault(long seed) {
+    loseMajority(List.of(5, 7, 12, 24).get((int) (seed % 4)), ClusterSettings.createDefault(seed));
+    Random random = cluster.createRandom();
+    runRevivalUntil(Step.values()[random.nextInt(Step.values().length)]);
+    List<SimulatedNode> owners = findOwners(Configuration::hasPendingRevival);
+    List<SimulatedNode> failed = new ArrayList<>(cluster.getRunningNodes());
+    if (random.nextInt(3) == 0) {
+      failed.removeIf(node -> !owners.contains(node) && random.nextBoolean());
+    }
+    Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+
+    commitDuringFault(fault, failed);
+    Collections.shuffle(failed, random);
+    for (List<SimulatedNode> group :
+        Iterables.partition(failed, random.nextInt(failed.size() / 2, failed.size()) + 1)) {
+      endFault(fault, group);
+    }
+    keepLostChains();
+
+    Map<String, VersionedValue> records = addClient().readSnapshot(listKeys());
+    assertThat(committedKeys).allMatch(key -> "later".equals(records.get(key).getString()));
+  }
+
+  private void loseMajority(int nodeCount, ClusterSettings settings) {
+    startCluster(nodeCount, settings.withoutInvariantChecks());
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    survivors = owners.subList(0, owners.size() / 2);
+    lostOwners = owners.subList(owners.size() / 2, owners.size());
+    cluster.setBootstrapNodes(survivors);
+    lostOwners.forEach(SimulatedNode::crash);
+    runSeconds(30);
+  }
+
+  private void runRevivalUntil(Step step) {
+    MessageRule finish = dropMessages(FINISH);
+    var unused = cluster.addClient().startRecovery();
+    cluster.waitUntil(
+        () ->
+            step == Step.MERGE
+                ? !findOwners(Configuration::hasPendingRevival).isEmpty()
+                : finish.getMatchCount() > 0,
+        Duration.ofMinutes(5));
+    cluster.getClients().forEach(SimulatedClient::crash);
+    finish.remove();
+    if (step == Step.RESTART) {
+      findOwners(Configuration::hasPendingRevival).forEach(SimulatedNode::restart);
+      runSeconds(60);
+    }
+  }
+
+  private List<SimulatedNode> findOwners(Predicate<Configuration> predicate) {
+    return cluster.getRunningNodes().stream()
+        .filter(
+            node ->
+                Iterables.any(
+                    node.getStatus().getRolesList(),
+                    role -> predicate.test(role.getConfiguration())))
+        .toList();
+  }
+
+  private static List<String> listKeys() {
+    return List.of(KEY, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k");
+  }
+
+  private void commitDuringFault(Fault fault, List<SimulatedNode> nodes) {
+    switch (fault) {
+      case CRASH -> nodes.forEach(SimulatedNode::crash);
+      case PAUSE -> nodes.forEach(SimulatedNode::pause);
+      case PARTITION -> cluster.isolatePeers(nodes);
+    }
+    runSeconds(1);
+    cluster.setBootstrapNodes(lostOwners);
+    lostOwners.forEach(SimulatedNode::start);
+    runSeconds(60);
+    SimulatedClient client = cluster.addClient();
+    for (String key : listKeys()) {
+      var request = TransactionRequest.newBuilder().put(key, "later").build();
+      if (client.commit(request).isCommitted()) {
+        committedKeys.add(key);
+      }
+    }
+  }
+
+  private void endFault(Fault fault, List<SimulatedNode> nodes) {
+    switch (fault) {
+      case CRASH -> nodes.forEach(SimulatedNode::start);
+      case PAUSE -> nodes.forEach(SimulatedNode::resume);
+      case PARTITION -> removeNetworkFaults();
+    }
+    cluster.setBootstrapNodes(cluster.getRunningNodes());
+    runSeconds(60);
+  }
+
+  private void keepLostChains() {
+    SimulatedClient operator = cluster.addClient();
+    NetworkStatus status = operator.getNetworkStatus();
+    status.findConflictingBranches().stream()
+        .filter(branch -> Epochs.getGeneration(branch.route().getEpoch()) == 0)
+        .map(ConflictingBranch::getName)
+        .distinct()
+        .flatMap(name -> RevivalPlan.createKeepingPlans(status, name).stream())
+        .forEach(
+            plan ->
+                assertThat(operator.startRevival(plan).awaitResult())
+                    .isEqualTo(ReviveReply.Result.DONE));
+    runSeconds(60);
+    assertThat(operator.startRecovery().awaitResult().failures()).isEmpty();
+    runSeconds(30);
+  }
+}
