@@ -76,6 +76,7 @@ Each file records one design decision: the problem, every option with its number
 - [The right `own`](owned-records.md)
 - [Watches without threads](gateway-watches.md)
 - [A stable client protocol](http-client.md)
+- [Listing a partition](listing.md)
 
 ## Tests and method
 
@@ -89,3 +90,4 @@ Each file records one design decision: the problem, every option with its number
 - [A quick edit loop](quick-build.md)
 - [The simulator](simulator.md)
 - [Unconfirmed leads](unconfirmed-leads.md)
+- [The random seeds of 0.3.0](random-seeds.md)

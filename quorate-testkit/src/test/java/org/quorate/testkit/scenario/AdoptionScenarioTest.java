@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
@@ -113,6 +114,30 @@ class AdoptionScenarioTest extends Scenario {
     cluster.setBootstrapNodes(restored);
     startNodes(restored);
     recoverShards();
+    writeRecords(Map.of(KEY, NEW_VALUE));
+
+    startNodes(laterOwners);
+    runSeconds(60);
+
+    assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "late-adopted-node-replaces-commits",
+      withExceptions = AssertionError.class)
+  void adoptedOwnerFromAfterBackupReplacesNoCommit() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> restored = cluster.getOwners(KEY);
+    Map<SimulatedNode, DiskImage> images = Maps.toMap(restored, SimulatedNode::captureDisk);
+    replaceAllNodes();
+    List<SimulatedNode> laterOwners = cluster.getOwners(KEY);
+    writeLaterVersions();
+    laterOwners.forEach(SimulatedNode::adoptStore);
+    images.forEach(SimulatedNode::restoreFiles);
+    restored.forEach(SimulatedNode::adoptStore);
+    cluster.setBootstrapNodes(restored);
+    startNodes(restored);
     writeRecords(Map.of(KEY, NEW_VALUE));
 
     startNodes(laterOwners);

@@ -114,7 +114,7 @@ public final class CopyManager {
       reply.setRefused(true);
     } else if (copies.containsKey(id)
         || (hasCapacity(own, request)
-            && !forks.isDiscarded(id.shard())
+            && discardLaterGenerations(id)
             && (own != null || discardAdoptedRows(id.shard()))
             && discardEarlierGenerations(request))) {
       if (own == null && !copies.containsKey(id)) {
@@ -294,6 +294,21 @@ public final class CopyManager {
     }
 
     return pollDeletion(shard);
+  }
+
+  /**
+   * Returns whether no discarded rows remain in the shard of {@code id}. That includes rows staged
+   * from a revival that its source has never heard of, whose higher versions would win a merge.
+   */
+  private boolean discardLaterGenerations(CopyId id) {
+    long generation = Epochs.getGeneration(id.source().getEpoch());
+    sources
+        .removeSources(
+            route ->
+                Shards.overlaps(route.getShard(), id.shard())
+                    && Epochs.getGeneration(route.getEpoch()) > generation)
+        .forEach(forks::discardRows);
+    return !forks.isDiscarded(id.shard());
   }
 
   /** Like {@link #discardEarlierGenerations}, for {@link AdoptedRows}. */
