@@ -237,6 +237,10 @@ class ForkedLockScenarioTest extends ForkScenario {
 
     assertCommitted(call);
     assertThat(forwardedAbandons).isEmpty();
+    runSeconds(60);
+    assertThat(informedClient.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(3, "bob"));
+    // Until the nodes of the two chains hear each other, a new client may reach either one.
+    removeNetworkFaults();
     assertChosenRecord(3, "bob");
   }
 
