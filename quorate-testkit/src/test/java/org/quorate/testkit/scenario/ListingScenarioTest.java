@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -231,6 +232,21 @@ class ListingScenarioTest extends Scenario {
   }
 
   @Test
+  void oversizedPartitionSplitsWithinFiveMinutesWithSevenOwners() {
+    startClusterWithShortRetention(9);
+
+    verifyOversizedPartitionSplits();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-partition-split", withExceptions = AssertionError.class)
+  void oversizedPartitionSplitsWithinFiveMinutesWithThreeOwners() {
+    startClusterWithShortRetention(3);
+
+    verifyOversizedPartitionSplits();
+  }
+
+  @Test
   void keysWithOnePositionPassPageBoundaryHandoffResumptionAndExport() {
     List<String> keys = findCollidingKeys();
     startCluster(3);
@@ -340,6 +356,21 @@ class ListingScenarioTest extends Scenario {
   private void startPartition() {
     startCluster(3);
     writeRecords(Map.of(OLD_KEY, "drill"));
+  }
+
+  private void startClusterWithShortRetention(int nodeCount) {
+    startCluster(
+        nodeCount,
+        createSettings()
+            .withGenesis(genesis -> genesis.setSplitBytes(40_000).setRetentionMillis(60_000)));
+  }
+
+  private void verifyOversizedPartitionSplits() {
+    List<String> keys = writeItems(40, "x".repeat(1_500));
+    cluster.pollUntil(() -> countShards(keys) > 1, Duration.ofSeconds(1), Duration.ofMinutes(5));
+    assertThat(countShards(keys))
+        .as("shards of the partition, among %d", cluster.getShardMap().getEntries().size())
+        .isGreaterThan(1);
   }
 
   private List<String> writeItems(int itemCount, String value) {

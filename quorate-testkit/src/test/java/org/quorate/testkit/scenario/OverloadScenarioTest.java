@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -267,6 +268,48 @@ class OverloadScenarioTest extends Scenario {
     assertThat(requests.getMatchCount()).isPositive();
     assertThat(unanswered.result().isDone()).isTrue();
     assertOverloaded(unanswered);
+  }
+
+  @Test
+  void clientFindsMovedOwnersIfOverloadRejectedNoneOfItsCalls() {
+    SimulatedClient client = startOverloadWithSpareNode();
+
+    endOverloadAndMoveOwners();
+
+    assertCommitted(startCommit(client, createBlindPut("9")));
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-hides-stale-route", withExceptions = AssertionError.class)
+  void clientFindsMovedOwnersAfterOverloadRejectedItsCall() {
+    SimulatedClient client = startOverloadWithSpareNode();
+    startCommit(client, createBlindPut("8"));
+    runLoad(600);
+
+    endOverloadAndMoveOwners();
+
+    assertCommitted(startCommit(client, createBlindPut("9")));
+  }
+
+  /** Returns a client that has cached the route of {@link #KEY}. */
+  private SimulatedClient startOverloadWithSpareNode() {
+    startCluster(4);
+    loadClients.addAll(addClients(4));
+    SimulatedClient client = addClient();
+    assertCommitted(startCommit(client, createBlindPut("7")));
+    runLoad(1_000);
+    startSustainedOverload();
+    return client;
+  }
+
+  private void endOverloadAndMoveOwners() {
+    setQueueDelay(cluster.getNodes(), Duration.ZERO);
+    for (SimulatedNode owner : cluster.getOwners(KEY)) {
+      owner.crash();
+      owner.changeAddress();
+      owner.start();
+      runSeconds(6);
+    }
   }
 
   /** Returns a member that has to delegate {@link #APPEND}. */
