@@ -2,6 +2,7 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,13 +24,38 @@ class RevivedStagingScenarioTest extends Scenario {
     dropMessages(Messages.matchMessage(Message::hasStageReply));
     cluster.addNode();
     SimulatedNode spare = cluster.addNode();
-    waitUntil(() -> NodeState.getStoredRecord(spare, KEY).getVersion() > 0);
+
+    verifyJoinKeepsCommits(spare, List.of(nodeB, nodeC));
+  }
+
+  @Test
+  void fencedSurvivorBringsNoStagedRowIntoEarlierGeneration() {
+    startCluster(5, createSettings().withoutInvariantChecks());
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    List<SimulatedNode> survivors = owners.subList(0, 2);
+    List<SimulatedNode> lostOwners = owners.subList(2, 5);
+    cluster.setBootstrapNodes(survivors);
+    lostOwners.forEach(SimulatedNode::crash);
+    runSeconds(15);
+    recoverShards();
+    writeRecords(Map.of(KEY, "abandoned"));
+    SimulatedNode spare = Iterables.find(survivors, node -> !cluster.getOwners(KEY).contains(node));
+    dropMessages(Messages.matchMessage(Message::hasStageReply));
+    cluster.addNode();
+
+    verifyJoinKeepsCommits(spare, lostOwners);
+  }
+
+  private void verifyJoinKeepsCommits(SimulatedNode spare, List<SimulatedNode> lostOwners) {
+    waitUntil(() -> NodeState.getStoredRecord(spare, KEY).getVersion() > 1);
     runSeconds(1);
     cluster.getRunningNodes().forEach(SimulatedNode::crash);
     cluster.getClients().forEach(SimulatedClient::crash);
     removeNetworkFaults();
-    cluster.setBootstrapNodes(List.of(nodeB, nodeC));
-    List.of(nodeB, nodeC).forEach(SimulatedNode::start);
+    cluster.setBootstrapNodes(lostOwners);
+    lostOwners.forEach(SimulatedNode::start);
+    // The spare node makes the number of nodes odd, so it becomes an owner.
+    cluster.addNodes(lostOwners.size() % 2);
     runSeconds(60);
     assertCommitted(startCommit(createBlindPut("later")));
 
