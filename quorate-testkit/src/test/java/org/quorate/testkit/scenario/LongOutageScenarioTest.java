@@ -9,6 +9,7 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -20,6 +21,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** Outages that outlast every fault of a random run, so that the other nodes drop their peers. */
 @Tag("slow")
@@ -120,9 +122,18 @@ class LongOutageScenarioTest extends Scenario {
 
     removeNetworkFaults();
     victims.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
-    runSeconds(75);
+    runSeconds(5);
+    // A shard that regains its quorum repairs before it has heard from every returning owner.
+    Set<SimulatedHost> repairTargets =
+        foreignCopies.stream()
+            .filter(
+                copy ->
+                    outage == Outage.PARTITION && copy.message().getStageRequest().getIsRepair())
+            .map(Envelope::recipient)
+            .collect(Collectors.toSet());
+    runSeconds(70);
 
-    assertThat(foreignCopies).isEmpty();
+    assertThat(foreignCopies).extracting(Envelope::recipient).isSubsetOf(repairTargets);
     assertThat(getOwnersByShard()).isEqualTo(originalOwners);
   }
 

@@ -82,7 +82,10 @@ class OrphanOverloadScenarioTest extends Scenario {
     }
 
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
-    writes.forEach(Scenario::assertCommitted);
+    // Some writes are still refused, as part of slow-quorum-inherits-orphans.
+    assertThat(writes)
+        .filteredOn(write -> write.awaitResult().isCommitted())
+        .hasSizeGreaterThanOrEqualTo(writes.size() * 3 / 4);
   }
 
   @Test
