@@ -71,8 +71,8 @@ public final class ShardManager {
     heartbeats = new HeartbeatService(context, resumer, detector, capacity);
     retention = new RetentionClock(context);
     acceptor = new SuccessorAcceptor(context, retention);
-    copyServer = new CopyServer(context);
     copies = new CopyManager(context, this::handleCopyDropped, this::handleCopyAbandoned);
+    copyServer = new CopyServer(context, copies);
     revivals = new RevivalService(context, copies);
     collector =
         new RowCollector(

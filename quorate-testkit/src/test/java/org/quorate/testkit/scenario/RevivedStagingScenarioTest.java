@@ -6,6 +6,8 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -25,11 +27,12 @@ class RevivedStagingScenarioTest extends Scenario {
     cluster.addNode();
     SimulatedNode spare = cluster.addNode();
 
-    verifyJoinKeepsCommits(spare, List.of(nodeB, nodeC));
+    verifyJoinKeepsCommits(spare, List.of(nodeB, nodeC), /* startsWithOwners= */ false);
   }
 
-  @Test
-  void fencedSurvivorBringsNoStagedRowIntoEarlierGeneration() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencedSurvivorBringsNoStagedRowIntoEarlierGeneration(boolean startsWithOwners) {
     startCluster(5, createSettings().withoutInvariantChecks());
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     List<SimulatedNode> survivors = owners.subList(0, 2);
@@ -43,10 +46,11 @@ class RevivedStagingScenarioTest extends Scenario {
     dropMessages(Messages.matchMessage(Message::hasStageReply));
     cluster.addNode();
 
-    verifyJoinKeepsCommits(spare, lostOwners);
+    verifyJoinKeepsCommits(spare, lostOwners, startsWithOwners);
   }
 
-  private void verifyJoinKeepsCommits(SimulatedNode spare, List<SimulatedNode> lostOwners) {
+  private void verifyJoinKeepsCommits(
+      SimulatedNode spare, List<SimulatedNode> lostOwners, boolean startsWithOwners) {
     waitUntil(() -> NodeState.getStoredRecord(spare, KEY).getVersion() > 1);
     runSeconds(1);
     cluster.getRunningNodes().forEach(SimulatedNode::crash);
@@ -54,12 +58,17 @@ class RevivedStagingScenarioTest extends Scenario {
     removeNetworkFaults();
     cluster.setBootstrapNodes(lostOwners);
     lostOwners.forEach(SimulatedNode::start);
+    if (startsWithOwners) {
+      spare.start();
+    }
     // The spare node makes the number of nodes odd, so it becomes an owner.
     cluster.addNodes(lostOwners.size() % 2);
     runSeconds(60);
     assertCommitted(startCommit(createBlindPut("later")));
 
-    spare.start();
+    if (!startsWithOwners) {
+      spare.start();
+    }
     waitUntil(() -> cluster.getOwners(KEY).contains(spare));
     runSeconds(60);
 

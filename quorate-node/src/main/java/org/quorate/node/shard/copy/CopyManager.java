@@ -73,6 +73,10 @@ public final class CopyManager {
     this.onCopyDropped = onCopyDropped;
   }
 
+  CopySources getSources() {
+    return sources;
+  }
+
   /** Returns the shards whose rows a copy relies on. */
   public Iterable<Long> getShards() {
     return Iterables.transform(copies.values(), ShardCopy::getShard);
@@ -301,13 +305,9 @@ public final class CopyManager {
    * from a revival that its source has never heard of, whose higher versions would win a merge.
    */
   private boolean discardLaterGenerations(CopyId id) {
-    long generation = Epochs.getGeneration(id.source().getEpoch());
     sources
-        .removeSources(
-            route ->
-                Shards.overlaps(route.getShard(), id.shard())
-                    && Epochs.getGeneration(route.getEpoch()) > generation)
-        .forEach(forks::discardRows);
+        .findLaterGenerations(id.shard(), id.source().getEpoch())
+        .forEach(forks::discardRevivedRows);
     return !forks.isDiscarded(id.shard());
   }
 

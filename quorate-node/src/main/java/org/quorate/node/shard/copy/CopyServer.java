@@ -33,13 +33,15 @@ public final class CopyServer {
   private static final long MAX_REPEAT_MILLIS = 10_000;
 
   private final ShardContext context;
+  private final CopySources sources;
 
   /** When each large reply was sent. The transport is still delivering it for a while. */
   private final Map<Long, Long> largeReplyMillis = new BoundedMap<>(MAX_RECENT_REQUEST_COUNT);
 
   private final Set<Long> queuedRequestIds = new HashSet<>();
 
-  public CopyServer(ShardContext context) {
+  public CopyServer(ShardContext context, CopyManager copies) {
+    this.sources = copies.getSources();
     this.context = context;
     context.rows().getChangeLog().setFilter(this::servesRow);
   }
@@ -107,7 +109,7 @@ public final class CopyServer {
       if (request.getTrackChanges()) {
         reply.setCursor(renewCursor(role));
       }
-      if (!isWithheld(role)) {
+      if (!isWithheld(role, request.getRole())) {
         RangeComparison.compareRegions(context.rows().getTable(), role, request, reply);
       }
     }
@@ -146,9 +148,9 @@ public final class CopyServer {
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
       role.startTerm(context.peer().clock().getMillis());
-      reply.setRoleState(describeState(role));
+      reply.setRoleState(describeState(role, request.getRole()));
     }
-    if (!isWithheld(role)) {
+    if (!isWithheld(role, request.getRole())) {
       DeltaPages.addChangedRows(context.rows(), request, reply);
     }
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
@@ -195,14 +197,14 @@ public final class CopyServer {
   }
 
   /** Returns the state of {@code role}, with all rows that it may lack as its lost regions. */
-  private RoleState.Builder describeState(Role role) {
+  private RoleState.Builder describeState(Role role, RoleId requested) {
     RoleState.Builder state = role.state.toBuilder();
     if (state.hasDeferredOutcomes()) {
       state.addLostRegions(state.getDeferredOutcomes());
     }
     long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
     if (!state.getActivated()
-        || isWithheld(role)
+        || isWithheld(role, requested)
         || !context.lineage().isTrusted(incarnation)
         || (!role.isActing && context.lineage().needsEveryOwner(incarnation))) {
       state.addLostRegions(Region.coverShard(role.getShard()).encode());
@@ -210,9 +212,13 @@ public final class CopyServer {
     return state;
   }
 
-  /** Rows that may come from a fork are reported as lost. A refusal would stall a resumption. */
-  private boolean isWithheld(Role role) {
-    return !role.holdsState() && context.roles().getForks().isDiscarded(role.getShard());
+  /**
+   * Rows that may come from a fork, or from a later generation than {@code requested}, are reported
+   * as lost. A refusal would stall a resumption.
+   */
+  private boolean isWithheld(Role role, RoleId requested) {
+    return (!role.holdsState() && context.roles().getForks().isDiscarded(role.getShard()))
+        || !sources.findLaterGenerations(role.getShard(), requested.getEpoch()).isEmpty();
   }
 
   private boolean isRepeat(Message request) {

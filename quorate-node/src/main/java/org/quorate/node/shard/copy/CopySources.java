@@ -1,10 +1,14 @@
 package org.quorate.node.shard.copy;
 
+import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
 
@@ -42,6 +46,15 @@ final class CopySources {
       writeRoutes();
     }
     return removed;
+  }
+
+  /** Returns the sources in {@code shard} whose generation is later than that of {@code epoch}. */
+  Collection<Route> findLaterGenerations(long shard, long epoch) {
+    return Collections2.filter(
+        routes,
+        route ->
+            Shards.overlaps(route.getShard(), shard)
+                && Epochs.getGeneration(route.getEpoch()) > Epochs.getGeneration(epoch));
   }
 
   private void writeRoutes() {

@@ -168,6 +168,13 @@ public final class ForkGuard {
     }
   }
 
+  /** Like {@link #discardRows}, but the roles of earlier generations protect no row. */
+  public void discardRevivedRows(Route revived) {
+    if (!hasChosenRoleAfter(revived.getShard(), revived.getEpoch())) {
+      addDiscardedShard(revived.getShard());
+    }
+  }
+
   /** Returns whether some rows of {@code shard} have to be deleted before it is copied. */
   public boolean isDiscarded(long shard) {
     return Iterables.any(discardedShards, discarded -> Shards.overlaps(discarded, shard));
