@@ -154,6 +154,22 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   }
 
   @Test
+  void fencedSourceDisplacesNoLaterCommitInSecondRevival() {
+    loseMajority(5, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    List<SimulatedNode> sources = new ArrayList<>(survivors);
+    sources.removeAll(findOwners(Configuration::hasPendingRevival));
+    commitDuringFault(Fault.CRASH, survivors);
+    runSeconds(2);
+    lostOwners.subList(1, 3).forEach(SimulatedNode::crash);
+
+    endFault(Fault.CRASH, sources);
+    keepLostChains();
+
+    assertOneChainServes("later");
+  }
+
+  @Test
   @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
   void cutOffMajorityCommitsInLostEpoch() {
     startCluster(3, createSettings().withoutInvariantChecks());
