@@ -248,7 +248,7 @@ public record RevivalPlan(
       Configuration lost = configuration.build().toBuilder().setRoute(lostRoute.wire()).build();
       configuration
           .clearFormerOwners()
-          .addAllFormerOwners(FormerOwners.listFormerOwners(lost, configuration.getRoute()));
+          .addAllFormerOwners(FormerOwners.listLostOwners(lost, configuration.getRoute()));
     }
     List<Peer> survivors =
         generation < 0

@@ -28,11 +28,21 @@ public final class FormerOwners {
    * child of a split inherits them. A full list keeps its earliest and its latest entries.
    */
   public static List<ByteString> listFormerOwners(Configuration predecessor, Route successor) {
+    return collectOwners(predecessor, successor, isSmall(predecessor.getRoute()));
+  }
+
+  /** Like {@link #listFormerOwners}, with the owners of {@code lost}, which saw no handoff. */
+  public static List<ByteString> listLostOwners(Configuration lost, Route revived) {
+    return collectOwners(lost, revived, /* includesPredecessor= */ true);
+  }
+
+  private static List<ByteString> collectOwners(
+      Configuration predecessor, Route successor, boolean includesPredecessor) {
     Route route = predecessor.getRoute();
     Map<ByteString, ByteString> peersByKey = new LinkedHashMap<>();
     if (Shards.getStart(successor.getShard()) == Shards.getStart(route.getShard())) {
       predecessor.getFormerOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
-      if (isSmall(route)) {
+      if (includesPredecessor) {
         route.getOwnersList().forEach(peer -> peersByKey.put(getKey(peer), peer));
       }
       successor.getOwnersList().forEach(peer -> peersByKey.replace(getKey(peer), peer));

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 
 /** The lost owners of a split network return after a revival. None of them is a founder. */
 class ReturningSplitOwnersScenarioTest extends Scenario {
   @Test
-  @ExpectedToFail(value = "split-lost-owners-unprobed", withExceptions = AssertionError.class)
   void lostOwnersLearnOfRevivalAfterItsOwnerHasLeft() {
     startCluster(9, createSettings().withoutInvariantChecks());
     List<SimulatedNode> owners = replaceRunningNodes(7);
