@@ -1,6 +1,6 @@
 # The random seeds of 0.3.0
 
-Five batches of 4,000 new seeds ran after the recovery rules had changed. A seed reproduces only at its commit.
+Six batches of 4,000 new seeds ran after the recovery rules had changed. A seed reproduces only at its commit.
 
 | Commit | Seeds | Attributed to `fork-deletes-commits` | Other failures | Inconclusive |
 |---|---|---|---|---|
@@ -9,6 +9,7 @@ Five batches of 4,000 new seeds ran after the recovery rules had changed. A seed
 | d02d924e | 418001 to 422000 | 10 | 419215, 421073 | 3 |
 | a46d3d46 | 422001 to 426000 | 13 | 422165, 423754, 423941 | 2 |
 | 5812584a | 426001 to 430000 | 18 | | 1 |
+| 902bcaba | 430001 to 434000 | 17 | 430023, 430407, 430426, 430887, 431594, 432603, 433159 | 1 |
 
 An inconclusive run has no violation, but the checker left over 40% of some kind of case undecided.
 
@@ -18,10 +19,14 @@ An inconclusive run has no violation, but the checker left over 40% of some kind
 | 423754 | `late_settlement` | [next-attempt-drops-release-report](bugs/next-attempt-drops-release-report.md) | Fixed |
 | 410137, 410445, 413451, 419215, 421073, 422165 | No shard serves | [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) | Open by design |
 | 423941 | `history_partial_commit` | [fork-deletes-commits](bugs/fork-deletes-commits.md), across shards | Open |
+| 430023, 430426, 431594 | `late_settlement`, `unsettled_id` | Attributed by the simulator to [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md); not replayed | Open by design |
+| 430407 | `not_settled` | [slow-partition-split](bugs/slow-partition-split.md) | Open |
+| 430887 | `unavailable` | [overload-hides-stale-route](bugs/overload-hides-stale-route.md) | Open |
+| 432603, 433159 | `history_snapshot_out_of_order` | [checker-rejects-page-order](bugs/checker-rejects-page-order.md) | Open, in the checker |
 
 ## The attributed seeds
 
-All 56 were replayed with a log of each node's roles. In each, restored owners of an earlier configuration were cut off and resumed it, which
+The 17 of 902bcaba were not replayed. The other 56 were replayed with a log of each node's roles. In each, restored owners of an earlier configuration were cut off and resumed it, which
 they cannot tell from a power cut. In 49 that configuration had one owner. In 6 all three owners were restored, and in 415929 two of three were rolled back at block level.
 The network's chain survived in all of them, and `ForkedLockCheck` found none in which it served a fork's record.
 

@@ -5,6 +5,7 @@ import static org.quorate.testkit.history.check.HistoryBuilder.createRead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.testkit.history.CallResult;
@@ -63,6 +64,19 @@ class PageCheckTest {
   @Test
   void reportsKeyThatNextPageRepeats() {
     addPage(5, null, formatCursor(OLD), OLD).assertViolations(Rule.WRONG_PAGE);
+  }
+
+  /** The checker searches for SNAPSHOT_OUT_OF_ORDER only if a snapshot has several keys. */
+  @Test
+  @ExpectedToFail(value = "checker-rejects-page-order", withExceptions = AssertionError.class)
+  void acceptsPageWithOnlyLaterOfTwoUnrelatedCommits() {
+    Read later = createRead("p/~/later", 1, "t3");
+    long endMicros = HistoryBuilder.toMicros(25);
+    history
+        .addCreation(3, 21, 22, CallResult.COMMITTED, later.key())
+        .addOperation(new Operation.Page(9, 0, endMicros, "p/~/", null, null, List.of(OLD, later)))
+        .addSnapshot(26, 27, NEW, later)
+        .assertValid();
   }
 
   private static String formatCursor(Read read) {
