@@ -43,8 +43,7 @@ one more page in memory, and wastes it if the caller stops. The higher byte coun
 | How is a hashed deletion of the other layout placed? | By a scan of the importing network, which holds the earlier exports of the chain. | A search of the files needs the whole chain in one call. |
 
 An unmatched deletion stays at its old position, which is right unless its key has `/~/`. So `init --restore` sets a version floor. A plain import into a
-new network has none, and such a key starts again at version 0. The stray tombstone can be exported beside a later record of its key. The first importer put
-both into one transaction, which was refused; it now separates them, and converts a deletion with a version only if it knows the export's layout.
+new network has none, and such a key starts again at version 0. Imports and exports [merge that orphan tombstone](bugs/orphan-tombstones.md) with its key.
 
 `HashedKeys.hashKey(key)` cannot equal the exported hash in both layouts, because a tombstone has only one position. It keeps its released result.
 

@@ -13,7 +13,6 @@ import org.quorate.client.ImportCounts;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.JsonForms;
-import org.quorate.protocol.KeyLayout;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -95,7 +94,7 @@ final class ImportCommand extends ClientCommand {
         Files.size(path) > 0, "the input is empty; even the export of an empty store has 2 lines");
     ImportFile input;
     try {
-      input = new ImportFile(path, KeyLayout.fromGenesis(inviteOption.getInvite().getGenesis()));
+      input = new ImportFile(path);
       totalCount = input.getRecordCount();
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(

@@ -1,7 +1,6 @@
 package org.quorate.cli;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
@@ -26,9 +25,7 @@ import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.VersionedValue;
 import org.quorate.gateway.json.RecordLineReader;
-import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.bulk.ExportOrigin;
 
 /** A checked input of {@code import}, of which one line for each key applies. */
 final class ImportFile {
@@ -48,7 +45,6 @@ final class ImportFile {
 
   private final Path path;
   private final long recordCount;
-  private final KeyLayout layout;
   private boolean hasOnlySelections;
   private final List<ExportSummary> summaries = new ArrayList<>();
 
@@ -60,7 +56,7 @@ final class ImportFile {
    *
    * @throws IllegalArgumentException if a line is invalid
    */
-  ImportFile(Path path, KeyLayout networkLayout) throws IOException {
+  ImportFile(Path path) throws IOException {
     this.path = path;
     LongStream.Builder builder = LongStream.builder();
     readLines(
@@ -72,7 +68,6 @@ final class ImportFile {
           }
           hasOnlySelections = lines.hasOnlySelections();
         });
-    layout = requireNonNullElse(ExportOrigin.findLayout(summaries), networkLayout);
     long[] hashes = builder.build().sorted().toArray();
     recordCount = hashes.length;
     long[] repeatedHashes =
@@ -143,8 +138,8 @@ final class ImportFile {
     return selectedLines.isEmpty() ? null : selectedLines.get(identifyRecord(key));
   }
 
-  private ByteString identifyRecord(String key) {
-    return layout.hashKey(Keys.encodeKey(key));
+  private static ByteString identifyRecord(String key) {
+    return Keys.computeKeyHash(Keys.encodeKey(key));
   }
 
   /** A network of another layout needs the text of a deleted key for its position. */

@@ -34,6 +34,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.api.Write;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
@@ -166,8 +167,8 @@ class PartitionUpgradeTest {
     assertSuccess(runClient("put", "item/~/early", "again"));
     Path export = directory.resolve("export.jsonl");
     assertSuccess(runClient("export", export.toString()));
-    assertThat(export).content().contains(HashedKeys.formatHash("item/~/early"));
-    List<String> lines = Files.readAllLines(export);
+    assertThat(export).content().doesNotContain(HashedKeys.formatHash("item/~/early"));
+    List<String> lines = Files.readAllLines(CHAIN.get(0));
     Path selection =
         Files.write(
             directory.resolve("selection.jsonl"),
@@ -177,9 +178,36 @@ class PartitionUpgradeTest {
     createNetwork("--single-node");
 
     importExports(List.of(export));
-    assertBadInput(runClient("import", "--overwrite-older", selection.toString()), "item/~/early");
+    CommandResult result = runClient("import", "--overwrite-older", selection.toString());
 
-    assertThat(client.getRecord("item/~/early")).isEqualTo(createRecord(1, "again"));
+    assertSuccess(result);
+    assertThat(result.errors()).contains("skipped key \"item/~/early\"");
+    assertThat(client.getRecord("item/~/early")).isEqualTo(createRecord(3, "again"));
+  }
+
+  @Test
+  void repeatedImportRetiresOrphanAfterInterruption() throws IOException {
+    createNetwork("--single-node");
+    String key = "item/~/early";
+    importExports(CHAIN);
+    // The first of the importer's two transactions.
+    TransactionRequest write =
+        TransactionRequest.newBuilder()
+            .expect(key, 0)
+            .write(key, new Write.Put("3".getBytes(UTF_8), 3))
+            .build();
+    assertThat(client.commit(client.createTransactionId(), write).isCommitted()).isTrue();
+
+    client.importRecords(
+        List.of(
+                Map.entry(key, createRecord(3, "3")),
+                Map.entry(HashedKeys.hashKey(key), createRecord(4, null)))
+            .iterator(),
+        ImportMode.OVERWRITE_OLDER,
+        counts -> {},
+        skippedKey -> {});
+
+    assertThat(client.getRecord(key)).isEqualTo(createRecord(4, null));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.quorate.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -8,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,37 +19,27 @@ import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Partitions;
 
 /**
- * Converts the hashed deletions of an import to the network's {@link KeyLayout}. A key in a
- * partition has another position in each layout, which its hash does not reveal. The deletions
- * therefore wait for a scan of the network, which finds their records by the SHA-256 part.
+ * Finds the rows of an import's hashed deletions. A key in a partition has another position in each
+ * {@link KeyLayout}, which its hash does not reveal, and any export may have {@link
+ * OrphanTombstones}. The deletions therefore wait for a scan of the network, which finds their
+ * records by the SHA-256 part.
  */
 final class DeletionMatcher {
   /** About 40 MB of heap for each scan. */
   private static final int MAX_DEFERRED_COUNT = 131_072;
 
-  private final KeyLayout layout;
-  private final @Nullable KeyLayout inputLayout;
-  private final ImportMode mode;
+  private final Map<String, String> orphanKeysByKey = new HashMap<>();
   private final Map<ByteString, Map.Entry<String, VersionedValue>> deletionsByHash =
       new LinkedHashMap<>();
 
   /**
-   * Creates a matcher for a network with {@code layout}. {@code inputLayout} is null if unknown.
+   * Returns the next records of {@code input}, until a deletion repeats or too many are deferred.
    */
-  DeletionMatcher(KeyLayout layout, @Nullable KeyLayout inputLayout, ImportMode mode) {
-    this.layout = layout;
-    this.inputLayout = inputLayout;
-    this.mode = mode;
-  }
-
-  /** Returns the next records of {@code input}, until too many deletions are deferred. */
   Iterator<Map.Entry<String, VersionedValue>> deferDeletions(
       PeekingIterator<Map.Entry<String, VersionedValue>> input) {
-    if (inputLayout == layout) {
-      return input;
-    }
     return new AbstractIterator<>() {
       @Override
       protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
@@ -57,18 +47,16 @@ final class DeletionMatcher {
           Map.Entry<String, VersionedValue> record = requireNonNull(input.peek());
           String key = record.getKey();
           Limits.checkImportedRecord(key, record.getValue());
-          Map.Entry<String, VersionedValue> earlier =
-              deletionsByHash.isEmpty() ? null : deletionsByHash.remove(computeHash(key));
-          if (HashedKeys.isHashedKey(key)) {
-            deletionsByHash.put(computeHash(key), requireNonNull(input.next()));
-          } else if (earlier == null) {
-            return input.next();
-          }
-          if (earlier != null) {
+          if (!HashedKeys.isHashedKey(key)) {
+            Map.Entry<String, VersionedValue> earlier =
+                deletionsByHash.isEmpty() ? null : deletionsByHash.remove(computeHash(key));
             // The records of one key apply in input order.
-            return Maps.immutableEntry(
-                mayConvert(earlier) ? key : earlier.getKey(), earlier.getValue());
+            return earlier == null ? input.next() : Maps.immutableEntry(key, earlier.getValue());
           }
+          if (deletionsByHash.containsKey(computeHash(key))) {
+            break;
+          }
+          deletionsByHash.put(computeHash(key), requireNonNull(input.next()));
         }
         return endOfData();
       }
@@ -81,43 +69,40 @@ final class DeletionMatcher {
 
   /**
    * Removes the deferred deletions, and returns them under the keys that {@code client} exports.
-   *
-   * @throws IllegalArgumentException if the input's layout is unknown and decides a deletion
    */
-  List<Map.Entry<String, VersionedValue>> matchDeletions(QuorateClient client) {
+  List<Map.Entry<String, VersionedValue>> matchDeletions(QuorateClient client, long timeoutMillis) {
+    orphanKeysByKey.clear();
     // A key names its record in every snapshot, so a restart of the export discards nothing.
-    client.exportRecords(ExportOptions.DEFAULT, this::matchRecord, () -> {});
+    RecordExporter.exportWithRestarts(
+        client.getConnection(),
+        ExportOptions.DEFAULT,
+        timeoutMillis,
+        (key, stored) ->
+            deletionsByHash.computeIfPresent(
+                computeHash(key),
+                (hash, deletion) -> Maps.immutableEntry(key, deletion.getValue())),
+        this::matchOrphan,
+        () -> {});
     List<Map.Entry<String, VersionedValue>> deletions = new ArrayList<>(deletionsByHash.values());
     deletionsByHash.clear();
     return deletions;
   }
 
-  private void matchRecord(String key, VersionedValue stored) {
-    ByteString hash = computeHash(key);
-    Map.Entry<String, VersionedValue> deletion = deletionsByHash.get(hash);
-    if (deletion == null || layout.hashKey(deletion.getKey()).equals(layout.hashKey(key))) {
-      return;
-    }
-    // In this mode the importer leaves the stored record, and names it as skipped.
-    if (mayConvert(deletion) || mode == ImportMode.CREATE) {
-      deletionsByHash.put(hash, Maps.immutableEntry(key, deletion.getValue()));
-    } else {
-      checkArgument(
-          !stored.isPresent(),
-          "the import stopped before its deletions: one names \"%s\" by its hash in a network of another layout, and may be older than that record. Import the export with its first and last lines (in Java, its ExportSummary), or replace that key_hash by the key",
-          key);
+  private void matchOrphan(String key, String orphanKey) {
+    if (deletionsByHash.containsKey(computeHash(key))) {
+      orphanKeysByKey.put(key, orphanKey);
     }
   }
 
   /**
-   * A partitioned network keeps an unmatched deletion at its former position, and exports it even
-   * after the key has been written again. Only the input's layout tells such a line from a real
-   * one.
+   * Returns the hashed key at which {@code key} may have an orphan in a network of {@code layout}.
    */
-  private boolean mayConvert(Map.Entry<String, VersionedValue> deletion) {
-    return inputLayout != null
-        || layout == KeyLayout.UNPARTITIONED
-        || deletion.getValue().getVersion() == 0;
+  @Nullable String findOrphanKey(String key, KeyLayout layout) {
+    if (!key.contains(Partitions.SEPARATOR)) {
+      return orphanKeysByKey.get(key);
+    }
+    return (layout == KeyLayout.PARTITIONED ? KeyLayout.UNPARTITIONED : KeyLayout.PARTITIONED)
+        .hashKey(key);
   }
 
   private static ByteString computeHash(String key) {

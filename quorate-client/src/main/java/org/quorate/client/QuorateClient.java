@@ -137,9 +137,9 @@ public final class QuorateClient extends TransportClient {
   }
 
   /**
-   * Like {@link #exportRecords(ExportOptions, BiConsumer)}, but passes each record as it arrives,
-   * with no temporary file. It starts over with a new snapshot, up to 4 times, if owners that stop
-   * or restart take the snapshot with them.
+   * Like {@link #exportRecords(ExportOptions, BiConsumer)}, but passes each record as it arrives;
+   * only deletions and keys with {@code /~/} are deferred to the end. It starts over with a new
+   * snapshot, up to 4 times, if owners that stop or restart take the snapshot with them.
    *
    * @param onRestart must discard the records that {@code consumer} has received
    */
@@ -150,7 +150,7 @@ public final class QuorateClient extends TransportClient {
     connection.checkUnrestricted("an export");
     transport.checkRecordAccess();
     return RecordExporter.exportWithRestarts(
-        connection, exportOptions, getTimeoutMillis(), consumer, onRestart);
+        connection, exportOptions, getTimeoutMillis(), consumer, (key, orphanKey) -> {}, onRestart);
   }
 
   /** Imports {@code records} with {@link ImportMode#CREATE}, which replaces no stored record. */

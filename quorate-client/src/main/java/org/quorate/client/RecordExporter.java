@@ -27,11 +27,13 @@ import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.ClientSession;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Revocation;
 
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
-  private record Page(Map<String, VersionedValue> records, Runnable onConsumed) {}
+  private record Page(
+      Map<String, VersionedValue> records, List<Record> tombstones, Runnable onConsumed) {}
 
   private static final int MAX_RESTART_COUNT = 4;
 
@@ -62,11 +64,12 @@ final class RecordExporter {
       ExportOptions options,
       long timeoutMillis,
       BiConsumer<String, VersionedValue> consumer,
+      BiConsumer<String, String> orphanListener,
       Runnable onRestart) {
     for (int restartCount = 0; ; restartCount++) {
       RecordExporter exporter = new RecordExporter(connection, options);
-      try {
-        return exporter.exportRecords(timeoutMillis, consumer);
+      try (OrphanMerger merger = new OrphanMerger(consumer, orphanListener)) {
+        return exporter.exportRecords(timeoutMillis, merger);
       } catch (UnavailableException exception) {
         if (!exporter.isSnapshotLost
             || restartCount == MAX_RESTART_COUNT
@@ -78,8 +81,7 @@ final class RecordExporter {
     }
   }
 
-  private ExportSummary exportRecords(
-      long timeoutMillis, BiConsumer<String, VersionedValue> consumer) {
+  private ExportSummary exportRecords(long timeoutMillis, OrphanMerger merger) {
     String network = ExportOrigin.formatNetwork(connection.getInvite());
     ExportSummary since = options.since();
     if (since != null) {
@@ -100,14 +102,11 @@ final class RecordExporter {
             Optional.of("the client was closed during the export"),
             (session, callback) -> startExport(session, timeoutMillis, callback));
     var unused = problem.whenComplete((result, error) -> pages.add(Optional.empty()));
-    long recordCount = 0;
     try {
       for (Optional<Page> page = Uninterruptibles.takeUninterruptibly(pages);
           page.isPresent();
           page = Uninterruptibles.takeUninterruptibly(pages)) {
-
-        page.get().records().forEach(consumer);
-        recordCount += page.get().records().size();
+        merger.addPage(page.get().records(), page.get().tombstones());
         connection.executeTask(page.get().onConsumed());
       }
     } finally {
@@ -123,7 +122,7 @@ final class RecordExporter {
         timestamp,
         options.prefix(),
         missingShards,
-        recordCount,
+        merger.finishExport(),
         fetchRevocations(timeoutMillis));
   }
 
@@ -165,9 +164,16 @@ final class RecordExporter {
             timeoutMillis,
             options,
             new StoreExport.Listener() {
+              private List<Record> pageTombstones = ImmutableList.of();
+
+              @Override
+              public void handleTombstones(List<Record> tombstones) {
+                pageTombstones = tombstones;
+              }
+
               @Override
               public void handlePage(Map<String, VersionedValue> records, Runnable onConsumed) {
-                pages.add(Optional.of(new Page(records, onConsumed)));
+                pages.add(Optional.of(new Page(records, pageTombstones, onConsumed)));
               }
 
               @Override

@@ -68,6 +68,13 @@ final class RecordImporter {
       return getVersion() == 0 ? 0 : VersionFloors.raiseVersion(getVersion(), route);
     }
 
+    /** Returns whether an import wrote this as {@code row}, but did not retire its orphan. */
+    boolean isMergedInto(VersionedValue row, Route route, long offset) {
+      return hasValueOf(row)
+          && raiseVersion(route) == row.getVersion()
+          && row.getVersion() - route.getVersionFloor() > offset;
+    }
+
     int getSize() {
       return key.length() + record.getSize();
     }
@@ -98,6 +105,7 @@ final class RecordImporter {
   private final Supplier<ImportReadiness> writeReadiness = Suppliers.memoize(this::prepareWrites);
   private final Supplier<ImportReadiness> skipReadiness =
       Suppliers.memoize(() -> runPreparation(ImportPreparation::checkForeignOutcomes));
+  private final DeletionMatcher deletions = new DeletionMatcher();
   private long pendingBytes;
   private long batchCount;
   private ImportCounts counts = ImportCounts.ZERO;
@@ -134,13 +142,12 @@ final class RecordImporter {
     PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
     ImportWindow limit = new ImportWindow(connection);
     try {
-      DeletionMatcher deletions =
-          new DeletionMatcher(connection.getLayout(), ExportOrigin.findLayout(exports), mode);
       while (records.hasNext()) {
         writeRecords(Iterators.peekingIterator(deletions.deferDeletions(records)), limit);
         if (deletions.hasDeletions()) {
           writeRecords(
-              Iterators.peekingIterator(deletions.matchDeletions(selectWorker()).iterator()),
+              Iterators.peekingIterator(
+                  deletions.matchDeletions(selectWorker(), timeoutMillis).iterator()),
               limit);
         }
       }
@@ -285,6 +292,56 @@ final class RecordImporter {
     return stored;
   }
 
+  private OrphanTombstones readOrphans(QuorateClient client, Iterable<String> keys) {
+    Map<String, String> orphanKeysByKey = new HashMap<>();
+    for (String key : keys) {
+      String orphanKey = deletions.findOrphanKey(key, connection.getLayout());
+      if (orphanKey != null) {
+        orphanKeysByKey.put(key, orphanKey);
+      }
+    }
+    return new OrphanTombstones(client, orphanKeysByKey, timeoutMillis);
+  }
+
+  /**
+   * No transaction may name both a key and its orphan, so this follows the write of {@code keys}.
+   */
+  private void retireOrphans(QuorateClient client, List<String> keys) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    boolean isRetired = keys.isEmpty();
+    while (!isRetired) {
+      isRetired =
+          commitWrites(client, readOrphans(client, keys).createRetirement(keys), deadlineNanos);
+    }
+  }
+
+  /** Returns false if the caller must retry {@code request}, and throws after the deadline. */
+  private boolean commitWrites(
+      QuorateClient client, TransactionRequest request, long deadlineNanos) {
+    if (request.getWrites().isEmpty()) {
+      return true;
+    }
+    TransactionResult result = client.commit(client.createTransactionId(), request);
+    if (!result.isCommitted() && System.nanoTime() - deadlineNanos > 0) {
+      throw new UnavailableException(
+          "no commit within the timeout of " + timeoutMillis + " ms: " + result);
+    }
+    return result.isCommitted();
+  }
+
+  /**
+   * A put includes the orphan's {@code offset}, as {@code current} does. A deletion excludes it.
+   */
+  private static Write createWrite(Item item, VersionedValue current, Route route, long offset) {
+    byte[] value = item.record().getBytes();
+    long version = item.raiseVersion(route);
+    if (value == null) {
+      return new Write.Delete(Math.max(version - offset, 0));
+    }
+    long minVersion = offset == 0 ? 0 : OrphanTombstones.addOffset(current.getVersion(), 1);
+    return new Write.Put(value, Math.max(version, minVersion));
+  }
+
   private boolean shouldWrite(Item item, VersionedValue current, Route route) {
     boolean isNewer = item.raiseVersion(route) > current.getVersion();
     if (mode == ImportMode.OVERWRITE || current.getVersion() <= route.getVersionFloor()) {
@@ -300,28 +357,37 @@ final class RecordImporter {
     boolean writesAll =
         Iterables.all(batch, item -> item.getVersion() > 0 || item.record().isPresent());
     for (boolean skipsRead = expectsNewKeys && writesAll; ; skipsRead = false) {
+      OrphanTombstones orphans = readOrphans(client, Lists.transform(batch, Item::key));
       Map<String, VersionedValue> stored =
-          skipsRead ? ImmutableMap.of() : readRecords(client, batch);
+          skipsRead && orphans.isEmpty() ? ImmutableMap.of() : readRecords(client, batch);
       TransactionRequest.Builder builder = TransactionRequest.newBuilder();
       List<String> skippedKeys = new ArrayList<>();
+      List<String> mergedKeys = new ArrayList<>();
       ImportFloors floors =
           new ImportFloors(
               client.getConnection(), Lists.transform(batch, Item::key), timeoutMillis);
       for (Item item : batch) {
-        VersionedValue current = stored.getOrDefault(item.key(), ABSENT);
-        Route route = floors.findRoute(item.key(), current.getVersion());
-        if (shouldWrite(item, current, route)) {
+        VersionedValue row = stored.getOrDefault(item.key(), ABSENT);
+        Route route = floors.findRoute(item.key(), row.getVersion());
+        long offset = orphans.getOffset(item.key());
+        VersionedValue current =
+            offset == 0
+                ? row
+                : new VersionedValue(
+                    OrphanTombstones.addOffset(row.getVersion(), offset), row.getBytes());
+        boolean isWritten = shouldWrite(item, current, route);
+        if (offset > 0
+            && item.record().isPresent()
+            && (isWritten || item.isMergedInto(row, route, offset))) {
+          mergedKeys.add(item.key());
+        }
+        if (isWritten) {
           if (item.getVersion() > 0) {
             checkReadiness(writeReadiness);
           }
-          byte[] value = item.record().getBytes();
           builder
-              .expect(item.key(), current.getVersion())
-              .write(
-                  item.key(),
-                  value == null
-                      ? new Write.Delete(item.raiseVersion(route))
-                      : new Write.Put(value, item.raiseVersion(route)));
+              .expect(item.key(), row.getVersion())
+              .write(item.key(), createWrite(item, current, route, offset));
         } else if (!item.hasValueOf(current)) {
           if (item.getVersion() > 0 && mayBeForeign) {
             // A retry of an exported transaction may have written the stored record.
@@ -332,15 +398,10 @@ final class RecordImporter {
       }
       TransactionRequest request = builder.build();
       int writtenCount = request.getWrites().size();
-      TransactionResult result =
-          writtenCount == 0 ? null : client.commit(client.createTransactionId(), request);
-      if (result == null || result instanceof TransactionResult.Committed) {
+      if (commitWrites(client, request, deadlineNanos)) {
+        retireOrphans(client, mergedKeys);
         return new BatchResult(
             writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new UnavailableException(
-            "no commit within the timeout of " + timeoutMillis + " ms: " + result);
       }
     }
   }

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
@@ -27,21 +28,29 @@ final class RecordSpool implements AutoCloseable {
     if (bytes != null) {
       record.setValue(ByteString.copyFrom(bytes));
     }
+    addRow(record.build());
+  }
+
+  void addRow(Record row) {
     try {
-      record.build().writeDelimitedTo(output);
+      row.writeDelimitedTo(output);
     } catch (IOException exception) {
       throw wrapException(exception);
     }
   }
 
   void replayRecords(BiConsumer<String, VersionedValue> consumer) {
+    replayRows(row -> consumer.accept(Keys.decodeKey(row.getKey()), Records.toVersionedValue(row)));
+  }
+
+  void replayRows(Consumer<Record> consumer) {
     try {
       output.flush();
       try (InputStream input = storage.asByteSource().openBufferedStream()) {
         for (Record record = Record.parseDelimitedFrom(input);
             record != null;
             record = Record.parseDelimitedFrom(input)) {
-          consumer.accept(Keys.decodeKey(record.getKey()), Records.toVersionedValue(record));
+          consumer.accept(record);
         }
       }
     } catch (IOException exception) {

@@ -12,6 +12,12 @@ public enum KeyLayout {
   /** The keys of one of the {@link Partitions} share the top bits of their positions. */
   PARTITIONED;
 
+  /**
+   * Marks an imported tombstone at its key's position in the other layout, once the key's own row
+   * includes its version. No row can be removed, so imports and exports ignore this one.
+   */
+  public static final long RETIRED_ORPHAN_VERSION = (1L << 62) + (1L << 60) + (1L << 59) + 1;
+
   /** Returns the layout of a network with {@code genesis}. */
   public static KeyLayout fromGenesis(Genesis genesis) {
     return genesis.getPartitioned() ? PARTITIONED : UNPARTITIONED;

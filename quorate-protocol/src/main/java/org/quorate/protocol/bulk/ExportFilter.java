@@ -2,6 +2,7 @@ package org.quorate.protocol.bulk;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Record;
 
 /** Applies {@link ExportOptions} to a page. */
@@ -28,12 +31,35 @@ final class ExportFilter {
       VersionedValue value = Records.toVersionedValue(record);
       String key =
           Keys.decodeKey(value.isPresent() ? record.getKey() : layout.hashKey(record.getKey()));
-      if ((value.isPresent() ? key.startsWith(options.prefix()) : includesDeletions)
+      if (!isRetiredOrphan(record)
+          && (value.isPresent() ? key.startsWith(options.prefix()) : includesDeletions)
           && (since == null || !isCovered(record, since, layout))) {
         selected.put(key, value);
       }
     }
     return selected;
+  }
+
+  /** Returns every tombstone by hashed key, with its distance from the floor as its version. */
+  static List<Record> selectTombstones(List<Record> records, RouteCache routes) {
+    List<Record> tombstones = new ArrayList<>();
+    for (Record record : records) {
+      if (!record.hasValue() && !isRetiredOrphan(record)) {
+        ShardRoute route = routes.findRoute(routes.computePosition(record.getKey()));
+        long floor = route == null ? 0 : route.wire().getVersionFloor();
+        tombstones.add(
+            Record.newBuilder()
+                .setKey(routes.getLayout().hashKey(record.getKey()))
+                .setVersion(Math.max(record.getVersion() - floor, 0))
+                .setTimestamp(record.getTimestamp())
+                .build());
+      }
+    }
+    return tombstones;
+  }
+
+  private static boolean isRetiredOrphan(Record record) {
+    return !record.hasValue() && record.getVersion() == KeyLayout.RETIRED_ORPHAN_VERSION;
   }
 
   private static boolean isCovered(Record record, ExportSummary earlier, KeyLayout layout) {

@@ -46,6 +46,12 @@ public final class StoreExport {
     /** Passes a page. At most 8 pages are outstanding whose {@code onConsumed} has not run. */
     void handlePage(Map<String, VersionedValue> records, Runnable onConsumed);
 
+    /**
+     * Precedes each page with all its tombstones, also those that the options omit. Their versions
+     * are distances from the floor.
+     */
+    default void handleTombstones(List<Record> tombstones) {}
+
     /** Every page has been consumed. Only a partial export has {@code missingShards}. */
     void handleCompletion(
         long timestamp,
@@ -339,6 +345,7 @@ public final class StoreExport {
       Map<String, VersionedValue> page =
           ExportFilter.selectRecords(records, options, context.routes().getLayout());
       session.getCoordinator().getWatches().observeRecords(page);
+      listener.handleTombstones(ExportFilter.selectTombstones(records, context.routes()));
       listener.handlePage(page, () -> continueAt(end));
     }
 

@@ -1,0 +1,122 @@
+package org.quorate.client;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Partitions;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * Merges the rows of an export with their {@link OrphanTombstones}, so that it names each key once.
+ * Deletions and keys with {@code /~/} are therefore deferred until every tombstone is read.
+ */
+final class OrphanMerger implements AutoCloseable {
+  /** About 40 MB of heap. */
+  private static final int TOMBSTONES_PER_PASS = 131_072;
+
+  private final BiConsumer<String, VersionedValue> consumer;
+  private final BiConsumer<String, String> orphanListener;
+  private final RecordSpool tombstones = new RecordSpool();
+  private final RecordSpool liveRecords = new RecordSpool();
+  private final RecordSpool deletions = new RecordSpool();
+  private long tombstoneCount;
+  private long recordCount;
+
+  /** {@code orphanListener} gets each exported key that has an orphan, and the orphan's key. */
+  OrphanMerger(
+      BiConsumer<String, VersionedValue> consumer, BiConsumer<String, String> orphanListener) {
+    this.consumer = consumer;
+    this.orphanListener = orphanListener;
+  }
+
+  /** Adds a page's selected {@code records}, and all its tombstones with offsets as versions. */
+  void addPage(Map<String, VersionedValue> records, List<Record> pageTombstones) {
+    pageTombstones.forEach(tombstones::addRow);
+    tombstoneCount += pageTombstones.size();
+    records.forEach(
+        (key, value) -> {
+          if (!value.isPresent()) {
+            deletions.addRecord(key, value);
+          } else if (key.contains(Partitions.SEPARATOR)) {
+            liveRecords.addRecord(key, value);
+          } else {
+            emitRecord(key, value);
+          }
+        });
+  }
+
+  /** Passes the deferred records to the consumer, and returns the export's record count. */
+  long finishExport() {
+    long passCount = tombstoneCount / TOMBSTONES_PER_PASS + 1;
+    for (long passIndex = 0; passIndex < passCount; passIndex++) {
+      runPass(passIndex, passCount);
+    }
+    return recordCount;
+  }
+
+  private void runPass(long passIndex, long passCount) {
+    ListMultimap<ByteString, Record> tombstonesByHash = ArrayListMultimap.create();
+    replayRows(tombstones, passIndex, passCount, tombstonesByHash::put);
+    replayRows(
+        liveRecords,
+        passIndex,
+        passCount,
+        (hash, row) -> mergeRow(row, tombstonesByHash.removeAll(hash)));
+    replayRows(
+        deletions,
+        passIndex,
+        passCount,
+        (hash, row) -> {
+          List<Record> candidates = tombstonesByHash.get(hash);
+          if (!candidates.isEmpty()
+              && Collections.max(candidates, Comparator.comparingLong(Record::getTimestamp))
+                  .getKey()
+                  .equals(row.getKey())) {
+            mergeRow(row, candidates);
+          }
+        });
+  }
+
+  private static void replayRows(
+      RecordSpool spool, long passIndex, long passCount, BiConsumer<ByteString, Record> listener) {
+    spool.replayRows(
+        row -> {
+          ByteString hash = Keys.computeKeyHash(row.getKey());
+          if (Math.floorMod(hash.asReadOnlyByteBuffer().getLong(), passCount) == passIndex) {
+            listener.accept(hash, row);
+          }
+        });
+  }
+
+  private void mergeRow(Record row, List<Record> keyTombstones) {
+    String key = Keys.decodeKey(row.getKey());
+    long version = row.getVersion();
+    for (Record tombstone : keyTombstones) {
+      if (!tombstone.getKey().equals(row.getKey())) {
+        version = OrphanTombstones.addOffset(version, tombstone.getVersion());
+        orphanListener.accept(key, Keys.decodeKey(tombstone.getKey()));
+      }
+    }
+    emitRecord(key, Records.toVersionedValue(row.toBuilder().setVersion(version).build()));
+  }
+
+  private void emitRecord(String key, VersionedValue value) {
+    recordCount++;
+    consumer.accept(key, value);
+  }
+
+  @Override
+  public void close() {
+    tombstones.close();
+    liveRecords.close();
+    deletions.close();
+  }
+}
