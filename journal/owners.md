@@ -106,9 +106,6 @@ in the same way at that age, so the test now fixes the age at its earlier 102.6 
 limit passed this test, but gave four sleeping laptops a majority in `OwnerChoiceScenarioTest`, and was dropped. The
 first guess, a change to `isMovePostponed`, was wrong.
 
-With 2 of 6 seeds, nodes from the smaller side of a partition also asked other peers for repair copies, 2 to 4 s after it ended.
-Every shard still returned to its owners in time. The test now allows those peers; the wasted copies remain.
-
 ## Wrong guesses
 
 - The census first asked only peers known to be eligible. Far peers enter a table before they are, so

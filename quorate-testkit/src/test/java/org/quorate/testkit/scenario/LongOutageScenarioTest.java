@@ -9,7 +9,6 @@ import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -17,11 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
-import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /** Outages that outlast every fault of a random run, so that the other nodes drop their peers. */
 @Tag("slow")
@@ -91,8 +90,14 @@ class LongOutageScenarioTest extends Scenario {
     load.stopAndVerify();
   }
 
+  @Test
+  @ExpectedToFail(value = "healed-partition-starts-copies", withExceptions = AssertionError.class)
+  void movesShardsOnlyBackAfterPartition() {
+    movesShardsOnlyBackWhileNodesReturn(Outage.PARTITION, 12);
+  }
+
   @ParameterizedTest
-  @CsvSource({"PARTITION, 12", "POWER_CUT, 12", "POWER_CUT, 40"})
+  @CsvSource({"POWER_CUT, 12", "POWER_CUT, 40"})
   void movesShardsOnlyBackWhileNodesReturn(Outage outage, int victimCount) {
     startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
     // Returning owners stay newcomers for longer in an older network, so its age is fixed.
@@ -122,18 +127,9 @@ class LongOutageScenarioTest extends Scenario {
 
     removeNetworkFaults();
     victims.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
-    runSeconds(5);
-    // A shard that regains its quorum repairs before it has heard from every returning owner.
-    Set<SimulatedHost> repairTargets =
-        foreignCopies.stream()
-            .filter(
-                copy ->
-                    outage == Outage.PARTITION && copy.message().getStageRequest().getIsRepair())
-            .map(Envelope::recipient)
-            .collect(Collectors.toSet());
-    runSeconds(70);
+    runSeconds(75);
 
-    assertThat(foreignCopies).extracting(Envelope::recipient).isSubsetOf(repairTargets);
+    assertThat(foreignCopies).isEmpty();
     assertThat(getOwnersByShard()).isEqualTo(originalOwners);
   }
 

@@ -71,6 +71,16 @@ class OrphanOverloadScenarioTest extends Scenario {
 
   @Test
   void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
+    verifyCallsDuringBacklog(/* minCommitCount= */ 30);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = AssertionError.class)
+  void commitsEveryWriteOfLockedRecordDuringBacklog() {
+    verifyCallsDuringBacklog(/* minCommitCount= */ 40);
+  }
+
+  private void verifyCallsDuringBacklog(int minCommitCount) {
     startOrphansBesideSlowOwner();
     cluster.getNodes().get(0).crash();
     List<PendingResult<Outcome>> outcomes = new ArrayList<>();
@@ -82,10 +92,9 @@ class OrphanOverloadScenarioTest extends Scenario {
     }
 
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
-    // Some writes are still refused, as part of slow-quorum-inherits-orphans.
     assertThat(writes)
         .filteredOn(write -> write.awaitResult().isCommitted())
-        .hasSizeGreaterThanOrEqualTo(writes.size() * 3 / 4);
+        .hasSizeGreaterThanOrEqualTo(minCommitCount);
   }
 
   @Test
