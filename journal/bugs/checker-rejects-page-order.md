@@ -1,6 +1,6 @@
 # The history checker rejects a page order that the guarantees allow
 
-Open. Found by the random seeds 432603 and 433159 at 902bcaba.
+Fixed. Found by the random seeds 432603 and 433159 at 902bcaba.
 
 **Symptom.** `snapshot_out_of_order`, with a page of a listing in the cycle. The page has a commit, and lacks an unrelated one
 that was acknowledged earlier, during the page's call. The [guarantees](../../docs/guarantees.md#reads-and-ordering) allow that, because a page has no validation round.
@@ -20,7 +20,7 @@ between the two commits and the page's two version edges form a cycle. The searc
 
 | Option | Result |
 |---|---|
-| Exclude the pages' nodes from that search | Both seeds pass at 902bcaba with unchanged event counts, and `HistoryCheckerTest` passes. Not applied, because the checker would accept more histories, which needs a review. |
+| Exclude the pages' nodes from that search | Both seeds pass at 902bcaba with unchanged event counts, and `HistoryCheckerTest` passes. Chosen after a second reading: the search without real-time edges still has the pages, and writers keep their own edges. |
 | Give pages a validation round | Not built. It would make pages strictly serializable, for another round trip. |
 
-**Test.** `PageCheckTest.acceptsPageWithOnlyLaterOfTwoUnrelatedCommits` is expected to fail. Two earlier versions, whose snapshot had one key, did not reproduce the report.
+**Test.** `PageCheckTest.acceptsPageWithOnlyLaterOfTwoUnrelatedCommits` failed without the change. Two earlier versions, whose snapshot had one key, did not reproduce the report.

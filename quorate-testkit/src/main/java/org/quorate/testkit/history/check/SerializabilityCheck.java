@@ -83,9 +83,15 @@ final class SerializabilityCheck {
             Stream.concat(
                 commits.stream().map(commit -> new Event(commit.startMicros, commit.node)),
                 snapshots.stream().map(reads -> new Event(reads.startMicros, reads.node)))));
+    // A page may have only the later of two unrelated commits.
+    BitSet pageNodes = new BitSet();
+    index.atomicReadSets.stream()
+        .filter(reads -> reads.kind == ReadSet.Kind.PAGE)
+        .forEach(reads -> pageNodes.set(reads.node));
     reportCycle(
         Rule.SNAPSHOT_OUT_OF_ORDER,
-        graph.findCycle(node -> node < firstTimeNode || node >= firstOwnTimeNode));
+        graph.findCycle(
+            node -> !pageNodes.get(node) && (node < firstTimeNode || node >= firstOwnTimeNode)));
   }
 
   private int addNode(@Nullable Evidence evidence) {

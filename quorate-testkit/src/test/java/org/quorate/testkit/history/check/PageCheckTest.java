@@ -5,7 +5,6 @@ import static org.quorate.testkit.history.check.HistoryBuilder.createRead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.testkit.history.CallResult;
@@ -68,7 +67,6 @@ class PageCheckTest {
 
   /** The checker searches for SNAPSHOT_OUT_OF_ORDER only if a snapshot has several keys. */
   @Test
-  @ExpectedToFail(value = "checker-rejects-page-order", withExceptions = AssertionError.class)
   void acceptsPageWithOnlyLaterOfTwoUnrelatedCommits() {
     Read later = createRead("p/~/later", 1, "t3");
     long endMicros = HistoryBuilder.toMicros(25);
