@@ -20,7 +20,9 @@ The wrong guess was that an orphan is harmless once the export's layout is known
 
 **Limits.** The write and the retirement are two transactions. Between them the sum is too high, so a later line can be reported as skipped, and an export has that sum.
 A repeated import retires the orphan if the row has the line's version and value. A commit that creates a key between the scan and the write of its orphan counts as the later one.
-If an export falls between that commit and the write, the next `--since` export may carry only the deletion. That follows from the code, and has not been reproduced.
-A partial export that lacks one of a key's two rows cannot merge them. An export with several merge passes, from 131,072 tombstones, is untested.
+A partial export that lacks one of a key's two rows cannot merge them.
+
+**A later fix.** A `--since` export listed a live key as deleted if it selected the orphan and not the record. Reading had found only a race for that: a commit and an export
+between an import's scan and its write. A `--prefix` that omits the key needs no race. The export now spools the omitted live keys with `/~/` too (`OrphanTombstoneExportTest`).
 
 **Test.** `LayoutImportPropertyTest` compares 64 pairs of keys after every import, in two unpartitioned networks, a new one and a restored one.

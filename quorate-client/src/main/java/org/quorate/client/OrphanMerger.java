@@ -26,6 +26,7 @@ final class OrphanMerger implements AutoCloseable {
   private final BiConsumer<String, String> orphanListener;
   private final RecordSpool tombstones = new RecordSpool();
   private final RecordSpool liveRecords = new RecordSpool();
+  private final RecordSpool omittedKeys = new RecordSpool();
   private final RecordSpool deletions = new RecordSpool();
   private long tombstoneCount;
   private long recordCount;
@@ -37,8 +38,15 @@ final class OrphanMerger implements AutoCloseable {
     this.orphanListener = orphanListener;
   }
 
-  /** Adds a page's selected {@code records}, and all its tombstones with offsets as versions. */
-  void addPage(Map<String, VersionedValue> records, List<Record> pageTombstones) {
+  /**
+   * Adds a page's selected {@code records}, all its tombstones with offsets as versions, and its
+   * live keys that were not selected, whose orphans are no deletions.
+   */
+  void addPage(
+      Map<String, VersionedValue> records,
+      List<Record> pageTombstones,
+      List<ByteString> pageOmittedKeys) {
+    pageOmittedKeys.forEach(key -> omittedKeys.addRow(Record.newBuilder().setKey(key).build()));
     pageTombstones.forEach(tombstones::addRow);
     tombstoneCount += pageTombstones.size();
     records.forEach(
@@ -65,6 +73,7 @@ final class OrphanMerger implements AutoCloseable {
   private void runPass(long passIndex, long passCount) {
     ListMultimap<ByteString, Record> tombstonesByHash = ArrayListMultimap.create();
     replayRows(tombstones, passIndex, passCount, tombstonesByHash::put);
+    replayRows(omittedKeys, passIndex, passCount, (hash, row) -> tombstonesByHash.removeAll(hash));
     replayRows(
         liveRecords,
         passIndex,
@@ -117,6 +126,7 @@ final class OrphanMerger implements AutoCloseable {
   public void close() {
     tombstones.close();
     liveRecords.close();
+    omittedKeys.close();
     deletions.close();
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,10 @@ import org.quorate.protocol.wire.Revocation;
 /** Implements {@link QuorateClient#exportRecords}: passes pages from the loop to the caller. */
 final class RecordExporter {
   private record Page(
-      Map<String, VersionedValue> records, List<Record> tombstones, Runnable onConsumed) {}
+      Map<String, VersionedValue> records,
+      List<Record> tombstones,
+      List<ByteString> omittedKeys,
+      Runnable onConsumed) {}
 
   private static final int MAX_RESTART_COUNT = 4;
 
@@ -106,7 +110,7 @@ final class RecordExporter {
       for (Optional<Page> page = Uninterruptibles.takeUninterruptibly(pages);
           page.isPresent();
           page = Uninterruptibles.takeUninterruptibly(pages)) {
-        merger.addPage(page.get().records(), page.get().tombstones());
+        merger.addPage(page.get().records(), page.get().tombstones(), page.get().omittedKeys());
         connection.executeTask(page.get().onConsumed());
       }
     } finally {
@@ -165,15 +169,18 @@ final class RecordExporter {
             options,
             new StoreExport.Listener() {
               private List<Record> pageTombstones = ImmutableList.of();
+              private List<ByteString> pageOmittedKeys = ImmutableList.of();
 
               @Override
-              public void handleTombstones(List<Record> tombstones) {
+              public void handleTombstones(List<Record> tombstones, List<ByteString> omittedKeys) {
+                pageOmittedKeys = omittedKeys;
                 pageTombstones = tombstones;
               }
 
               @Override
               public void handlePage(Map<String, VersionedValue> records, Runnable onConsumed) {
-                pages.add(Optional.of(new Page(records, pageTombstones, onConsumed)));
+                pages.add(
+                    Optional.of(new Page(records, pageTombstones, pageOmittedKeys, onConsumed)));
               }
 
               @Override

@@ -2,6 +2,7 @@ package org.quorate.protocol.bulk;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.quorate.api.ExportSummary;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Partitions;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
@@ -56,6 +58,20 @@ final class ExportFilter {
       }
     }
     return tombstones;
+  }
+
+  /** Returns the keys of the live {@code records} in partitions that {@code selected} lacks. */
+  static List<ByteString> selectOmittedKeys(
+      List<Record> records, Map<String, VersionedValue> selected) {
+    List<ByteString> keys = new ArrayList<>();
+    for (Record record : records) {
+      if (record.hasValue()
+          && Partitions.findPartition(record.getKey()) != null
+          && !selected.containsKey(Keys.decodeKey(record.getKey()))) {
+        keys.add(record.getKey());
+      }
+    }
+    return keys;
   }
 
   private static boolean isRetiredOrphan(Record record) {

@@ -48,9 +48,10 @@ public final class StoreExport {
 
     /**
      * Precedes each page with all its tombstones, also those that the options omit. Their versions
-     * are distances from the floor.
+     * are distances from the floor. {@code omittedKeys} are the live keys with {@code /~/} that the
+     * options omit.
      */
-    default void handleTombstones(List<Record> tombstones) {}
+    default void handleTombstones(List<Record> tombstones, List<ByteString> omittedKeys) {}
 
     /** Every page has been consumed. Only a partial export has {@code missingShards}. */
     void handleCompletion(
@@ -345,7 +346,9 @@ public final class StoreExport {
       Map<String, VersionedValue> page =
           ExportFilter.selectRecords(records, options, context.routes().getLayout());
       session.getCoordinator().getWatches().observeRecords(page);
-      listener.handleTombstones(ExportFilter.selectTombstones(records, context.routes()));
+      listener.handleTombstones(
+          ExportFilter.selectTombstones(records, context.routes()),
+          ExportFilter.selectOmittedKeys(records, page));
       listener.handlePage(page, () -> continueAt(end));
     }
 
