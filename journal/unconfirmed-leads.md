@@ -49,6 +49,5 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - After a restore, a revival and an import, two retried IDs were refused although their effects had been imported.
 - An import confirms revocations at one shard's quorum, so a restored network of many nodes may briefly accept a revoked member. Any full export opens it, even another network's.
 - An export of a restored network can hold a stale tombstone beside its recreated `/~/` key.
-- Over HTTP, a function under the ID of an empty commit is reported as committed, and a portable ID's first call can report `byEarlierCall`.
 - `FallbackClient` stays on UDP if only large datagrams are dropped.
 - A modified member held a lock for 32.7 s with progress messages, in one simulated run.

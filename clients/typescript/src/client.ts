@@ -26,6 +26,8 @@ import {
   type SnapshotJson,
 } from "./wire.js";
 
+const MAX_CALL_TAG = 2 ** 23 - 1;
+
 export interface RunOptions {
   /**
    * Awaited before each ID is first sent. Store the ID here, and resolve it after a crash. Every
@@ -170,7 +172,9 @@ export class QuorateClient {
     request: TransactionRequest,
     deadline: number,
   ): Promise<TransactionResult> {
-    const target = `transactions/${encodeURIComponent(id)}`;
+    // By this tag, a repeated request recognizes the commit of the first one.
+    const callTag = 1 + Math.floor(Math.random() * MAX_CALL_TAG);
+    const target = `transactions/${encodeURIComponent(id)}?call_tag=${callTag}`;
     const put = { method: "PUT", target, body: encodeRequest(request) };
     const keys = listKeys(request);
     let requestCount = 0;

@@ -210,6 +210,21 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     await assert.rejects(client.commit(id, { put: { second: "ben" } }), { code: "id_reused" });
   });
 
+  test("claims only its own commit after a lost response", async () => {
+    const id = await network.createClient().createTransactionId();
+    let responseCount = 0;
+    const client = network.createClient({
+      fetch: interceptCommits((response) =>
+        responseCount++ % 2 === 0 ? new Response("", { status: 502 }) : response,
+      ),
+    });
+
+    for (const isRepeated of [false, true]) {
+      const result = await client.commit(id, { put: { claimed: "ada" } });
+      assert.equal(result.outcome === "committed" ? result.by_earlier_call : result, isRepeated);
+    }
+  });
+
   test("refuses a transaction inside a transaction function", async () => {
     const client = network.createClient({ timeoutMs: 5_000 });
     const nestTransaction = async (transaction: Transaction) => {

@@ -20,6 +20,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.transaction.Coordinator;
+import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.transport.Authority;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
@@ -29,6 +30,9 @@ import org.quorate.transport.Membership;
  * of them share a few event loops. It is no part of the supported API.
  */
 public final class CallerClients implements AutoCloseable {
+  /** The highest tag for {@link #commitExecution}, which takes 0 for none. */
+  public static final int MAX_CALL_TAG = RequestFingerprint.MAX_CALL_TAG;
+
   private static final int MAX_LOOP_COUNT = 8;
 
   private final QuorateClient serverClient;
@@ -41,7 +45,12 @@ public final class CallerClients implements AutoCloseable {
    * @param staleKey a key that has changed since its read, or null. The result is then unknown, and
    *     the ID is open for the next execution.
    */
-  public record ExecutionResult(TransactionResult result, @Nullable String staleKey) {}
+  public record ExecutionResult(TransactionResult result, @Nullable String staleKey) {
+    /** Returns the outcome of the ID that {@link #result} implies. */
+    public Outcome getOutcome() {
+      return Coordinator.getOutcome(result);
+    }
+  }
 
   /** Starts the event loops. Close the clients before this object. */
   public CallerClients(QuorateClient serverClient) {
@@ -117,28 +126,25 @@ public final class CallerClients implements AutoCloseable {
   }
 
   /**
-   * Like {@link RecordClient#commit}, but the expected versions are the reads of a function. A null
-   * {@code request} means that the function has ended without one.
+   * Like {@link RecordClient#commit}, but a commit with the same {@code callTag} is this call's. If
+   * {@code isFromFunction}, the expected versions are the reads of a function, and a null {@code
+   * request} means that it has ended without one.
    */
   public static ExecutionResult commitExecution(
-      QuorateClient client, TransactionId id, @Nullable TransactionRequest request) {
+      QuorateClient client,
+      TransactionId id,
+      int callTag,
+      @Nullable TransactionRequest request,
+      boolean isFromFunction) {
     UdpTransport transport = client.getTransport();
     CallDeadline deadline = new CallDeadline(client.getTimeoutMillis());
     transport.checkRecordAccess();
     transport.checkOwnId(id, deadline.getRemainingMillis());
-    RequestBody body = new RequestBody(request, /* isFromFunction= */ true);
+    RequestBody body = new RequestBody(request, isFromFunction, callTag);
     TransactionResult result =
         ClientConnection.waitForResult(
             transport.startCommit(id, body, deadline.getRemainingMillis()));
     return new ExecutionResult(result, body.findStaleKey());
-  }
-
-  /**
-   * Like {@link RecordClient#resolveOutcome}, but throws if a fixed request has committed the
-   * function's ID.
-   */
-  public static Outcome cancelFunction(QuorateClient client, TransactionId id) {
-    return Coordinator.getOutcome(commitExecution(client, id, /* request= */ null).result());
   }
 
   /**

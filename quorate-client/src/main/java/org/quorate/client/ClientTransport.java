@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.WatchState;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.transaction.RequestFingerprint;
 
 /**
  * Carries the calls of a {@link TransportClient} to the network. It is no part of the supported
@@ -106,9 +108,17 @@ public interface ClientTransport {
   /** Starts {@link RecordClient#listRecords}. */
   CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis);
 
+  /**
+   * Returns the tag of a new call. A repeated request finds the commit of the first one, and knows
+   * it by this tag from that of another call.
+   */
+  default int createCallTag() {
+    return 1 + ThreadLocalRandom.current().nextInt(RequestFingerprint.MAX_CALL_TAG);
+  }
+
   /** Starts {@link RecordClient#commit}. */
   CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, long timeoutMillis);
+      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis);
 
   /**
    * Starts the call of a transaction function.
@@ -116,7 +126,10 @@ public interface ClientTransport {
    * @param idSource stores and returns a new ID; null if the application knows {@code id}
    */
   FunctionCall startFunction(
-      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis);
+      TransactionId id,
+      int callTag,
+      @Nullable Supplier<TransactionId> idSource,
+      long timeoutMillis);
 
   /** Starts {@link RecordClient#resolveOutcome}. */
   CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
   private final TransportSelector selector;
   private final Consumer<ClientTransport> onResult;
   private final @Nullable Supplier<TransactionId> idSource;
-  private final BooleanSupplier isOnlyCall;
+  private final int callTag;
   private final CallDeadline deadline;
   private TransactionId id;
   private @Nullable Part part;
@@ -40,13 +39,13 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       TransportSelector selector,
       Consumer<ClientTransport> onResult,
       TransactionId id,
-      BooleanSupplier isOnlyCall,
+      int callTag,
       @Nullable Supplier<TransactionId> idSource,
       long timeoutMillis) {
     this.selector = selector;
     this.onResult = onResult;
     this.id = id;
-    this.isOnlyCall = isOnlyCall;
+    this.callTag = callTag;
     this.idSource = idSource;
     deadline = new CallDeadline(timeoutMillis);
   }
@@ -111,12 +110,19 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       result = new TransactionResult.Unknown(id);
     } else if (isRepeated && idSource != null) {
       replaceId(transport, idSource);
-    } else if (isRepeated && hasCommitted(transport)) {
-      // A rerun would read the function's own writes.
-      result = new TransactionResult.Committed(id, /* byEarlierCall= */ !isOnlyCall.getAsBoolean());
     } else {
+      boolean isCommitted = isRepeated && hasCommitted(transport);
       transport.checkOwnId(id, deadline.getRemainingMillis());
-      part = new Part(transport, transport.startFunction(id, null, deadline.getRemainingMillis()));
+      part =
+          new Part(
+              transport, transport.startFunction(id, callTag, null, deadline.getRemainingMillis()));
+      if (isCommitted) {
+        // A rerun would read the function's own writes. A cancelled part reports the commit.
+        while (part.steps().awaitExecution()) {
+          part.steps().cancelCall();
+        }
+        finishPart(part);
+      }
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
@@ -41,7 +40,6 @@ final class FallbackTransport implements ClientTransport {
   private final String networkId;
   private final ClientTransport fallback;
   private final TransportSelector selector;
-  private final RepeatedCalls repeats = new RepeatedCalls();
   private final Set<FallbackSubscription> subscriptions = ConcurrentHashMap.newKeySet();
 
   FallbackTransport(Invite invite, ClientTransport fallback, ClientOptions options)
@@ -81,8 +79,7 @@ final class FallbackTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionId> startIdCreation(List<String> keys, long timeoutMillis) {
-    return startCall((transport, millis) -> transport.startIdCreation(keys, millis), timeoutMillis)
-        .thenApply(repeats::recordCreation);
+    return startCall((transport, millis) -> transport.startIdCreation(keys, millis), timeoutMillis);
   }
 
   @Override
@@ -109,26 +106,20 @@ final class FallbackTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, long timeoutMillis) {
+      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
     TransactionResult unknown = new TransactionResult.Unknown(id);
-    BooleanSupplier isOnlyCall = repeats.recordCall(id);
     AtomicBoolean hasStarted = new AtomicBoolean();
     return startCall(
         (transport, millis) -> {
           if (hasStarted.getAndSet(true)) {
             return transport
-                .startCommit(id, request, millis)
-                .thenApply(
-                    result ->
-                        result.isCommitted() && isOnlyCall.getAsBoolean()
-                            ? new TransactionResult.Committed(id)
-                            : result)
+                .startCommit(id, callTag, request, millis)
                 .exceptionally(error -> RepeatedCalls.handleRejection(id, error));
           }
           CallDeadline deadline = new CallDeadline(millis);
           transport.checkOwnId(id, millis);
           return transport
-              .startCommit(id, request, deadline.getRemainingMillis())
+              .startCommit(id, callTag, request, deadline.getRemainingMillis())
               .thenApply(selector::observeRefusal);
         },
         timeoutMillis,
@@ -137,9 +128,12 @@ final class FallbackTransport implements ClientTransport {
 
   @Override
   public FunctionCall startFunction(
-      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis) {
+      TransactionId id,
+      int callTag,
+      @Nullable Supplier<TransactionId> idSource,
+      long timeoutMillis) {
     return new FallbackFunctionCall(
-        selector, this::observeResult, id, repeats.recordCall(id), idSource, timeoutMillis);
+        selector, this::observeResult, id, callTag, idSource, timeoutMillis);
   }
 
   @Override

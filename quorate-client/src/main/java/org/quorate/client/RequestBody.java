@@ -12,17 +12,20 @@ import org.quorate.protocol.transaction.TransactionContext;
 final class RequestBody implements TransactionBody {
   private final @Nullable TransactionRequest request;
   private final boolean isFromFunction;
+  private final int callTag;
   private final CommitGate gate = new CommitGate();
   private boolean isIdReused;
+  private boolean isOwnCommit;
   private @Nullable String staleKey;
 
   /**
    * If {@code isFromFunction}, the expected versions are the reads of a function elsewhere, and a
    * null {@code request} cancels its call.
    */
-  RequestBody(@Nullable TransactionRequest request, boolean isFromFunction) {
+  RequestBody(@Nullable TransactionRequest request, boolean isFromFunction, int callTag) {
     this.request = request;
     this.isFromFunction = isFromFunction;
+    this.callTag = callTag;
   }
 
   CommitGate getGate() {
@@ -49,6 +52,11 @@ final class RequestBody implements TransactionBody {
   }
 
   @Override
+  public int getCallTag() {
+    return callTag;
+  }
+
+  @Override
   public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
     if (isFromFunction
         && request != null
@@ -60,6 +68,7 @@ final class RequestBody implements TransactionBody {
 
   @Override
   public void observeEarlierCommit(long fingerprint) {
+    isOwnCommit = RequestFingerprint.hasCallTag(fingerprint, callTag);
     isIdReused =
         (!isFromFunction || RequestFingerprint.isFixedRequest(fingerprint))
             && (request == null || !RequestFingerprint.matchesRequest(fingerprint, request));
@@ -70,6 +79,8 @@ final class RequestBody implements TransactionBody {
     if (isIdReused) {
       throw new TransactionIdReusedException(result.id());
     }
-    return result;
+    return isOwnCommit && result.isCommitted()
+        ? new TransactionResult.Committed(result.id())
+        : result;
   }
 }

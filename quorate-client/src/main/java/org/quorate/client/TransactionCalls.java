@@ -146,7 +146,7 @@ final class TransactionCalls {
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
     return transport
-        .startCommit(id, request, remainingMillis)
+        .startCommit(id, transport.createCallTag(), request, remainingMillis)
         .thenApply(
             result -> {
               functions.recordResult(transport, startSequence, listKeys(request), result);

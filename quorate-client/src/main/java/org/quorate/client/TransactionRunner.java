@@ -104,7 +104,12 @@ final class TransactionRunner implements FunctionExecution.Reader {
       }
       call =
           new Call(
-              id, transport.startFunction(id, hasGivenId ? null : nextIds, getRemainingMillis()));
+              id,
+              transport.startFunction(
+                  id,
+                  transport.createCallTag(),
+                  hasGivenId ? null : nextIds,
+                  getRemainingMillis()));
       isExecutionDue = call.steps().awaitExecution();
     }
     return call.id();

@@ -22,6 +22,7 @@ import org.quorate.protocol.transaction.TransactionContext;
 /** Connects a function on the calling thread to a coordinator's call on the event loop. */
 final class UdpFunctionCall implements ClientTransport.FunctionCall {
   private final ClientConnection connection;
+  private final int callTag;
   private final CallDeadline deadline;
   private final CommitGate gate = new CommitGate();
   private final CompletableFuture<TransactionResult> pendingResult;
@@ -38,14 +39,20 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   /** Set on the loop, before the result, if another call has committed the ID. */
   private volatile long earlierFingerprint;
 
-  UdpFunctionCall(ClientConnection connection, TransactionId id, long timeoutMillis) {
+  UdpFunctionCall(ClientConnection connection, TransactionId id, int callTag, long timeoutMillis) {
     this.connection = connection;
+    this.callTag = callTag;
     deadline = new CallDeadline(timeoutMillis);
     TransactionBody body =
         new TransactionBody() {
           @Override
           public void execute(TransactionContext started) {
             contexts.add(Optional.of(started));
+          }
+
+          @Override
+          public int getCallTag() {
+            return callTag;
           }
 
           @Override
@@ -104,6 +111,8 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
             || !RequestFingerprint.matchesRequest(earlierFingerprint, latestRequest))) {
       throw new TransactionIdReusedException(result.id());
     }
-    return result;
+    return result.isCommitted() && RequestFingerprint.hasCallTag(earlierFingerprint, callTag)
+        ? new TransactionResult.Committed(result.id())
+        : result;
   }
 }

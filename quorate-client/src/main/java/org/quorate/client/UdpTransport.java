@@ -24,6 +24,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.MemberRights;
+import org.quorate.protocol.transaction.RequestFingerprint;
 
 /** Runs each call on a coordinator in this process, which talks to the nodes directly. */
 final class UdpTransport implements ClientTransport {
@@ -154,10 +155,17 @@ final class UdpTransport implements ClientTransport {
             session.getCoordinator().listRecords(request, timeoutMillis, callback));
   }
 
+  /** One coordinator runs the whole call, and knows its own attempts. */
+  @Override
+  public int createCallTag() {
+    return RequestFingerprint.NO_CALL_TAG;
+  }
+
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, long timeoutMillis) {
-    return startCommit(id, new RequestBody(request, /* isFromFunction= */ false), timeoutMillis);
+      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
+    return startCommit(
+        id, new RequestBody(request, /* isFromFunction= */ false, callTag), timeoutMillis);
   }
 
   CompletableFuture<TransactionResult> startCommit(
@@ -169,8 +177,11 @@ final class UdpTransport implements ClientTransport {
 
   @Override
   public FunctionCall startFunction(
-      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis) {
-    return new UdpFunctionCall(connection, id, timeoutMillis);
+      TransactionId id,
+      int callTag,
+      @Nullable Supplier<TransactionId> idSource,
+      long timeoutMillis) {
+    return new UdpFunctionCall(connection, id, callTag, timeoutMillis);
   }
 
   @Override

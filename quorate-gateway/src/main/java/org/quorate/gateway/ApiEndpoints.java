@@ -36,6 +36,8 @@ final class ApiEndpoints {
   private static final String TIMEOUT = "timeout_ms";
   private static final String DEADLINE = "deadline_ms";
   private static final String FUNCTION = "function";
+  private static final String ALLOW_EMPTY = "allow_empty";
+  private static final String CALL_TAG = "call_tag";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final SnapshotReader snapshots;
@@ -125,16 +127,13 @@ final class ApiEndpoints {
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
     TransactionId id = parseId(exchange);
-    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE);
+    exchange.parseQuery(TIMEOUT, FUNCTION, DEADLINE, ALLOW_EMPTY, CALL_TAG);
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     checkDeadline(exchange);
-    if (!exchange.getFlag(FUNCTION)) {
-      sendResult(exchange, timedClient.commit(id, request));
-      return;
-    }
     CallerClients.ExecutionResult execution =
-        CallerClients.commitExecution(timedClient, id, request);
+        CallerClients.commitExecution(
+            timedClient, id, parseCallTag(exchange), request, exchange.getFlag(FUNCTION));
     String staleKey = execution.staleKey();
     if (staleKey == null) {
       sendResult(exchange, execution.result());
@@ -158,13 +157,36 @@ final class ApiEndpoints {
   }
 
   void resolveOutcome(Exchange exchange, QuorateClient client) throws IOException {
-    exchange.parseQuery(TIMEOUT, FUNCTION);
+    exchange.parseQuery(TIMEOUT, FUNCTION, CALL_TAG);
     TransactionId id = parseId(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
-    Outcome outcome =
-        exchange.getFlag(FUNCTION)
-            ? CallerClients.cancelFunction(timedClient, id)
-            : timedClient.resolveOutcome(id);
+    int callTag = parseCallTag(exchange);
+    if (!exchange.getFlag(FUNCTION)) {
+      checkArgument(callTag == 0, "%s needs %s=true", CALL_TAG, FUNCTION);
+      sendOutcome(exchange, id, timedClient.resolveOutcome(id));
+      return;
+    }
+    CallerClients.ExecutionResult execution =
+        CallerClients.commitExecution(
+            timedClient, id, callTag, /* request= */ null, /* isFromFunction= */ true);
+    if (callTag != 0 && execution.result() instanceof TransactionResult.Committed committed) {
+      exchange.sendJson(
+          200,
+          JsonForms.formatFields(
+              ImmutableMap.of(
+                  "id",
+                  id.toString(),
+                  "outcome",
+                  "committed",
+                  "by_earlier_call",
+                  committed.byEarlierCall())));
+    } else {
+      sendOutcome(exchange, id, execution.getOutcome());
+    }
+  }
+
+  private static void sendOutcome(Exchange exchange, TransactionId id, Outcome outcome)
+      throws IOException {
     int status =
         switch (outcome) {
           case COMMITTED, ABORTED -> 200;
@@ -208,12 +230,18 @@ final class ApiEndpoints {
   private static TransactionRequest readTransaction(Exchange exchange) throws IOException {
     byte[] body = readJsonBody(exchange, TransactionParser.MAX_INPUT_BYTES);
     return TransactionParser.parseTransaction(
-        new ByteArrayInputStream(body), /* mayBeEmpty= */ exchange.getFlag(FUNCTION));
+        new ByteArrayInputStream(body),
+        /* mayBeEmpty= */ exchange.getFlag(ALLOW_EMPTY) || exchange.getFlag(FUNCTION));
   }
 
   /** Parses the ID in /v1/transactions/{id}. */
   static TransactionId parseId(Exchange exchange) {
     return TransactionId.parse(Splitter.on('/').splitToList(exchange.getPath()).get(3));
+  }
+
+  private static int parseCallTag(Exchange exchange) {
+    Long callTag = findNumber(exchange, CALL_TAG, CallerClients.MAX_CALL_TAG);
+    return callTag == null ? 0 : callTag.intValue();
   }
 
   /** A request may wait in a proxy or a paused gateway until long after its call has ended. */

@@ -1,9 +1,7 @@
 package org.quorate.client.http;
 
-import com.google.common.collect.Sets;
+import java.io.IOException;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -19,14 +17,14 @@ final class HttpCommit {
   private final Gateways gateways;
   private final HttpWatches watches;
   private final TransactionId id;
-  private final BooleanSupplier isOnlyCall;
+  private final int callTag;
   private boolean hasUnansweredRequest;
 
-  HttpCommit(Gateways gateways, HttpWatches watches, TransactionId id, BooleanSupplier isOnlyCall) {
+  HttpCommit(Gateways gateways, HttpWatches watches, TransactionId id, int callTag) {
     this.gateways = gateways;
     this.watches = watches;
     this.id = id;
-    this.isOnlyCall = isOnlyCall;
+    this.callTag = callTag;
   }
 
   /** Returns whether a request of this call may have committed without saying so. */
@@ -37,11 +35,12 @@ final class HttpCommit {
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */
   @Nullable TransactionResult sendRequest(
       TransactionRequest request, boolean isFromFunction, long timeoutMillis) {
-    Set<String> keys =
-        Sets.union(request.getWrites().keySet(), request.getExpectedVersions().keySet());
-    // Only a function's request may be empty.
     String target =
-        "transactions/" + id + (isFromFunction || keys.isEmpty() ? "?function=true" : "");
+        "transactions/"
+            + id
+            + "?call_tag="
+            + callTag
+            + (isFromFunction ? "&function=true" : "&allow_empty=true");
     GatewayCall<Optional<TransactionResult>> call =
         new GatewayCall<>(
             gateways,
@@ -65,16 +64,31 @@ final class HttpCommit {
       return new TransactionResult.Unknown(id);
     }
     TransactionResult result = answer.get().orElse(null);
-    if (!(result instanceof TransactionResult.Committed committed)) {
-      return result;
+    if (result instanceof TransactionResult.Committed committed) {
+      // An unanswered request of an earlier execution may have written other keys.
+      watches.observeCommit(committed.byEarlierCall() || hasUnansweredRequest ? null : request);
     }
-    watches.observeCommit(committed.byEarlierCall() ? null : request);
-    return committed.byEarlierCall() ? createFoundCommit() : committed;
+    return result;
   }
 
-  /** Returns the result of a call that has found its ID committed. */
-  TransactionResult createFoundCommit() {
-    return new TransactionResult.Committed(
-        id, /* byEarlierCall= */ !(hasUnansweredRequest && isOnlyCall.getAsBoolean()));
+  /** Ends a function's call without a request. Returns {@code refusal} once the ID is aborted. */
+  TransactionResult cancelFunction(TransactionResult.Refused refusal, long timeoutMillis) {
+    GatewayCall.Decoder<TransactionResult> decoder =
+        answer ->
+            switch (ApiJson.decodeOutcome(answer)) {
+              case ABORTED -> refusal;
+              case COMMITTED -> ApiJson.decodeResult(answer, id);
+              case EXPIRED -> new TransactionResult.Expired(id);
+              case UNKNOWN -> throw new IOException("no quorum answered the gateway");
+            };
+    String target = "transactions/" + id + "/resolve?function=true&call_tag=" + callTag;
+    TransactionResult result =
+        new GatewayCall<>(gateways, new GatewayRequest("POST", target), decoder)
+            .tryFetchAnswer(timeoutMillis)
+            .orElse(new TransactionResult.Unknown(id));
+    if (result.isCommitted()) {
+      watches.observeCommit(/* request= */ null);
+    }
+    return result;
   }
 }

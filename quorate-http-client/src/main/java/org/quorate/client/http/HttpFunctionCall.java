@@ -139,11 +139,12 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     }
     conflictCount++;
     // A rerun would read the function's own writes if the unanswered request has committed.
+    // The cancellation then reports that commit.
     if (commit.hasUnansweredRequest()
         && transport
             .readOutcome(id, deadline.getRemainingMillis())
             .equals(Optional.of(Outcome.COMMITTED))) {
-      result = commit.createFoundCommit();
+      cancelCall();
     }
   }
 
@@ -159,14 +160,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
 
   /** Any client may commit the ID, so a refusal is final only once the ID is aborted. */
   private void refuseCall(TransactionResult.Refused refusal) {
-    result =
-        switch (transport.resolveOutcome(
-            id, /* isFromFunction= */ true, deadline.getRemainingMillis())) {
-          case ABORTED -> refusal;
-          case COMMITTED -> commit.createFoundCommit();
-          case EXPIRED -> new TransactionResult.Expired(id);
-          case UNKNOWN -> new TransactionResult.Unknown(id);
-        };
+    result = commit.cancelFunction(refusal, deadline.getRemainingMillis());
   }
 
   private void runStep(Runnable step) {

@@ -25,7 +25,6 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
-import org.quorate.client.RepeatedCalls;
 import org.quorate.protocol.PageRequest;
 
 /** Carries a client's calls over version 1 of the HTTP API. */
@@ -33,7 +32,6 @@ final class HttpTransport implements ClientTransport {
   private final String networkId;
   private final Gateways gateways;
   private final HttpWatches watches = new HttpWatches();
-  private final RepeatedCalls repeats = new RepeatedCalls();
 
   HttpTransport(List<URI> urls, String invite, ClientOptions options) {
     checkArgument(
@@ -57,7 +55,7 @@ final class HttpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionId> startIdCreation(List<String> keys, long timeoutMillis) {
-    return startPortableIdCreation(timeoutMillis).thenApply(repeats::recordCreation);
+    return startPortableIdCreation(timeoutMillis);
   }
 
   @Override
@@ -106,8 +104,8 @@ final class HttpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, long timeoutMillis) {
-    HttpCommit commit = createCommit(id);
+      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
+    HttpCommit commit = createCommit(id, callTag);
     return runInBackground(
         () ->
             requireNonNull(
@@ -116,17 +114,20 @@ final class HttpTransport implements ClientTransport {
 
   @Override
   public FunctionCall startFunction(
-      TransactionId id, @Nullable Supplier<TransactionId> idSource, long timeoutMillis) {
-    return new HttpFunctionCall(this, id, createCommit(id), timeoutMillis);
+      TransactionId id,
+      int callTag,
+      @Nullable Supplier<TransactionId> idSource,
+      long timeoutMillis) {
+    return new HttpFunctionCall(this, id, createCommit(id, callTag), timeoutMillis);
   }
 
-  private HttpCommit createCommit(TransactionId id) {
-    return new HttpCommit(gateways, watches, id, repeats.recordCall(id));
+  private HttpCommit createCommit(TransactionId id, int callTag) {
+    return new HttpCommit(gateways, watches, id, callTag);
   }
 
   @Override
   public CompletableFuture<Outcome> startResolution(TransactionId id, long timeoutMillis) {
-    return runInBackground(() -> resolveOutcome(id, /* isFromFunction= */ false, timeoutMillis));
+    return runInBackground(() -> resolveOutcome(id, timeoutMillis));
   }
 
   @Override
@@ -134,7 +135,7 @@ final class HttpTransport implements ClientTransport {
     return runInBackground(
         () -> {
           try {
-            return resolveOutcome(id, /* isFromFunction= */ false, timeoutMillis);
+            return resolveOutcome(id, timeoutMillis);
           } catch (IllegalArgumentException | ForbiddenException rejection) {
             // The ID is dated too far ahead, or an earlier invite has created it.
             return Outcome.UNKNOWN;
@@ -142,7 +143,7 @@ final class HttpTransport implements ClientTransport {
         });
   }
 
-  Outcome resolveOutcome(TransactionId id, boolean isFromFunction, long timeoutMillis) {
+  private Outcome resolveOutcome(TransactionId id, long timeoutMillis) {
     GatewayCall.Decoder<Outcome> decoder =
         answer -> {
           Outcome outcome = ApiJson.decodeOutcome(answer);
@@ -151,7 +152,7 @@ final class HttpTransport implements ClientTransport {
           }
           return outcome;
         };
-    String target = "transactions/" + id + "/resolve" + (isFromFunction ? "?function=true" : "");
+    String target = "transactions/" + id + "/resolve";
     return fetchOutcome(new GatewayRequest("POST", target), decoder, timeoutMillis)
         .orElse(Outcome.UNKNOWN);
   }

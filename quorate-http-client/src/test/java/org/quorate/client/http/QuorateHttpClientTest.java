@@ -219,6 +219,42 @@ class QuorateHttpClientTest extends NetworkTest {
   }
 
   @Test
+  void emptyCommitIsFixedRequest() throws IOException {
+    RecordClient client = network.connectHttp(network.invite, network.gateway);
+    TransactionRequest empty = TransactionRequest.newBuilder().build();
+    TransactionId id = client.commit(client.createTransactionId(), empty).id();
+    TransactionFunction function = transaction -> transaction.put("a", "1");
+
+    assertThat(client.commit(id, empty)).isEqualTo(new TransactionResult.Committed(id, true));
+    assertThatThrownBy(() -> client.runTransaction(id, function))
+        .isInstanceOf(TransactionIdReusedException.class);
+    TransactionId functionId = client.runTransaction(function).id();
+    assertThatThrownBy(() -> client.commit(functionId, empty))
+        .isInstanceOf(TransactionIdReusedException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void onlyCommittingCallClaimsCommitDespiteLostResponses(boolean isMember, boolean isFunction)
+      throws IOException {
+    Invite invite = isMember ? network.createMember("ada") : network.invite;
+    RecordClient first = network.connectHttp(invite, network.startLossyProxy(), network.gateway);
+    RecordClient creator = network.connectHttp(invite, network.startLossyProxy(), network.gateway);
+    TransactionId id = creator.createTransactionId();
+    TransactionFunction function =
+        transaction -> {
+          transaction.get("ledger/ada");
+          transaction.append("ledger/ada", "x");
+        };
+
+    assertThat(List.of(first, creator))
+        .map(client -> isFunction ? client.runTransaction(id, function) : client.commit(id, APPEND))
+        .containsExactly(
+            new TransactionResult.Committed(id), new TransactionResult.Committed(id, true));
+    assertThat(readValue("ledger/ada")).isEqualTo("x");
+  }
+
+  @Test
   void rejectionAfterLostResponseIsUnknown() throws IOException {
     URI rejecting =
         network.startMock(

@@ -169,7 +169,7 @@ final class Delegation {
       long deadlineMillis,
       Consumer<TransactionResult> callback) {
     long fingerprint =
-        RequestFingerprint.markFixedRequest(
+        RequestFingerprint.markCall(
             RequestFingerprint.computeCallFingerprint(request, context.environment().createId()),
             body);
     fingerprints.add(fingerprint);

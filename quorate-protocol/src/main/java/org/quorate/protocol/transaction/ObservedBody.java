@@ -58,6 +58,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public int getCallTag() {
+    return body.getCallTag();
+  }
+
+  @Override
   public boolean acceptStaleRead(TransactionResult.Refused mismatch) {
     return body.acceptStaleRead(mismatch);
   }

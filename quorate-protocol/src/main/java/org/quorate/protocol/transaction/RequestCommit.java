@@ -164,8 +164,7 @@ final class RequestCommit {
     Receipt.Builder receipt =
         Receipt.newBuilder()
             .setRequestFingerprint(
-                RequestFingerprint.markFixedRequest(
-                    RequestFingerprint.computeFingerprint(request), body));
+                RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
     Map<ByteString, Long> hashes =
         readRecords.isEmpty() ? body.getValueHashes() : Records.hashValues(readRecords);
     attempts.acquireAttempt(

@@ -10,10 +10,16 @@ import org.quorate.api.Write;
 
 /** The hash by which a receipt identifies its request. It is stored, so it must never change. */
 public final class RequestFingerprint {
+  /** The {@link TransactionBody#getCallTag} of a call that only one coordinator runs. */
+  public static final int NO_CALL_TAG = 0;
+
+  /** A tag takes the bits of CALL_MASK above FUNCTION_BIT. */
+  public static final int MAX_CALL_TAG = 0x7f_ffff;
+
   /** The fingerprint in a receipt of release 0.1.0. */
   private static final long UNKNOWN = 0;
 
-  /** The low bits, which in a delegated receipt identify the call and not the request. */
+  /** The low bits, which in a delegated or tagged receipt identify the call and not the request. */
   private static final long CALL_MASK = 0xff_ffff;
 
   /** Clear only if the request was fixed. Every earlier release sets it, or writes UNKNOWN. */
@@ -26,9 +32,19 @@ public final class RequestFingerprint {
     return fingerprint != UNKNOWN && (fingerprint & FUNCTION_BIT) == 0;
   }
 
-  /** Returns {@code fingerprint}, marked if the request of {@code body} is fixed. */
-  static long markFixedRequest(long fingerprint, TransactionBody body) {
-    return body.hasFixedRequest() ? fingerprint & ~FUNCTION_BIT : fingerprint;
+  /** Returns whether a receipt with {@code fingerprint} is of the call with {@code callTag}. */
+  public static boolean hasCallTag(long fingerprint, int callTag) {
+    return callTag != NO_CALL_TAG && (fingerprint & CALL_MASK) >>> 1 == callTag;
+  }
+
+  /** Returns {@code fingerprint} with the tag of {@code body}, marked if its request is fixed. */
+  static long markCall(long fingerprint, TransactionBody body) {
+    long callTag = body.getCallTag();
+    long tagged =
+        callTag == NO_CALL_TAG
+            ? fingerprint
+            : (fingerprint & ~CALL_MASK) | (callTag << 1) | FUNCTION_BIT;
+    return body.hasFixedRequest() ? tagged & ~FUNCTION_BIT : tagged;
   }
 
   /** Returns whether a receipt with {@code fingerprint} may have committed {@code request}. */

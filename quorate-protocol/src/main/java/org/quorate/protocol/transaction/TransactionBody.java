@@ -22,6 +22,14 @@ public interface TransactionBody {
   }
 
   /**
+   * Returns the number by which a caller that repeats one call at several coordinators recognizes
+   * its commit, up to {@link RequestFingerprint#MAX_CALL_TAG}. The receipt stores it.
+   */
+  default int getCallTag() {
+    return RequestFingerprint.NO_CALL_TAG;
+  }
+
+  /**
    * Returns whether {@code mismatch}, of an expected version, is a stale read of a function that
    * runs in another process. The call then ends as unknown and leaves the ID open for the rerun.
    */
