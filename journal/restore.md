@@ -15,6 +15,7 @@ It was not modelled, and the random runs do not reach it.
 | How does a caller of a gateway convert its invite? | Java converts it from the 401. Others call `GET /v1/invite` | The invite in the 401: error bodies are logged. A Protobuf editor and CRC-32 in TypeScript: no other language gains |
 | What does a gateway of the old generation tell a converted client? | 503 | `generation_changed`, which would return the client to the old network and lose its commits |
 | May the import start with one owner? | No; `awaits_owners` comes first | It would confirm records that have one copy |
+| What does the import of another network's full export do? | Nothing without `--keep-closed`. At first it opened the network, which then served the wrong records | Loading it and staying closed: the right import would skip the keys that both have |
 | Can a restore change the retention? | No | Every issued invite has the genesis parameters |
 | When does `FallbackClient` ask a gateway for the generation? | After a call or watch has failed, or UDP is silent | Only after silence: one old node that answers probes keeps the client on UDP for good. At each start: a TLS connection for every client |
 

@@ -102,6 +102,9 @@ final class ImportCommand extends ClientCommand {
     }
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
+    if (!keepsClosed && !input.hasOnlySelections()) {
+      ShardOpening.checkOrigin(client, input.getSummaries());
+    }
     input
         .getSummaries()
         .forEach(summary -> TextForms.describeMissingShards(summary).ifPresent(this::printError));

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,10 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.quorate.api.ExportSummary;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
@@ -23,6 +27,24 @@ final class ShardOpening {
 
   private ShardOpening() {}
 
+  /**
+   * Throws {@link IllegalArgumentException} if a shard awaits an import and one of {@code exports}
+   * names another network. The import of the right export would skip the keys that both have.
+   */
+  static void checkOrigin(QuorateClient client, List<ExportSummary> exports) {
+    String networkId = client.getOperatorCalls().getInvite().getNetworkId();
+    for (ExportSummary export : exports) {
+      String exportedId = ExportOrigin.findNetworkId(export.network());
+      checkArgument(
+          exportedId == null
+              || exportedId.equals(networkId)
+              || findAwaitingConfigurations(client.getNetworkStatus()).isEmpty(),
+          "nothing was imported: the export is of network %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
+          exportedId,
+          networkId);
+    }
+  }
+
   /** Returns once no shard awaits an import, and passes one line for each to {@code output}. */
   static void openShards(QuorateClient client, Consumer<String> output) throws IOException {
     long startNanos = System.nanoTime();
@@ -30,10 +52,7 @@ final class ShardOpening {
     Set<Long> reportedShards = new HashSet<>();
     while (true) {
       NetworkStatus status = client.getNetworkStatus();
-      List<Configuration> closed =
-          status.findClosedConfigurations().stream()
-              .filter(Configuration::getAwaitsImport)
-              .toList();
+      List<Configuration> closed = findAwaitingConfigurations(status);
       status.nodes().stream()
           .flatMap(node -> node.getRoles().stream())
           .filter(role -> role.getConfiguration().getAwaitsImport())
@@ -59,6 +78,12 @@ final class ShardOpening {
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
+  }
+
+  private static List<Configuration> findAwaitingConfigurations(NetworkStatus status) {
+    return status.findClosedConfigurations().stream()
+        .filter(Configuration::getAwaitsImport)
+        .toList();
   }
 
   private static void requestOpening(

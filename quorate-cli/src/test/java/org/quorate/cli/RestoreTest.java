@@ -276,6 +276,28 @@ class RestoreTest {
   }
 
   @Test
+  void exportOfOtherNetworkNeitherFillsNorOpensRestoredNetwork() throws IOException {
+    Invite other = QuorateNode.createNetwork(createConfig("other").build(), oldInvite.getGenesis());
+    other = startNode("other", other).getInvite();
+    connectClient(other).runTransaction(transaction -> transaction.put(KEY, "other"));
+    String otherExport = directory.resolve("other.jsonl").toString();
+    runSuccessfully("export", writeInvite(other), otherExport);
+    oldNode.close();
+    Invite invite = startRestoredNode("new", oldInvite);
+    QuorateClient client = connectClient(invite);
+
+    CommandResult result = runCommand("import", writeInvite(invite), otherExport);
+
+    assertClosed(client);
+    assertBadInput(result, "the export is of network " + other.getNetworkId());
+    runSuccessfully("import", writeInvite(invite), "--keep-closed", exportFile.toString());
+    runSuccessfully("import", writeInvite(invite), "--keep-closed", otherExport);
+    importExport(invite);
+    runSuccessfully("import", writeInvite(invite), otherExport);
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("ada");
+  }
+
+  @Test
   void saysWhichRevocationsToRepeat() throws IOException {
     Instant start =
         Instant.ofEpochSecond(ExportFile.readSummary(exportFile).timestamp() / 1_000_000 - 60);

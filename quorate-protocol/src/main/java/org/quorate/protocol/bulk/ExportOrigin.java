@@ -51,6 +51,12 @@ public record ExportOrigin(
     return Splitter.on(SEPARATOR).splitToList(text).get(0);
   }
 
+  /** Returns the network's ID in {@code text}, which any release may have encoded, or null. */
+  public static @Nullable String findNetworkId(String text) {
+    Matcher matcher = NETWORK_PATTERN.matcher(parseNetwork(text));
+    return matcher.matches() ? matcher.group(1) : null;
+  }
+
   /** Returns the layout of the export's hashed keys. Any release may have encoded {@code text}. */
   public static KeyLayout parseLayout(String text) {
     return Splitter.on(SEPARATOR).splitToList(text).contains(PARTITIONED_MARKER)
