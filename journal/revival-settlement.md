@@ -58,7 +58,7 @@ Raising 300,000 versions and opening took 6.6 s of that. Most of the rest is tim
 `RandomRevivalTest` loses a majority once or twice under appends, functions and version-checked writes. Survivors lag, clients vanish or pause, and the command
 or the new owner is killed. It excuses only a write or an accepted `COMMIT` that, at the loss, was in the lost owners' stores alone.
 Its first version overlooked accepted proposals, and so reported a lost outcome that no revival can keep.
-Nor can a receipt be rebuilt from a survivor's chosen `COMMIT` alone: an attempt that writes an aborted receipt leaves the same register and read lock.
+A survivor's chosen `COMMIT` was also thought unable to restore a receipt; [it now does](bugs/revival-aborts-chosen-commit.md).
 The test also passed with a closed shard that refused every write, until it kept writes in flight across the loss.
 
 The floor hid several faults from older scenarios: a raised record replaces whatever a fenced or returning owner has wrongly stored.

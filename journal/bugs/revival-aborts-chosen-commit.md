@@ -1,6 +1,21 @@
-# A revived shard aborts an ID whose commit it knows
+# A revived shard aborted an ID whose commit it knew (fixed)
 
-**Open.** Seed 7 of `RandomRevivalTest` reaches it. Three scripted scenarios did not, so a change of timing can hide it.
+Found by seed 7 of `RandomRevivalTest`. The only survivor had a chosen `COMMIT` in its register, but neither the proposal nor the receipt.
+The revived shard wrote an aborted receipt for an ID that its client had seen committed.
 
-The only survivor has a chosen `COMMIT` in its register, but neither the proposal nor the receipt. The revived shard writes an aborted receipt,
-although its register shows the commit. The ID, which its client saw committed, then resolves as aborted.
+**Cause.** An attempt that writes an aborted receipt also chooses `COMMIT`, so the register did not tell the ID's outcome.
+
+| Option | Verdict |
+|---|---|
+| Take each chosen `COMMIT` for a commit of the ID | Reports aborted IDs as committed. |
+| Expire each such ID | True, but discards a known outcome. Kept for decisions that earlier releases stored. |
+| Put the whole receipt in the decision | Waiters get decisions, so a member could test guesses of another member's request against its fingerprint. |
+| That, without the request's fingerprint | Chosen. It adds 2 bytes to the decision of a commit. |
+
+Only a closed shard restores a receipt. Elsewhere a quorum has the original, which the owner fetches.
+A restored receipt matches any request, like one of 0.1.0 ([reused-id-reported-committed](reused-id-reported-committed.md)).
+
+`RevivedOutcomeScenarioTest` filters messages by type, to give two survivors each pair of states with evidence of the commit.
+The 8 of its 24 pairs that have no proposal and no receipt failed, and so did a delegated commit. This is not modelled.
+
+**What remains** is [revival-half-applies](revival-half-applies.md): the survivors have at most the receipt's read lock, which an abandoned attempt leaves too.

@@ -47,7 +47,15 @@ public final class Records {
 
   /** Returns the decision to commit at {@code timestamp}. */
   public static Decision createCommit(long timestamp) {
-    return Decision.newBuilder().setCommitTimestamp(timestamp).build();
+    return createCommit(timestamp, Receipt.getDefaultInstance());
+  }
+
+  /** Returns the decision to commit an attempt that writes {@code receipt}. */
+  public static Decision createCommit(long timestamp, Receipt receipt) {
+    return Decision.newBuilder()
+        .setCommitTimestamp(timestamp)
+        .setReceipt(receipt.getAborted() ? receipt : Receipt.getDefaultInstance())
+        .build();
   }
 
   /** Returns the announcement of {@code decision}, addressed to no key. */
@@ -243,6 +251,8 @@ public final class Records {
 
   /** Returns the outcome that a receipt's record implies for {@code attemptId}. */
   public static Decision getDecision(Record receipt, long attemptId) {
-    return receipt.getWriter() == attemptId ? createCommit(receipt.getTimestamp()) : ABANDON;
+    return receipt.getWriter() == attemptId
+        ? createCommit(receipt.getTimestamp(), parseReceipt(receipt))
+        : ABANDON;
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.node.decision;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +19,11 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.AbortedReceipts;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
@@ -31,6 +34,7 @@ import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -239,11 +243,38 @@ public final class DecisionOwner {
   /** Takes charge of a receipt's row after a merge or an activation. */
   public void adoptRow(LiveRow row) {
     Role role = context.roles().findActiveRole(row.getPosition());
+    if (role != null && role.getConfiguration().hasPendingRevival()) {
+      restoreReceipt(row);
+    }
     if (row.getRecord().getVersion() > 0) {
       receiptTimers.cancelTimer(row.getKey());
     } else if (role != null && row.isPending()) {
       receiptTimers.ensureTimer(role, row.getKey());
     }
+  }
+
+  /** Writes the receipt of a chosen COMMIT, which a revived shard cannot fetch from any owner. */
+  private void restoreReceipt(LiveRow row) {
+    Register register =
+        Iterables.find(row.getRegisters(), stored -> Records.isCommit(stored.getChosen()), null);
+    if (register == null) {
+      return;
+    }
+    Decision decision = register.getChosen();
+    RecordLock lock = row.getLock(register.getAttemptId());
+    ByteString value =
+        lock != null && lock.hasChange()
+            ? lock.getChange().getReplace().getValue()
+            : (decision.hasReceipt() ? decision.getReceipt() : AbortedReceipts.EXPIRED)
+                .toByteString();
+    Record.Builder receipt =
+        Record.newBuilder()
+            .setKey(row.getKey())
+            .setVersion(1)
+            .setTimestamp(decision.getCommitTimestamp())
+            .setWriter(register.getAttemptId())
+            .setValue(value);
+    context.rows().installRecord(row, receipt.build());
   }
 
   /** Keeps {@code decision} in the register until the receipt answers for it. */

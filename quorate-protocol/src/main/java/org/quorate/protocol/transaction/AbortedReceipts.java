@@ -10,18 +10,21 @@ import org.quorate.protocol.wire.Receipt;
  * The receipts of IDs that never commit. An import may have expired an ID in a record's shard and
  * not yet in its decision shard. The export may hold its effects, so it must stay expired.
  */
-final class AbortedReceipts {
+public final class AbortedReceipts {
   /** Marks the receipt of an expired ID. It is stored, so it must never change. */
   private static final long EXPIRED_FINGERPRINT = 2;
+
+  /** The receipt of an ID that may have committed, and cannot commit now. */
+  public static final Receipt EXPIRED =
+      Receipt.newBuilder().setAborted(true).setRequestFingerprint(EXPIRED_FINGERPRINT).build();
 
   private AbortedReceipts() {}
 
   /** Returns the receipt that makes {@code refusal} final. */
   static Receipt.Builder createReceipt(@Nullable TransactionResult refusal) {
-    return Receipt.newBuilder()
-        .setAborted(true)
-        .setRequestFingerprint(
-            refusal instanceof TransactionResult.Expired ? EXPIRED_FINGERPRINT : 0);
+    return refusal instanceof TransactionResult.Expired
+        ? EXPIRED.toBuilder()
+        : Receipt.newBuilder().setAborted(true);
   }
 
   /** Returns whether an aborted receipt with {@code fingerprint} stands for an expired ID. */

@@ -20,10 +20,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -50,7 +48,6 @@ import org.quorate.testkit.simulation.network.MessageRule;
  */
 class RandomRevivalTest extends Scenario {
   private static final int AUDIT_KEY_COUNT = 50;
-  private static final long CHOSEN_COMMIT_SEED = 7;
 
   /** The writes and receipts that only lost owners had. No revival can keep those. */
   private final SetMultimap<TransactionId, ByteString> lostKeys = HashMultimap.create();
@@ -60,15 +57,7 @@ class RandomRevivalTest extends Scenario {
 
   static LongStream listSeeds() {
     long first = Long.getLong("quorate.firstRevivalSeed", 1);
-    return LongStream.range(first, first + Long.getLong("quorate.revivalSeedCount", 12))
-        .filter(seed -> seed != CHOSEN_COMMIT_SEED);
-  }
-
-  /** No scripted scenario has reached this state yet. */
-  @Test
-  @ExpectedToFail(value = "revival-aborts-chosen-commit", withExceptions = AssertionError.class)
-  void keepsCommitThatOnlyRegisterOfSurvivorHas() {
-    keepsEveryWriteThatSurvivesAndReusesNoVersion(CHOSEN_COMMIT_SEED);
+    return LongStream.range(first, first + Long.getLong("quorate.revivalSeedCount", 12));
   }
 
   @ParameterizedTest

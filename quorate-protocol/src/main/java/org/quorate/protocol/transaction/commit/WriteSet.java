@@ -19,6 +19,7 @@ import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ValueReference;
 
@@ -138,7 +139,9 @@ public final class WriteSet {
   }
 
   Proposal.Builder createProposal(long commitTimestamp) {
-    return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp));
+    Receipt receipt =
+        Records.parseReceipt(proposal.getWrites(0).getChange().getReplace().getValue());
+    return proposal.toBuilder().setDecision(Records.createCommit(commitTimestamp, receipt));
   }
 
   /** Returns the changes that the proposal carries, which any owner can apply to any version. */

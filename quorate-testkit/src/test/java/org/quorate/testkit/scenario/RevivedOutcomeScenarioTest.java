@@ -1,0 +1,173 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
+import static org.quorate.testkit.scenario.NodeState.listStoredRows;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.node.state.NodeStore;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
+import org.quorate.protocol.wire.Row;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
+
+/** A revived decision shard keeps each outcome of which one of its two survivors has evidence. */
+class RevivedOutcomeScenarioTest extends MemberScenario {
+  private static final Predicate<Envelope> ANNOUNCEMENT =
+      matchMessage(Message::hasOutcomeAnnouncement);
+
+  /** What a survivor stores of an attempt. */
+  enum Evidence {
+    NONE,
+    LOCK,
+    ACCEPTED,
+    CHOSEN,
+    CHOSEN_AND_LOCK,
+    RECEIPT;
+
+    Predicate<Envelope> matchDeliveredMessages() {
+      return switch (this) {
+        case NONE -> envelope -> false;
+        case LOCK -> Messages.LOCK_REQUEST;
+        case ACCEPTED -> Messages.REGISTER_REQUEST;
+        case CHOSEN -> ANNOUNCEMENT;
+        case CHOSEN_AND_LOCK -> ANNOUNCEMENT.or(Messages.LOCK_REQUEST);
+        case RECEIPT -> envelope -> true;
+      };
+    }
+  }
+
+  private SimulatedClient client;
+  private TransactionId id;
+  private List<SimulatedNode> lostOwners;
+
+  @CartesianTest
+  void keepsCommit(
+      @CartesianTest.Enum(names = {"ACCEPTED", "CHOSEN", "CHOSEN_AND_LOCK", "RECEIPT"})
+          Evidence first,
+      @CartesianTest.Enum Evidence second) {
+    startWithFilters(first, second, /* isMember= */ false);
+    assertCommitted(startCommit(client, id, createBlindPut("new")));
+
+    Record receipt = reviveFrom(first, second);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+    if (!Collections.disjoint(
+        List.of(first, second), List.of(Evidence.ACCEPTED, Evidence.RECEIPT))) {
+      assertThat(getStoredRecord(cluster.getOwners(KEY).get(0), getReceiptKey(id)))
+          .isEqualTo(receipt);
+    }
+    assertCommitted(startCommit(createBlindPut("later")));
+    assertCommitted(startCommit(addClient(), id, createBlindPut("new")));
+    assertThat(cluster.readRecords(List.of(KEY))).containsEntry(KEY, "later");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsAbort(Evidence evidence) {
+    startWithFilters(evidence, Evidence.NONE, /* isMember= */ false);
+    assertThat(client.startResolveOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
+
+    reviveFrom(evidence, Evidence.NONE);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  void keepsDelegatedCommit() {
+    startWithFilters(Evidence.CHOSEN, Evidence.NONE, /* isMember= */ true);
+    assertCommitted(
+        startCommit(
+            client,
+            id,
+            TransactionRequest.newBuilder().expect(BAN, 0).append(HISTORY, "a").build()));
+
+    reviveFrom(Evidence.CHOSEN, Evidence.NONE);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.COMMITTED);
+  }
+
+  /** Before 0.3.0, the decisions of a transaction's commit and of its abort were the same. */
+  @Test
+  void expiresIdWhoseStoredDecisionHasNoReceipt() {
+    startWithFilters(Evidence.CHOSEN, Evidence.NONE, /* isMember= */ false);
+    assertCommitted(startCommit(client, id, createBlindPut("new")));
+    waitUntil(() -> findEvidence(nodeA) == Evidence.CHOSEN);
+    ByteString key = getReceiptKey(id);
+    Row.Builder row = listStoredRows(nodeA, NodeStore.Table.REGISTERS, key).get(0).toBuilder();
+    Register register = row.getRegisters(0);
+    row.setRegisters(
+        0, register.toBuilder().setChosen(register.getChosen().toBuilder().clearReceipt()));
+    NodeStore store = new NodeStore(nodeA.getStorage(), () -> 0);
+    store.putMessage(
+        NodeStore.Table.REGISTERS.createKey(register.getAttemptId(), key), row.build());
+    store.sync(() -> {});
+    nodeA.rollBackDisk(nodeA.getStorage().captureSyncedImage());
+    nodeA.start();
+
+    reviveFrom(Evidence.CHOSEN, Evidence.NONE);
+
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+  }
+
+  private void startWithFilters(Evidence first, Evidence second, boolean isMember) {
+    startCluster(5, createSettings().withoutInvariantChecks());
+    lostOwners = cluster.getOwners(KEY).subList(2, 5);
+    client = isMember ? addMember("ada") : addClient();
+    id = client.createTransactionId();
+    dropMessages(Messages.ELECTION);
+    dropMessages(matchRecipients(nodeA).and(first.matchDeliveredMessages().negate()));
+    dropMessages(matchRecipients(nodeB).and(second.matchDeliveredMessages().negate()));
+  }
+
+  /** Asserts the evidence of A and B, revives the shard on them, and returns the lost receipt. */
+  private Record reviveFrom(Evidence first, Evidence second) {
+    waitUntil(
+        () ->
+            findEvidence(nodeA) == first
+                && findEvidence(nodeB) == second
+                && findEvidence(nodeC) == Evidence.RECEIPT);
+    runSeconds(1);
+    Record receipt = getStoredRecord(nodeC, getReceiptKey(id));
+    client.crash();
+    lostOwners.forEach(SimulatedNode::crash);
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB));
+    removeNetworkFaults();
+    runSeconds(15);
+    recoverShards();
+    return receipt;
+  }
+
+  private Evidence findEvidence(SimulatedNode node) {
+    ByteString key = getReceiptKey(id);
+    if (getStoredRecord(node, key).getVersion() > 0) {
+      return Evidence.RECEIPT;
+    }
+    boolean hasLock = !listStoredRows(node, NodeStore.Table.LOCKS, key).isEmpty();
+    for (Row row : listStoredRows(node, NodeStore.Table.REGISTERS, key)) {
+      if (Records.isCommit(row.getRegisters(0).getAccepted())) {
+        return Evidence.ACCEPTED;
+      }
+      if (Records.isCommit(row.getRegisters(0).getChosen())) {
+        return hasLock ? Evidence.CHOSEN_AND_LOCK : Evidence.CHOSEN;
+      }
+    }
+    return hasLock ? Evidence.LOCK : Evidence.NONE;
+  }
+}
