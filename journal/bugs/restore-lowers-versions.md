@@ -15,10 +15,28 @@ Found by a model-run tester on real processes, with floors that were multiples o
 | Random | Versions do not repeat, but fall in half of the cases. |
 | A multiple of 2^40 for each minute | Passes 2^53, which JavaScript and `jq` round, after 6 days. |
 | The larger of the clock and the known versions plus a gap | Repeats if the backup's versions are ahead of the clock. |
-| That, with the clock modulo the gap added to the second term | Chosen. |
+| That, with the clock modulo the gap added to the second term | A second revival within 13 days put versions up to 19 days ahead of correct clocks. Kept for a first revival, and for a clock that is behind a known version or commit. |
+| A gap below the duration of a revival | About a million versions, which a lost chain can exceed on one record. It would protect no revival on a slow clock. |
+| The clock alone | Chosen for all other revivals. |
 
-The clock counts microseconds since 2026, which no record's version outruns. It only ever adds to a floor that is safe for all known versions.
+The clock counts microseconds since 2026, which no record's commits outrun. With correct clocks each floor is therefore the clock, and passes every earlier version in any order of restores.
+Neither the clock term nor the gap is modelled.
 
-**What remains.** Versions that no survivor knows can be ahead of the clock: after two revivals within about 19 days, after an import of such versions, or on a wrong clock.
-They then fall, and repeat only if two floors land within a record's version count of each other. The survivors cannot tell this from a first restore.
-`restoreOfBackupFromBeforeTwoRevivalsRaisesVersions` is the expected failure. The clock term is not modelled.
+## What remains
+
+Versions fall in these cases, and repeat only if two floors land within a record's version count of each other.
+In each pair the last revival has the same stores, messages and clock reading, so it chooses the same floor F.
+
+1. **A wrong clock.** A backup is first restored at time T. Or it was restored at T and committed F + 2, and is restored again on a clock that is set back to T.
+2. **An import.** A backup is restored, and nothing followed it. Or an import of a version above F followed it, which only lost owners had.
+
+The other cases are trade-offs: the floor that one execution needs lowers versions in the other.
+
+3. **A clock that is set back to just after a revival.** Stores of a revival at T are revived at T + 20 s, and an older backup at T + 40 s, so F must stay below that clock.
+   Or one record has had 40 million commits that the stores lack, and the clock is set back to T + 20 s, so F must exceed it. The gap served the second. The first, with correct clocks, is served now.
+4. **A lost owner of a revival.** It chose a floor on a clock that was days ahead, so F must lead the clock. Or its clock was correct, and an older backup is restored next, so F must not.
+   The first needs no backup and one revival fewer, so the margin of 3 × 2^39 (19 days) for each such owner stays.
+5. **A high version.** A record keeps its distance d from the floor, so it leads the clock for d µs after a revival: 1 s for a million commits, a year for an import from a revived network.
+   A revival within that time adds the gap. A backup without that record is case 2. Keeping the shard closed for d µs would cover it, but an imported d has no useful bound.
+
+`secondRestoreOnSlowClockRaisesVersions` is the expected failure.

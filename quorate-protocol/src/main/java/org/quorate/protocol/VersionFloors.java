@@ -2,6 +2,7 @@ package org.quorate.protocol;
 
 import com.google.common.primitives.Longs;
 import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -16,7 +17,7 @@ public final class VersionFloors {
   /** Only an import reaches this version. A floor above it could exhaust a whole shard. */
   public static final long MIN_IGNORED_VERSION = 1L << 60;
 
-  /** A floor is at least this far above every known version. */
+  /** A floor that does not rely on the clock is at least this far above every known version. */
   public static final long MIN_GAP = 1L << 39;
 
   private static final int MAX_EARLIER_FLOOR_COUNT = 16;
@@ -33,11 +34,34 @@ public final class VersionFloors {
    * @param unknownFloorCount how many successive floors lost owners may have chosen since
    */
   public static long computeFloor(long highestVersion, int unknownFloorCount, long timestamp) {
-    long elapsedMicros =
-        Longs.constrainToRange(timestamp - ORIGIN_TIMESTAMP, 0, MIN_IGNORED_VERSION / 2);
-    long clockFloor = elapsedMicros - elapsedMicros % ALIGNMENT;
+    long clockFloor = computeClockFloor(timestamp);
     long minFloor = (highestVersion / MIN_GAP + 2) * MIN_GAP;
     return Math.max(clockFloor, minFloor + clockFloor % MIN_GAP) + 3 * MIN_GAP * unknownFloorCount;
+  }
+
+  /**
+   * Returns the floor of {@code revival}. An earlier floor has put versions near the clock, so a
+   * gap would put them ahead of it, where no restore of an older backup can pass them. The clock
+   * alone then gives the floor, unless it is behind {@code highestVersion} or {@code
+   * latestCommitTimestamp}.
+   */
+  public static long computeRevivalFloor(
+      PendingRevival revival, long highestVersion, long latestCommitTimestamp, long timestamp) {
+    long clockFloor = computeClockFloor(timestamp);
+    boolean reliesOnClock =
+        revival.getHighestKnownFloor() > 0
+            && revival.getUnknownFloorCount() == 0
+            && clockFloor > highestVersion
+            && timestamp >= latestCommitTimestamp;
+    return reliesOnClock
+        ? clockFloor
+        : computeFloor(highestVersion, revival.getUnknownFloorCount(), timestamp);
+  }
+
+  private static long computeClockFloor(long timestamp) {
+    long elapsedMicros =
+        Longs.constrainToRange(timestamp - ORIGIN_TIMESTAMP, 0, MIN_IGNORED_VERSION / 2);
+    return elapsedMicros - elapsedMicros % ALIGNMENT;
   }
 
   /** Gives {@code route} the higher {@code floor}, and lists the present one as earlier. */

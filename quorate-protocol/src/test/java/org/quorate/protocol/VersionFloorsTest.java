@@ -7,11 +7,32 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Route;
 
 class VersionFloorsTest {
   private static final long TIMESTAMP =
       Instant.parse("2027-01-09T00:00:00Z").toEpochMilli() * 1_000;
+
+  /** Just after the origin, a clock is above version 7 and still below the lost versions. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1970-01-01T00:00:00Z", "2026-01-01T00:00:05Z", "2027-01-09T00:00:00Z"})
+  void firstRevivalKeepsGapOnAnyClock(Instant time) {
+    assertThat(
+            VersionFloors.computeRevivalFloor(
+                PendingRevival.getDefaultInstance(), 7, 0, time.toEpochMilli() * 1_000))
+        .isGreaterThan(7 + VersionFloors.MIN_GAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000_000, 1L << 50})
+  void secondRevivalKeepsGapIfClockIsBehindVersions(long offsetMicros) {
+    long floor = VersionFloors.computeFloor(0, 0, TIMESTAMP);
+    PendingRevival revival = PendingRevival.newBuilder().setHighestKnownFloor(floor).build();
+
+    assertThat(VersionFloors.computeRevivalFloor(revival, floor, 0, TIMESTAMP - offsetMicros))
+        .isGreaterThan(floor + VersionFloors.MIN_GAP);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, (1L << 40) + 1, 1_800_000_000_000L, 1L << 50})

@@ -7,9 +7,11 @@ import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -281,7 +283,6 @@ class VersionFloorScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = AssertionError.class)
   void restoreOfBackupFromBeforeTwoRevivalsRaisesVersions() {
     startWithoutNodeA();
     nodeB.crash();
@@ -289,6 +290,52 @@ class VersionFloorScenarioTest extends MemberScenario {
     DiskImage backup = nodeA.captureDisk();
     reviveFromBackup(backup);
     long version = reviveFromBackup(nodeA.captureDisk());
+
+    assertThat(reviveFromBackup(backup)).isGreaterThan(version);
+  }
+
+  @Test
+  void restoresInRandomOrderRaiseVersions() {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    Random random = cluster.createRandom();
+    List<DiskImage> backups = new ArrayList<>();
+    long highestVersion = 2;
+
+    for (int count = 1; count <= 12; count++) {
+      backups.add(nodeA.captureDisk());
+      long version = reviveFromBackup(backups.get(random.nextInt(count)));
+      assertThat(version).isGreaterThan(highestVersion);
+      assertCommitted(startCommit(createPut(KEY, version)));
+      highestVersion = version + 1;
+    }
+  }
+
+  /** The clock has passed the stored versions, but not the stored timestamp. */
+  @Test
+  void secondRevivalKeepsGapIfClockPrecedesCommit() {
+    startWithoutNodeA();
+    reviveOnNodeA();
+    runSeconds(600);
+    assertCommitted(startCommit(createRevivedPut("new")));
+    long version = getFloor() + 2;
+    nodeA.setClockOffset(Duration.ofMinutes(-5));
+
+    assertThat(reviveFromBackup(nodeA.captureDisk()))
+        .isGreaterThan(version + VersionFloors.MIN_GAP);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = AssertionError.class)
+  void secondRestoreOnSlowClockRaisesVersions() {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    DiskImage backup = nodeA.captureDisk();
+    runSeconds(600);
+    long version = reviveFromBackup(backup);
+    nodeA.setClockOffset(Duration.ofMinutes(-5));
 
     assertThat(reviveFromBackup(backup)).isGreaterThan(version);
   }

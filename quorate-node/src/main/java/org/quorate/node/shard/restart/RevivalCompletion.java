@@ -80,19 +80,22 @@ public final class RevivalCompletion {
   private void chooseFloor(Role role) {
     PendingRevival pending = role.getConfiguration().getPendingRevival();
     LongAccumulator highestVersion = new LongAccumulator(Math::max, pending.getHighestKnownFloor());
+    LongAccumulator latestTimestamp = new LongAccumulator(Math::max, 0);
     new RecordScan(
             context,
             role.getShard(),
             record -> {
+              latestTimestamp.accumulate(record.getTimestamp());
               if (record.getVersion() < VersionFloors.MIN_IGNORED_VERSION) {
                 highestVersion.accumulate(record.getVersion());
               }
             },
             () ->
                 role.nextVersionFloor =
-                    VersionFloors.computeFloor(
+                    VersionFloors.computeRevivalFloor(
+                        pending,
                         highestVersion.get(),
-                        pending.getUnknownFloorCount(),
+                        latestTimestamp.get(),
                         context.peer().clock().getTimestamp()))
         .start();
   }
