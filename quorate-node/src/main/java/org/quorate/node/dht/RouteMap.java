@@ -6,6 +6,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Adoptions;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
@@ -93,11 +94,18 @@ final class RouteMap {
         .build();
   }
 
-  /** Adds the route of {@code target} to {@code reply} if it is newer or authoritative. */
+  /**
+   * Adds the route of {@code target} to {@code reply} if it is newer or authoritative. An adopted
+   * chain may replace a route of a higher epoch.
+   */
   void attachRoute(RouteRequest.Target target, FindPeersReply.Builder reply) {
     ShardRoute route = findRoute(target.getPosition());
     boolean owner = isOwner(target.getPosition());
-    if (route != null && (owner || route.getEpoch() > target.getKnownEpoch())) {
+    if (route != null
+        && (owner
+            || route.getEpoch() > target.getKnownEpoch()
+            || (route.getEpoch() < target.getKnownEpoch()
+                && Adoptions.findGenerationStart(route.wire()) != null))) {
       reply.setRoute(route.wire()).setFromOwner(owner);
     }
   }

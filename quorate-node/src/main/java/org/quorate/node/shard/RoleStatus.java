@@ -95,7 +95,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       status.addWarnings(
           "Restored nodes forked "
               + role
-              + " from the network, so it is stopped here. Its records are set aside once the"
+              + " from the network, or an adoption has replaced it, so it is stopped here. Its records are set aside once the"
               + " network's own configuration has a quorum.");
     } else if (context.roles().getConflicts().isStopped(role)) {
       status.addWarnings(

@@ -91,11 +91,14 @@ public final class Branches {
   }
 
   /**
-   * Returns whether the chain of {@code summary} has left that of {@code route} before its epoch.
+   * Returns whether the chain of {@code summary}, which has a later epoch, does not descend from
+   * {@code route}.
    */
   public static boolean hasDivergedBefore(Route summary, Route route) {
     return Iterables.any(summary.getRevivalIdsList(), id -> id != RevivalIds.getLatestId(route))
-        || findUnsharedResumption(summary, route) != null;
+        || findUnsharedResumption(summary, route) != null
+        || Adoptions.lacksAdoption(
+            summary, Adoptions.findGenerationStart(route), MAX_SUMMARY_RESUMPTION_COUNT);
   }
 
   /** Returns the name of the branch of {@code route} in all output. */
@@ -105,13 +108,8 @@ public final class Branches {
 
   /** Returns the network time of the latest adoption that {@code route} lists, or 0. */
   private static long getAdoptionMillis(Route route) {
-    long adoptionMillis = 0;
-    for (Resumption resumption : route.getResumptionsList()) {
-      if (resumption.getIsAdoption()) {
-        adoptionMillis = resumption.getClockMillis();
-      }
-    }
-    return adoptionMillis;
+    Resumption adoption = Adoptions.findLatestAdoption(route);
+    return adoption == null ? 0 : adoption.getClockMillis();
   }
 
   /**
@@ -142,11 +140,15 @@ public final class Branches {
 
   /**
    * Returns whether {@code route} yields to the chain of {@code other}: it alone has resumed their
-   * last common epoch, or both have, and it is rejected or has the shorter prefix.
+   * last common epoch, or both have, and it is rejected or has the shorter prefix. If an adoption
+   * separates them, it yields unless it has an adoption of its own.
    */
   public static boolean isFork(Route route, Route other) {
     if (!haveCommonEpoch(route, other)) {
       return false;
+    }
+    if (areSeparatedByAdoption(route, other)) {
+      return !mayHaveUnsharedAdoption(route, other);
     }
     Resumption own = findUnsharedResumption(route, other);
     Resumption rival = findUnsharedResumption(other, route);
@@ -168,16 +170,17 @@ public final class Branches {
       return Shards.overlaps(route.getShard(), other.getShard())
           && RevivalIds.hasRevivalConflict(route, other);
     }
-    return findUnsharedResumption(route, other) != null
+    return (findUnsharedResumption(route, other) != null || areSeparatedByAdoption(route, other))
         && !isFork(route, other)
         && !isFork(other, route);
   }
 
   /**
-   * Returns the entry at which {@code rival} diverged if both chains resumed its epoch, or null.
+   * Returns the entry at which {@code rival} diverged if both chains resumed its epoch and no
+   * adoption separates them, or null.
    */
   public static @Nullable Resumption findRivalResumption(Route route, Route rival) {
-    if (!haveCommonEpoch(route, rival)) {
+    if (!haveCommonEpoch(route, rival) || areSeparatedByAdoption(route, rival)) {
       return null;
     }
     Resumption own = findUnsharedResumption(route, rival);
@@ -202,6 +205,30 @@ public final class Branches {
     return Epochs.getGeneration(route.getEpoch()) == Epochs.getGeneration(other.getEpoch())
         && Shards.overlaps(route.getShard(), other.getShard())
         && RevivalIds.getLatestId(route) == RevivalIds.getLatestId(other);
+  }
+
+  private static boolean areSeparatedByAdoption(Route first, Route second) {
+    return hasLeftByAdoption(first, second) || hasLeftByAdoption(second, first);
+  }
+
+  /**
+   * Returns whether {@code other} neither precedes nor follows the generation start of {@code
+   * route}.
+   */
+  private static boolean hasLeftByAdoption(Route route, Route other) {
+    Resumption start = Adoptions.findGenerationStart(route);
+    return start != null
+        && Adoptions.lacksAdoption(other, start, MAX_RESUMPTION_COUNT)
+        && (other.getEpoch() > start.getEpoch()
+            || findUnsharedResumption(route, other) != null
+            || findUnsharedResumption(other, route) != null);
+  }
+
+  /** A full list may have dropped such an adoption, unless {@code other} shares its first entry. */
+  private static boolean mayHaveUnsharedAdoption(Route route, Route other) {
+    return Adoptions.lacksAdoption(other, Adoptions.findLatestAdoption(route), MAX_RESUMPTION_COUNT)
+        || (route.getResumptionsCount() == MAX_RESUMPTION_COUNT
+            && !other.getResumptionsList().contains(route.getResumptions(0)));
   }
 
   /** Returns whether {@code other} rejects {@code route}, which diverged at {@code resumption}. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.runtime.Environment;
+import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -38,7 +39,7 @@ public final class RevivalIds {
   public static List<Long> collectIds(Iterable<Route> routes) {
     Set<Long> ids = new LinkedHashSet<>();
     for (Route route : routes) {
-      for (long id : listIds(route)) {
+      for (long id : Iterables.concat(listIds(route), Adoptions.listIds(route))) {
         ids.remove(id);
         ids.add(id);
       }
@@ -49,6 +50,8 @@ public final class RevivalIds {
   /** Returns whether a revival separates the routes, and neither replaces the other. */
   public static boolean hasRevivalConflict(Route first, Route second) {
     return hasUnrelatedRevivals(first, second)
+        || hasUnlistedAdoption(first, second)
+        || hasUnlistedAdoption(second, first)
         || hasOvertaken(first, second)
         || hasOvertaken(second, first);
   }
@@ -64,6 +67,14 @@ public final class RevivalIds {
         && Epochs.getGeneration(route.getEpoch()) < Epochs.getGeneration(revived.getEpoch())
         && !route.hasLostEpoch()
         && route.getEpoch() > revived.getLostEpoch();
+  }
+
+  /** Returns whether {@code revived} may be from before the latest adoption of {@code route}. */
+  private static boolean hasUnlistedAdoption(Route route, Route revived) {
+    Resumption start = Adoptions.findGenerationStart(route);
+    return start != null
+        && Epochs.getGeneration(route.getEpoch()) < Epochs.getGeneration(revived.getEpoch())
+        && !revived.getRevivalIdsList().contains(Adoptions.computeId(start));
   }
 
   /** Returns whether both routes were revived, and neither lists the other's latest revival. */

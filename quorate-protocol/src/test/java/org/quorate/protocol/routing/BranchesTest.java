@@ -175,6 +175,64 @@ class BranchesTest {
     }
   }
 
+  @Test
+  void routeFromBeforeAdoptionYieldsUnlessItIsAncestor() {
+    Route backup = createRoute(2, 3);
+    Route adopted = adoptRoute(backup, 1);
+    Route truncated =
+        createRoute(40, 3).toBuilder()
+            .addAllResumptions(
+                resumeRepeatedly(createRoute(4, 3), 36).getResumptionsList().subList(20, 36))
+            .build();
+
+    assertThat(Branches.isFork(backup, adopted)).isFalse();
+    assertThat(Branches.supersedesRoute(adopted, backup)).isTrue();
+    for (Route late : List.of(createRoute(9, 3), resumeRepeatedly(backup, 1), truncated)) {
+      assertThat(Branches.isFork(late, adopted)).isTrue();
+      assertThat(Branches.isFork(adopted, late)).isFalse();
+    }
+    assertThat(Branches.hasDivergedBefore(Branches.summarizeChain(createRoute(9, 3)), adopted))
+        .isTrue();
+  }
+
+  @Test
+  void twoAdoptionsConflictAndRejectNothing() {
+    Route adopted = adoptRoute(createRoute(2, 3), 1);
+    Route late = adoptRoute(createRoute(7, 3), 2);
+    Route adoptedByEarlierRelease =
+        adopted.toBuilder()
+            .setResumptions(0, adopted.getResumptions(0).toBuilder().clearStartsGeneration())
+            .build();
+
+    assertConflict(adopted, late);
+    assertConflict(adoptedByEarlierRelease, late);
+    assertConflict(resumeRepeatedly(adopted, Branches.MAX_RESUMPTION_COUNT), late);
+    assertThat(
+            Branches.findRivalResumption(
+                adopted, adoptRoute(resumeRepeatedly(createRoute(2, 3), 1), 2)))
+        .isNull();
+  }
+
+  @Test
+  void chainThatHasDroppedItsAdoptionDescendsFromIt() {
+    Route adopted = adoptRoute(createRoute(2, 3), 1);
+    Route later = resumeRepeatedly(adopted, Branches.MAX_RESUMPTION_COUNT);
+
+    assertThat(Branches.supersedesRoute(later, adopted)).isTrue();
+    assertThat(Branches.hasDivergedBefore(Branches.summarizeChain(later), adopted)).isFalse();
+  }
+
+  private static Route adoptRoute(Route route, long id) {
+    return Branches.addResumption(
+        route.toBuilder().setEpoch(route.getEpoch() + 1).build(),
+        Resumption.newBuilder()
+            .setEpoch(route.getEpoch())
+            .setId(id)
+            .setIsAdoption(true)
+            .setStartsGeneration(true)
+            .build());
+  }
+
   /** Returns the route that follows {@code first} after {@code count} resumed epochs. */
   private static Route resumeRepeatedly(Route first, int count) {
     Route route = first;

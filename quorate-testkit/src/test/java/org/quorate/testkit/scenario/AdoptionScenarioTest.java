@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
@@ -123,9 +122,6 @@ class AdoptionScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-adopted-node-replaces-commits",
-      withExceptions = AssertionError.class)
   void adoptedOwnerFromAfterBackupReplacesNoCommit() {
     startCluster(3, createSettings().withoutInvariantChecks());
     List<SimulatedNode> restored = cluster.getOwners(KEY);

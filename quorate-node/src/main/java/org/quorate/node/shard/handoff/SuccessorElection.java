@@ -137,6 +137,7 @@ final class SuccessorElection {
                 .setId(Branches.computeResumptionId(context.lineage().getIncarnation()))
                 .setClockMillis(isAdoption ? context.peer().clock().getMillis() : 0)
                 .setIsAdoption(isAdoption)
+                .setStartsGeneration(Iterables.all(grants, SuccessorReply::getIsAdopted))
                 .build()
             : null;
     Successors planned =

@@ -107,7 +107,7 @@ public final class ForkGuard {
       if (isOverlappingFork(state, chosen.getShard())) {
         context.countEvent("forks_deleted");
         LOGGER.warn(
-            "Deleting epoch {} of shard \"{}\", which restored nodes forked from the network. Its commits are not in the network, and its records are set aside",
+            "Deleting epoch {} of shard \"{}\", which restored nodes forked from the network, or an adoption has replaced. Its commits are not in the network, and its records are set aside",
             Epochs.computeDisplayedEpoch(route.getEpoch()),
             Shards.formatPrefix(route.getShard()));
         discardRows(route);
