@@ -100,6 +100,22 @@ class LateAdoptionScenarioTest extends ConflictScenario {
     verifyOperatorChooses(restoredNodes, "adopted");
   }
 
+  @Test
+  void revivalOfAdoptedChainReplacesItsLostOwners() {
+    adoptBackupAndCommit(3, List.of());
+    List<SimulatedNode> lostOwners = List.of(nodeB, nodeC);
+    lostOwners.forEach(SimulatedNode::crash);
+    runSeconds(30);
+    recoverShards();
+    writeRecords(Map.of(KEY, "revived"));
+
+    lostOwners.forEach(SimulatedNode::start);
+    lateNodes.forEach(SimulatedNode::start);
+    runSeconds(90);
+
+    assertOneChainServes("revived");
+  }
+
   @ParameterizedTest
   @IntRangeSource(from = 0, to = 8)
   void keepsCommitsAfterRandomHistory(int seed) {
