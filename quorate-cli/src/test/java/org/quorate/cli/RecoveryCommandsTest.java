@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.api.ExportOptions;
@@ -49,6 +51,7 @@ import org.quorate.testkit.cluster.ClusterLayout;
 /** The leave and recover commands against embedded nodes with real stores, on loopback. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryCommandsTest {
   private final List<QuorateNode> nodes = new ArrayList<>();
   private final Map<String, String> records = new TreeMap<>();

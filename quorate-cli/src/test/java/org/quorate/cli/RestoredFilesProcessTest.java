@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionRequest;
@@ -28,6 +30,7 @@ import org.quorate.testkit.cluster.NodeLauncher;
 /** Three node processes get SIGKILL, and the usual tools change their files (R7). */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class RestoredFilesProcessTest {
   private static final String KEY = "drill";
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
