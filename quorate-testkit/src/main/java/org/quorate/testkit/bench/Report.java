@@ -60,6 +60,7 @@ public final class Report {
     report.addBookings(report.root.putObject("hot"), "hot");
     int stock = result.settings().profile().sale().selectStock(result.settings().guarded());
     report.root.set("sale", SaleReport.createReport(stock, result.measurements()));
+    report.addWatches();
     report.addSettlement();
     ObjectNode costs = report.computeCosts();
     if (report.isInProgress) {
@@ -128,6 +129,14 @@ public final class Report {
 
   private @Nullable Double computeRate(long count) {
     return isInProgress ? null : divide(count, seconds);
+  }
+
+  private void addWatches() {
+    LatencyHistogram delays = measurements.getHistogram("watch_delay");
+    root.put("watch_count", measurements.getCount("watches_open"));
+    root.put("watch_delay_count", delays.getCount());
+    root.put("watch_ended_early_count", measurements.getCount("watches_ended_before_delivery"));
+    addQuantiles(root, "watch_delay", delays);
   }
 
   private void addSettlement() {

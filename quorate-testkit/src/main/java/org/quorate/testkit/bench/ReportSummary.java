@@ -24,6 +24,14 @@ public final class ReportSummary {
     if (report.path("sale").isObject()) {
       summary.addLine("Sale", "%s", SaleReport.formatReport(report.path("sale")));
     }
+    if (report.path("watch_delay_count").asLong() > 0) {
+      summary.addLine(
+          "Watches",
+          "%s open; %s changes",
+          report.path("watch_count"),
+          report.path("watch_delay_count"));
+      summary.addQuantiles("  after commit", report, "watch_delay");
+    }
     summary.addFaults();
     summary.addMachineFaults();
     summary.addMinutes();

@@ -73,11 +73,16 @@ public record Profile(
 
   /** The client identities. A cold booking comes from a new identity that has only the invite. */
   public record Clients(
-      int count, double coldFraction, double wrongClockFraction, int inviteNodeCount) {
+      int count,
+      double coldFraction,
+      double wrongClockFraction,
+      int inviteNodeCount,
+      int watchedRecordCount) {
     /** Validates the fields. */
     public Clients {
       checkRange("clients.count", count, 1, 1e6);
       checkRange("clients.invite_node_count", inviteNodeCount, 0, 1e6);
+      checkRange("clients.watched_record_count", watchedRecordCount, 0, Limits.MAX_RECORD_COUNT);
       checkFraction("clients.cold_fraction", coldFraction);
       checkFraction("clients.wrong_clock_fraction", wrongClockFraction);
     }
@@ -212,7 +217,8 @@ public record Profile(
                 scaleCount(clients.count, factor, 1),
                 clients.coldFraction,
                 clients.wrongClockFraction,
-                clients.inviteNodeCount),
+                clients.inviteNodeCount,
+                clients.watchedRecordCount),
             load,
             burst,
             popularity,

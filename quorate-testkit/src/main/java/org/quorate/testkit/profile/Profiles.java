@@ -32,6 +32,7 @@ public final class Profiles {
           "app",
           "lending",
           "lending-rights",
+          "whole-app",
           "unprepared",
           "skewed",
           "hot-record",
@@ -75,6 +76,9 @@ public final class Profiles {
           NAMES.contains(nameOrFile) ? readBuiltIn(nameOrFile) : readFile(Path.of(nameOrFile));
       for (String optionalTable : List.of("app", "repair")) {
         tree.putIfAbsent(optionalTable, readBuiltIn("standard").get(optionalTable));
+      }
+      if (tree.get("clients") instanceof ObjectNode clients) {
+        clients.putIfAbsent("watched_record_count", clients.numberNode(0));
       }
       return MAPPER.treeToValue(tree, Profile.class);
     } catch (JsonProcessingException exception) {

@@ -29,6 +29,7 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   private final Set<Long> lockRequestIds = new HashSet<>();
   private CallGrants grants = new CallGrants(-1);
   private boolean suspended;
+  private Runnable onSuspension = () -> {};
   private Runnable onFirstLockRequest = () -> {};
 
   AppProcess(Scheduler scheduler, Network network, long clockErrorMillis) {
@@ -41,6 +42,11 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   /** Defers timers and drops traffic. Messages that the transport already has still leave. */
   void suspend() {
     suspended = true;
+    onSuspension.run();
+  }
+
+  void setOnSuspension(Runnable action) {
+    onSuspension = action;
   }
 
   /** Sends a random strict subset of the lock requests that were dropped since the suspension. */

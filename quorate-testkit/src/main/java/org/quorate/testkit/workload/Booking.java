@@ -156,6 +156,7 @@ final class Booking implements TransactionBody {
       TransactionRequest request =
           plan.createRequest(workload.dataset(), requireNonNull(call).id(), records);
       requireNonNull(call).recorder().recordRequest(request);
+      report.setReads(records);
       transaction.commit(request);
     }
   }

@@ -3,6 +3,8 @@ package org.quorate.testkit.workload;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import org.quorate.api.VersionedValue;
 import org.quorate.testkit.history.CallRecorder;
 import org.quorate.testkit.history.CallResult;
 
@@ -14,6 +16,7 @@ final class BookingReport {
   private final boolean isCold;
   private ByteString clientKey = ByteString.EMPTY;
   private boolean hasSlowLink;
+  private volatile Map<String, VersionedValue> reads = Map.of();
 
   BookingReport(Booking.Context context, Arrival arrival, BookingPlan plan) {
     this.context = context;
@@ -36,7 +39,16 @@ final class BookingReport {
     hasSlowLink = isSlow;
   }
 
+  /** Sets the records that the latest execution has read. */
+  void setReads(Map<String, VersionedValue> records) {
+    reads = records;
+  }
+
   void reportResult(CallResult result, boolean isDeclined) {
+    Workload workload = context.workload();
+    if (result == CallResult.COMMITTED && workload.profile().clients().watchedRecordCount() > 0) {
+      workload.commitTimes().recordCommit(reads, workload.getMicros());
+    }
     reportAnswer(
         result.name().toLowerCase(Locale.ROOT), result == CallResult.COMMITTED || isDeclined);
   }

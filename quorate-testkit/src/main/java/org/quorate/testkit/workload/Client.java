@@ -93,6 +93,14 @@ final class Client {
     return socket.publicKey();
   }
 
+  /** Starts the watch of {@code watcher}, if any. It lasts until the device goes silent. */
+  void startWatch(Watchers.@Nullable Watcher watcher) {
+    if (watcher != null) {
+      session.startWatch(watcher.getKeys(), watcher);
+      process.setOnSuspension(watcher::recordEnd);
+    }
+  }
+
   /** Replaces the session, as a restart of the app does. Only the route cache is kept. */
   void restartSession() {
     process.suspend();

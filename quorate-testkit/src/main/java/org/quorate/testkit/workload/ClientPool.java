@@ -33,11 +33,21 @@ final class ClientPool {
   private final Set<Client> openClients = new LinkedHashSet<>();
   private final Set<Client> coldClients = new HashSet<>();
   private final List<Client> idleClients = new ArrayList<>();
+
+  /** Null if these clients only read snapshots. */
+  private final @Nullable Watchers watchers;
+
   private long nextId;
   private int maxClientCount = MAX_EXTRA_CLIENT_COUNT;
 
   ClientPool(
-      Workload workload, ClientHost host, Random random, Measurements measurements, long firstId) {
+      Workload workload,
+      ClientHost host,
+      Random random,
+      Measurements measurements,
+      long firstId,
+      @Nullable Watchers watchers) {
+    this.watchers = watchers;
     this.workload = workload;
     this.host = host;
     this.random = random;
@@ -120,6 +130,7 @@ final class ClientPool {
       closeClient(client);
     } else {
       client.restartSession();
+      startWatch(client);
       if (!isPrepared()) {
         client.getSession().startWarmUp();
         idleClients.add(client);
@@ -159,10 +170,17 @@ final class ClientPool {
     Client client = new Client(id, host, random, counters, clockErrorMillis, member);
     client.getLink().applyProfile(workload.profile().app());
     openClients.add(client);
+    startWatch(client);
     if (!workload.profile().repair().outages().isEmpty()) {
       workload.outages().addClient(client);
     }
     return client;
+  }
+
+  private void startWatch(Client client) {
+    if (watchers != null) {
+      client.startWatch(watchers.createWatcher(this::createClientId));
+    }
   }
 
   private void closeClient(Client client) {

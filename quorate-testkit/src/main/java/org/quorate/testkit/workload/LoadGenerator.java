@@ -45,6 +45,7 @@ public final class LoadGenerator {
   private final PendingCount pending = new PendingCount();
   private final BitSet touchedRecords = new BitSet();
   private final ClientPool pool;
+  private final Watchers watchers;
   private final Executor loop;
 
   /** Null unless the bookings use the public API. */
@@ -72,9 +73,12 @@ public final class LoadGenerator {
     long firstId = share.computeClientRange().first();
     serviceClient = OutageDriver.createObserverClient(workload, firstId, host, random);
     serviceClient.getCoordinator().exemptFromShedding();
-    pool = new ClientPool(workload, host, random, measurements, firstId + 1);
     loop = host::execute;
     ClientHost.Access access = profile.app().publicClients() ? host.findAccess() : null;
+    watchers = new Watchers(workload, new RecordPicker(profile, new Random(~pickSeed)));
+    pool =
+        new ClientPool(
+            workload, host, random, measurements, firstId + 1, access == null ? watchers : null);
     publicPool =
         access == null
             ? null
@@ -84,7 +88,8 @@ public final class LoadGenerator {
                 workload.dataset().getPermissions(),
                 random,
                 pool::createClientId,
-                share.divideCount(profile.clients().count()));
+                share.divideCount(profile.clients().count()),
+                watchers);
     var observer = new SettlementObserver(workload, scheduler, random, serviceClient, pending);
     bookingContext =
         new Booking.Context(workload, scheduler, random, pool, observer, pending, new AtomicLong());
@@ -134,6 +139,7 @@ public final class LoadGenerator {
                     drained.booleanValue(),
                     "a call has not returned, or a receipt has had no quorum, for %s ms",
                     drainMillis))
+        .thenRun(() -> watchers.measureDelays(interval, measurements))
         .thenRun(() -> Optional.ofNullable(publicPool).ifPresent(PublicClientPool::close));
   }
 

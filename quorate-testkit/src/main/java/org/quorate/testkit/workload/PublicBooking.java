@@ -100,6 +100,7 @@ final class PublicBooking {
     TransactionRequest request =
         plan.createRequest(context.workload().dataset(), current.id(), records);
     current.recorder().recordRequest(request);
+    report.setReads(records);
     request.getWrites().forEach((key, write) -> applyWrite(transaction, key, write));
   }
 

@@ -36,11 +36,18 @@ final class PublicClient extends ClientInstrumentation {
   private final AppProfile app;
   private final Random random;
   private final QuorateClient client;
+  private final Watchers.@Nullable Watcher watcher;
   private @Nullable Device device;
   private volatile CallGrants grants = new CallGrants(-1);
 
   PublicClient(
-      long id, ClientHost.Access access, AppProfile app, List<Permission> permissions, long seed) {
+      long id,
+      ClientHost.Access access,
+      AppProfile app,
+      List<Permission> permissions,
+      long seed,
+      Watchers.@Nullable Watcher watcher) {
+    this.watcher = watcher;
     this.id = id;
     this.access = access;
     this.app = app;
@@ -53,6 +60,9 @@ final class PublicClient extends ClientInstrumentation {
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot connect a client; each one needs three open files", exception);
+    }
+    if (watcher != null) {
+      client.watch(watcher.getKeys(), watcher::recordSnapshot);
     }
   }
 
@@ -114,6 +124,7 @@ final class PublicClient extends ClientInstrumentation {
 
   /** Drops all further traffic. */
   CompletableFuture<Void> suspend() {
+    recordWatchEnd();
     return CompletableFuture.runAsync(getDevice().process()::suspend, getDevice().loop());
   }
 
@@ -122,7 +133,14 @@ final class PublicClient extends ClientInstrumentation {
   }
 
   void close() {
+    recordWatchEnd();
     client.close();
+  }
+
+  private void recordWatchEnd() {
+    if (watcher != null) {
+      watcher.recordEnd();
+    }
   }
 
   private Device getDevice() {

@@ -22,6 +22,7 @@ final class PublicClientPool {
   private final Random random;
   private final LongSupplier clientIds;
   private final int targetCount;
+  private final Watchers watchers;
   private final Counters closedCounts = new Counters();
   private final Set<PublicClient> openClients = new LinkedHashSet<>();
   private final List<PublicClient> idleClients = new ArrayList<>();
@@ -33,7 +34,9 @@ final class PublicClientPool {
       List<Permission> permissions,
       Random random,
       LongSupplier clientIds,
-      int targetCount) {
+      int targetCount,
+      Watchers watchers) {
+    this.watchers = watchers;
     this.clientIds = clientIds;
     this.access = access;
     this.app = app;
@@ -84,7 +87,13 @@ final class PublicClientPool {
 
   private PublicClient openClient() {
     PublicClient client =
-        new PublicClient(clientIds.getAsLong(), access, app, permissions, random.nextLong());
+        new PublicClient(
+            clientIds.getAsLong(),
+            access,
+            app,
+            permissions,
+            random.nextLong(),
+            watchers.createWatcher(clientIds));
     openClients.add(client);
     return client;
   }

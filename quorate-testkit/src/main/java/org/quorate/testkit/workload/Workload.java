@@ -5,12 +5,21 @@ import org.quorate.testkit.profile.Profile;
 
 /** What every part of one run shares. */
 public record Workload(
-    Profile profile, Dataset dataset, HistoryRecorder recorder, OutageLog outages) {
+    Profile profile,
+    Dataset dataset,
+    HistoryRecorder recorder,
+    OutageLog outages,
+    CommitTimes commitTimes) {
   /** The timeout of one booking or snapshot, which is the client's default. */
   public static final long TIMEOUT_MILLIS = 20_000;
 
   /** How often a step outside the measurement may time out before the run fails. */
   static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Creates a workload without commits. */
+  public Workload(Profile profile, Dataset dataset, HistoryRecorder recorder, OutageLog outages) {
+    this(profile, dataset, recorder, outages, new CommitTimes());
+  }
 
   /** Returns the time on the history's clock. */
   long getMicros() {

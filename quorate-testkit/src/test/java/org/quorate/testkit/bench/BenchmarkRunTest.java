@@ -80,6 +80,18 @@ class BenchmarkRunTest {
   }
 
   @Test
+  void measuresDelayFromCommitToWatchersInWholeAppProfile() throws IOException {
+    JsonNode report = runProfile("whole-app", 0.005, false, 20);
+
+    assertPassed(report);
+    assertThat(report.path("snapshot_count").asInt())
+        .isGreaterThan(2 * report.path("booking_count").asInt());
+    assertThat(report.path("watch_count").asInt()).isPositive();
+    assertThat(report.path("watch_delay_count").asInt()).isPositive();
+    assertThat(report.path("watch_delay_p999_ms").asInt()).isPositive();
+  }
+
+  @Test
   void failsRunWhoseHistoryLacksTheAudit() throws IOException {
     JsonNode report =
         runProfile(
