@@ -3,13 +3,17 @@
 **Found by** an independent, model-run test of imports.
 
 **How it shows.** An export of this network whose timestamp is an hour ahead is imported, as after the clocks were set back.
-15 s later, a gateway that kept running issues three IDs, and the first call under each is expired. IDs that it issues after such
+15 s later, a client that kept running creates a bound ID, and the first call under it is expired. IDs that it creates after such
 a call commit. No data is lost, and the calls have no effect.
 
 **Cause.** The import raises the ID floor at the owners. A client learns the floor only from a route update, and an idle client
 dates its IDs without one.
 
-**Status.** Open; no fix was tried. The owners cannot tell these IDs from those that the export may include. A fix needs either a
-request before each new ID, or a refusal in place of the expired result for the first call of a bound ID.
+**Status.** Open for bound IDs. The owners cannot tell them from those that the export may include.
+
+| Option | Result |
+|---|---|
+| Ask a node before a new ID, at most every 10 s | Chosen for portable IDs, which gateways issue. For bound IDs it would add a round trip to each booking of an idle client. |
+| Refuse an expired first call of a bound ID as `ABORTED`, except at a delegate | Tried. The retry committed for an administrator and both kinds of member, but the first call still failed. It also changed the documented result for IDs from before an import or the retention period, which four scenario tests check. |
 
 **Test.** `ImportExpiryScenarioTest`, an expected failure.
