@@ -451,7 +451,14 @@ final class ClientConnection {
 
   /** Makes a reachable node raise {@link #getArrivalCount}. */
   void sendProbe(long timeoutMillis) {
-    executeTask(() -> session.sendProbe(timeoutMillis));
+    executeTask(() -> session.sendProbe(/* paddingBytes= */ 0, timeoutMillis, answered -> {}));
+  }
+
+  /** Returns whether a node answers a probe with {@code paddingBytes} within the timeout. */
+  CompletableFuture<Boolean> startProbe(int paddingBytes, long timeoutMillis) {
+    return this.<Boolean>startOperation(
+            false, (current, callback) -> current.sendProbe(paddingBytes, timeoutMillis, callback))
+        .exceptionally(failure -> false);
   }
 
   /** Returns whether nodes have rejected the credential, which has closed the socket. */

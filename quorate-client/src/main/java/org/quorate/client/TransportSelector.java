@@ -12,13 +12,14 @@ import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
+import org.quorate.transport.DatagramTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Chooses between UDP and a fallback transport, on a thread of its own. It leaves UDP once no node
- * has answered for 3 s although the fallback has, and closes the UDP connection, which ends the
- * calls on it. Thread-safe.
+ * has answered for 3 s although the fallback has, or only small datagrams pass, and closes the UDP
+ * connection, which ends the calls on it. Thread-safe.
  */
 final class TransportSelector {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransportSelector.class);
@@ -149,8 +150,7 @@ final class TransportSelector {
 
   private void leaveGeneration() {
     hasGenerationChanged = true;
-    selectTransport(fallback);
-    udp.close(/* timeoutMillis= */ 0);
+    leaveUdp();
   }
 
   /** Probes UDP now, whichever transport is selected. */
@@ -217,14 +217,7 @@ final class TransportSelector {
     }
     isProbeRequested = false;
     if (!probeUntil(hasAnswer, new CallDeadline(FALLBACK_DELAY_MILLIS))) {
-      // A rejection is an answer too, and the calls have to report it.
-      CompletableFuture<Boolean> isFallbackUsable =
-          fallback
-              .startTimeRead(ClientOptions.DEFAULT.timeout().toMillis())
-              .handle(
-                  (time, error) ->
-                      error == null
-                          || !(Throwables.getRootCause(error) instanceof UnavailableException));
+      CompletableFuture<Boolean> isFallbackUsable = startFallbackCheck();
       probeUntil(
           () ->
               hasAnswer.getAsBoolean()
@@ -232,8 +225,7 @@ final class TransportSelector {
           new CallDeadline(Long.MAX_VALUE));
       if (!hasAnswer.getAsBoolean()) {
         if (isFallbackUsable.getNow(false)) {
-          selectTransport(fallback);
-          udp.close(/* timeoutMillis= */ 0);
+          leaveUdp();
         } else if (selected == null) {
           // On UDP a watch reports the outage, and notices its end.
           selectTransport(udp);
@@ -242,7 +234,36 @@ final class TransportSelector {
       }
     }
     selectTransport(udp);
+    if (passesOnlySmallDatagrams() && startFallbackCheck().join()) {
+      leaveUdp();
+    }
     return true;
+  }
+
+  /** A rejection is an answer too, and the calls have to report it. */
+  private CompletableFuture<Boolean> startFallbackCheck() {
+    return fallback
+        .startTimeRead(ClientOptions.DEFAULT.timeout().toMillis())
+        .handle(
+            (time, error) ->
+                error == null || !(Throwables.getRootCause(error) instanceof UnavailableException));
+  }
+
+  /** The small probe tells such a path from nodes that are too busy to answer either one. */
+  private boolean passesOnlySmallDatagrams() {
+    return !passesFullDatagrams()
+        && udp.getConnection().startProbe(/* paddingBytes= */ 0, FALLBACK_DELAY_MILLIS).join();
+  }
+
+  private boolean passesFullDatagrams() {
+    return udp.getConnection()
+        .startProbe(DatagramTransport.MAX_DATAGRAM_BYTES, MAX_SILENCE_MILLIS)
+        .join();
+  }
+
+  private void leaveUdp() {
+    selectTransport(fallback);
+    udp.close(/* timeoutMillis= */ 0);
   }
 
   private void tryReturnToUdp() {
@@ -259,6 +280,7 @@ final class TransportSelector {
     }
     udp.getConnection().inheritRoutes(previous);
     if (probeUntil(udp.getConnection()::hasReachedNetwork, new CallDeadline(MAX_SILENCE_MILLIS))
+        && passesFullDatagrams()
         && !isClosed) {
       selectTransport(udp);
       fallback.stopRetries();

@@ -76,6 +76,28 @@ class FallbackClientTest extends NetworkTest {
     }
   }
 
+  @Test
+  void usesGatewayWhilePathDropsLargeDatagrams() throws Exception {
+    Invite member = exemptGateway(network.createMember("ada"));
+    String value = "x".repeat(5_000);
+    TransactionFunction function = transaction -> transaction.put("calendar/drill", value);
+    network.relay.setMaxDatagramBytes(1_100);
+    FallbackClient client = connectClient(member, ClientOptions.DEFAULT);
+
+    assertThat(client.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
+    client.handleNetworkChange();
+    Thread.sleep(1_000);
+    assertThat(client.isUsingGateway()).isTrue();
+
+    network.relay.setMaxDatagramBytes(Integer.MAX_VALUE);
+    client.handleNetworkChange();
+    TestNetwork.waitUntil(() -> !client.isUsingGateway());
+
+    network.relay.setMaxDatagramBytes(1_100);
+    client.handleNetworkChange();
+    assertThat(client.getRecord("calendar/drill").getString()).isEqualTo(value);
+  }
+
   /**
    * Each client loses UDP after another number of its commit's datagrams, the proposal included.
    */

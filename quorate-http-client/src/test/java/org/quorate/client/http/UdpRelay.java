@@ -31,6 +31,7 @@ final class UdpRelay implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger targetPort = new AtomicInteger();
   private volatile boolean isBlocked;
+  private volatile int maxDatagramBytes = Integer.MAX_VALUE;
 
   UdpRelay() throws IOException {}
 
@@ -56,6 +57,11 @@ final class UdpRelay implements AutoCloseable {
   void setBlocked(boolean isBlocked) {
     this.isBlocked = isBlocked;
     links.values().forEach(link -> link.remainingCount.set(isBlocked ? 0 : Integer.MAX_VALUE));
+  }
+
+  /** Drops longer datagrams in both directions. */
+  void setMaxDatagramBytes(int maxDatagramBytes) {
+    this.maxDatagramBytes = maxDatagramBytes;
   }
 
   /** Blocks one client now, the next one after it has sent 1 more datagram, and so on. */
@@ -85,7 +91,9 @@ final class UdpRelay implements AutoCloseable {
         threads.submit(() -> forwardReplies(added, client));
       }
       Link link = links.get(client);
-      if (link.isExempt || link.remainingCount.getAndDecrement() > 0) {
+      if (link.isExempt
+          || (packet.getLength() <= maxDatagramBytes
+              && link.remainingCount.getAndDecrement() > 0)) {
         packet.setPort(link.isExempt ? nodePort : targetPort.get());
         link.socket.send(packet);
       }
@@ -95,7 +103,8 @@ final class UdpRelay implements AutoCloseable {
   private Void forwardReplies(Link link, SocketAddress client) throws IOException {
     while (true) {
       DatagramPacket packet = receivePacket(link.socket);
-      if (link.isExempt || link.remainingCount.get() > 0) {
+      if (link.isExempt
+          || (packet.getLength() <= maxDatagramBytes && link.remainingCount.get() > 0)) {
         packet.setSocketAddress(client);
         socket.send(packet);
       }

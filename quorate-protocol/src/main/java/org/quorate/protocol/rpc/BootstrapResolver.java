@@ -108,9 +108,9 @@ public final class BootstrapResolver implements RouteResolver {
         });
   }
 
-  /** Asks some nodes for an empty reply, which shows whether any is reachable. */
-  public void sendProbe(long timeoutMillis) {
-    requester.sendRequest(RouteRequest.newBuilder(), timeoutMillis, update -> true, answered -> {});
+  /** Asks some nodes for an empty reply, and passes whether any got the padded request. */
+  public void sendProbe(int paddingBytes, long timeoutMillis, Consumer<Boolean> callback) {
+    requester.sendProbe(paddingBytes, timeoutMillis, callback);
   }
 
   /** The download goes to {@code owner}, which spares the few nodes that every invite names. */

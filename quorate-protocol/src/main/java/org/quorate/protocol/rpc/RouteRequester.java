@@ -2,6 +2,7 @@ package org.quorate.protocol.rpc;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -83,6 +84,14 @@ public final class RouteRequester {
     new Request(request, timeoutMillis, (update, hasTime) -> hasTime, callback).start();
   }
 
+  /** Passes whether any node answers an empty request with {@code paddingBytes} of padding. */
+  void sendProbe(int paddingBytes, long timeoutMillis, Consumer<Boolean> callback) {
+    Request probe =
+        new Request(RouteRequest.newBuilder(), timeoutMillis, (update, hasTime) -> true, callback);
+    probe.padding = ByteString.copyFrom(new byte[paddingBytes]);
+    probe.start();
+  }
+
   /** Records that {@code peer} has just answered. */
   void rememberPeer(Peer peer) {
     recentPeers.remove(peer);
@@ -123,6 +132,7 @@ public final class RouteRequester {
     private final BiPredicate<RouteUpdate, Boolean> isAnswered;
 
     private final Consumer<Boolean> callback;
+    private ByteString padding = ByteString.EMPTY;
 
     Request(
         RouteRequest.Builder request,
@@ -181,6 +191,7 @@ public final class RouteRequester {
       int replyBytes = routeCount * EXPECTED_ROUTE_BYTES;
       Message dated =
           message.toBuilder()
+              .setPadding(padding)
               .setRouteRequest(
                   message.getRouteRequest().toBuilder().setElapsedMillis((int) getElapsedMillis()))
               .build();

@@ -78,8 +78,8 @@ public final class ClientSession implements MessageHandler {
   }
 
   /** See {@link BootstrapResolver#sendProbe}. */
-  public void sendProbe(long timeoutMillis) {
-    resolver.sendProbe(timeoutMillis);
+  public void sendProbe(int paddingBytes, long timeoutMillis, Consumer<Boolean> callback) {
+    resolver.sendProbe(paddingBytes, timeoutMillis, callback);
   }
 
   /** Passes whether the network time is known, at once if it already is. */
