@@ -20,8 +20,26 @@ and fails if a repeated revival does not inherit the epoch. Reading found two pa
 | The continued chain prevails | A closed shard serves decision records, which would be dropped without consent. The revival may also be opening at that moment |
 | An opened revival conflicts too | Any returning majority would stop a shard that serves |
 
-**Open: commits in the lost epoch.** A majority that was only cut off needs no resumption, so it can commit without a handoff. Its route then equals the one that every cache has
-(weakening `MajorityKeepsRunning`). A fix would have any owner without a fence refuse an unopened revival. That is untried: such a majority would also commit during the receipt barrier.
+**Fixed: commits in the lost epoch.** A majority that was only cut off needs no resumption, so it can commit without a handoff. Its route then equals the one that every cache has
+(weakening `YieldInLostEpoch`). A role that an unopened revival has neither fenced nor rejected now *contests* it: the role serves nothing, does not retire, may resume, and asks for a handoff.
+That handoff passes the lost epoch, so the conflict above stops both chains. It needs a majority, so a returning minority stops nothing, and retires at the opening.
+`recover` also opens no shard while its status shows such a majority.
+
+The model has whole chains, and neither owners nor locks. Three paths around the rule were therefore found by reading (the first) and by scenarios:
+
+- The revival's nodes reported the lost role as retired, which retires it at a co-owner that has not seen the revived route.
+- An acknowledged commit was still a lock. Its owner asked the closed shard, which abandoned the unknown attempt. A contesting role now applies no outcome, like a fenced one.
+- A resuming owner merged that `ABANDON` from the revival's owner, whose fenced role shares its rows. They are now withheld.
+
+| Rejected, and not built | Reason |
+|---|---|
+| Any owner without a fence reports a conflict | One returning owner would stop an ordinary revival |
+| Such an owner keeps the revived route out of its cache | Its other shards need that route to settle their receipts, so the barrier could time out |
+
+The price is that a majority which returns during a revival stops it, even if it has committed nothing. A rejection by `--keep` is not stored, so owners that restart before the merge ends can cause a second conflict.
+
+**Impossible: a revival that opens without hearing of the majority.** The lost owners have committed behind a partition, or they are destroyed. The command and the survivors have the same messages, and the second
+case must open. If only a minority returns, its later records look like commits that only the lost owners had acknowledged before the revival, whose loss the operator accepts by running `recover`.
 
 **Impossible: the last request.** `recover` asks the owner to open the shard, and gets no reply. Either the request was lost, or the reply was, and the shard serves behind a partition.
 The command and the lost owners have the same messages in both cases, and a further round only changes which request is last. An owner that has that request and hears of no conflict

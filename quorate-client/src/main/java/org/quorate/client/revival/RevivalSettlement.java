@@ -1,7 +1,9 @@
 package org.quorate.client.revival;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.status.NetworkStatus;
+import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RevivalIds;
@@ -19,7 +22,9 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.StatusReply;
 
 /**
  * Finishes the revival of every shard that a {@link Revival} has left closed, on a client's event
@@ -124,6 +129,12 @@ public final class RevivalSettlement {
         addFailure(configuration, "its lost owners have a later epoch; keep one branch");
         continue;
       }
+      if (hasLostMajorityReturned(configuration)) {
+        addFailure(
+            configuration,
+            "a majority of its lost owners has returned, and may have later commits. Keep one branch once \"quorate status\" shows two, or stop those owners to discard their commits");
+        continue;
+      }
       Revival.pollStep(
           context,
           Peer.decode(configuration.getRoute().getOwners(0)),
@@ -141,6 +152,26 @@ public final class RevivalSettlement {
             }
           });
     }
+  }
+
+  /** Such a majority needs seconds to elect the successor that conflicts with {@code revived}. */
+  private boolean hasLostMajorityReturned(Configuration revived) {
+    Multiset<Route> routes = HashMultiset.create();
+    for (NodeStatus node : status.nodes()) {
+      for (StatusReply.Role role : node.getRoles()) {
+        Route route = role.getConfiguration().getRoute();
+        if (Shards.overlaps(route.getShard(), revived.getRoute().getShard())
+            && route.getEpoch() == revived.getRoute().getLostEpoch()
+            && role.getFencesCount() == 0
+            // A rejected branch is suspended until the revived route reaches it.
+            && !(revived.getPendingRevival().hasKeptRoute()
+                && role.getPhase() == RolePhase.ROLE_SUSPENDED)) {
+          routes.add(route);
+        }
+      }
+    }
+    return Iterables.any(
+        routes, route -> routes.count(route) >= Shards.getQuorumSize(route.getOwnersCount()));
   }
 
   private void addFailure(Configuration configuration, String cause) {

@@ -221,7 +221,7 @@ public final class RecordOwner {
     }
     Decision decision = outcome.getDecision();
     boolean isNew =
-        hasFence(receiptKey) || context.recentDecisions().put(attemptId, decision) == null;
+        isFrozenByRevival(receiptKey) || context.recentDecisions().put(attemptId, decision) == null;
     if (isNew && Records.isCommit(decision)) {
       measureCommit(lockedKeys, attemptId, heldMillis);
     }
@@ -250,7 +250,7 @@ public final class RecordOwner {
         (key, entry) -> {
           locks.removeWaiter(key, attemptId);
           if (context.roles().findWritableRole(context.rows().getPosition(key)) != null
-              && !hasFence(key)) {
+              && !isFrozenByRevival(key)) {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
         });
@@ -262,13 +262,15 @@ public final class RecordOwner {
   }
 
   /**
-   * Returns whether a revival has fenced the role of {@code key}. The revived shard may decide an
-   * attempt differently from the lost owners, so that role neither applies nor caches an outcome.
-   * Its locks stay until an activation watches them.
+   * Returns whether the role of {@code key} is fenced or contests a revival. The revived shard may
+   * decide an attempt differently from the lost owners, so that role neither applies nor caches an
+   * outcome. Its locks stay until an activation watches them.
    */
-  private boolean hasFence(ByteString key) {
+  private boolean isFrozenByRevival(ByteString key) {
     Role role = context.roles().findLatestRole(context.rows().getPosition(key));
-    return role != null && role.state.getFencesCount() > 0;
+    return role != null
+        && (role.state.getFencesCount() > 0
+            || context.roles().getFences().isContestingRevival(role));
   }
 
   /** Ends the lock of a COMMIT whose dishonest coordinator has written nothing to {@code key}. */

@@ -108,6 +108,9 @@ public final class Role {
   /** The highest import watermark that an import has asked this configuration's successors for. */
   public long requestedImportMillis;
 
+  /** True from a revival's rejection of this role's chain until the role acts again. */
+  public boolean isRejected;
+
   /** When this role was last fenced, or last served a revival. */
   public long fencedMillis;
 

@@ -287,13 +287,30 @@ public final class RoleTable {
         : RolePhase.ROLE_ABSENT;
   }
 
+  /**
+   * Like {@link #getPhase}, but a role is absent if an unopened revival may be the only reason for
+   * its retirement. A co-owner that hears of a retirement retires its own role.
+   */
+  public RolePhase getReportedPhase(RoleId id) {
+    RolePhase phase = getPhase(id);
+    if (phase != RolePhase.ROLE_RETIRED) {
+      return phase;
+    }
+    RoleState pointer = requireNonNull(pointersByShard.get(id.getShard()));
+    ShardRoute known = context.routes().findRoute(Shards.getStart(id.getShard()));
+    boolean isOutlived =
+        known != null && RevivalIds.getLastOpenEpoch(known.wire()) >= id.getEpoch() + 2;
+    boolean wasInRevival =
+        pointer.getFencesCount() > 0 || pointer.getConfiguration().getRoute().hasLostEpoch();
+    return wasInRevival && !isOutlived ? RolePhase.ROLE_ABSENT : phase;
+  }
+
   /** Only the route of {@code id} shows whether the revival of a later pointer has replaced it. */
   private boolean mayBeOfUnknownRevival(RoleId id) {
     Route pointer =
         requireNonNull(pointersByShard.get(id.getShard())).getConfiguration().getRoute();
     long generation = Epochs.getGeneration(id.getEpoch());
-    return generation < Epochs.getGeneration(pointer.getEpoch())
-        && (generation > 0 || id.getEpoch() > RevivalIds.getLastOpenEpoch(pointer));
+    return generation > 0 && generation < Epochs.getGeneration(pointer.getEpoch());
   }
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */
@@ -392,6 +409,7 @@ public final class RoleTable {
 
   public void setActing(Role role, boolean isActing) {
     role.isActing = isActing;
+    role.isRejected &= !isActing;
     notifyListeners(role);
   }
 
@@ -454,9 +472,11 @@ public final class RoleTable {
     Configuration configuration = state.getConfiguration();
     RoleId id = Configurations.getRoleId(configuration);
     int index = Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self);
+    Role predecessor = findRole(Configurations.getRoleId(state.getOrigin().getPredecessor()));
     if (index < 0
         || getPhase(id) != RolePhase.ROLE_ABSENT
-        || fences.isReplacedByRevival(id)
+        || (fences.isReplacedByRevival(id)
+            && (predecessor == null || !fences.isContestingRevival(predecessor)))
         || !lineage.contains(configuration.getIncarnations(index))
         // A resumption of the role would pass the rows of the fork to its co-owners.
         || forks.hasFork(id.getShard())

@@ -23,6 +23,7 @@ import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -62,10 +63,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     commitDuringFault(fault, survivors);
     endFault(fault, survivors);
 
-    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
-    assertBothChainsAreStopped();
-    keepBranchOf(lostOwners.get(0));
-    assertOneChainServes("later");
+    assertOperatorCanKeepLaterCommit();
   }
 
   @Test
@@ -169,25 +167,94 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     assertOneChainServes("later");
   }
 
-  @Test
-  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
-  void cutOffMajorityCommitsInLostEpoch() {
-    startCluster(3, createSettings().withoutInvariantChecks());
-    cluster.isolatePeers(List.of(nodeB, nodeC));
-    cluster.setBootstrapNodes(List.of(nodeA));
-    runSeconds(15);
-    runRevivalUntil(Step.BARRIER);
-    nodeA.crash();
-    runSeconds(1);
-    removeNetworkFaults();
-    cluster.setBootstrapNodes(List.of(nodeB, nodeC));
-    runSeconds(60);
-    var result = startCommit(createBlindPut("later")).awaitResult();
+  @CartesianTest
+  void cutOffMajorityCommitsInLostEpoch(
+      @CartesianTest.Enum Fault fault, @CartesianTest.Enum Step step) {
+    commitInLostEpoch(3, fault, step);
 
-    endFault(Fault.CRASH, List.of(nodeA));
+    endFault(fault, survivors);
+
+    assertOperatorCanKeepLaterCommit();
+  }
+
+  @CartesianTest
+  void majorityRestartsAfterCommitInLostEpoch(
+      @CartesianTest.Values(ints = {3, 5}) int nodeCount, @CartesianTest.Enum Step step) {
+    commitInLostEpoch(nodeCount, Fault.CRASH, step);
+    lostOwners.forEach(SimulatedNode::crash);
+    endFault(Fault.CRASH, survivors);
+
+    lostOwners.forEach(owner -> endFault(Fault.CRASH, List.of(owner)));
 
     keepLostChains();
-    assertOneChainServes(result.isCommitted() ? "later" : "10");
+    assertOneChainServes("later");
+  }
+
+  @Test
+  void heartbeatWithoutRevivedRouteRetiresNoLostOwner() {
+    commitInLostEpoch(3, Fault.CRASH, Step.RESTART);
+    MessageRule rule =
+        dropMessages(
+            Messages.matchRecipients(lostOwners)
+                .and(Messages.matchMessage(message -> !message.hasHeartbeat())));
+    endFault(Fault.CRASH, survivors);
+    rule.remove();
+    runSeconds(60);
+
+    assertOperatorCanKeepLaterCommit();
+  }
+
+  @Test
+  void commandOpensNoRevivalBeforeReturnedMajorityHasElected() {
+    commitInLostEpoch(3, Fault.PAUSE, Step.BARRIER);
+    MessageRule elections =
+        dropMessages(
+            Messages.matchRecipients(lostOwners)
+                .and(Messages.matchMessage(Message::hasSuccessorRequest)));
+    endFault(Fault.PAUSE, survivors);
+
+    var report = cluster.addClient().startRecovery().awaitResult();
+
+    assertThat(report.failures()).singleElement().asString().contains("lost owners has returned");
+    elections.remove();
+    runSeconds(60);
+    assertOperatorCanKeepLaterCommit();
+  }
+
+  @CartesianTest
+  void returningMinorityDoesNotStopRevival(
+      @CartesianTest.Values(ints = {3, 7, 24}) int nodeCount,
+      @CartesianTest.Enum(names = {"CRASH", "PAUSE"}) Fault fault) {
+    loseMajority(nodeCount, createSettings(), fault);
+    runRevivalUntil(Step.BARRIER);
+    List<SimulatedNode> minority = lostOwners.subList(1, lostOwners.size());
+    if (fault == Fault.PAUSE) {
+      lostOwners.get(0).crash();
+    }
+    endFault(fault, minority);
+
+    var report = cluster.addClient().startRecovery().awaitResult();
+    runSeconds(90);
+
+    assertThat(report.failures()).isEmpty();
+    assertOneChainServes("10");
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
+  void ownerOpensShardAfterCommandHasFailed() {
+    loseMajority(3, createSettings());
+    var recovery = cluster.addClient().startRecovery();
+    cluster.waitUntil(
+        () -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty(),
+        Duration.ofMinutes(5));
+    commitDuringFault(Fault.PARTITION, survivors);
+    boolean hasFailed = !recovery.awaitResult().failures().isEmpty();
+
+    endFault(Fault.PARTITION, survivors);
+
+    keepLostChains();
+    assertOneChainServes(hasFailed && committedKeys.contains(KEY) ? "later" : "10");
   }
 
   /** The nodes that keep running may spread the revived routes, or may never have learned them. */
@@ -217,13 +284,42 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   }
 
   private void loseMajority(int nodeCount, ClusterSettings settings) {
+    loseMajority(nodeCount, settings, Fault.CRASH);
+  }
+
+  private void loseMajority(int nodeCount, ClusterSettings settings, Fault fault) {
     startCluster(nodeCount, settings.withoutInvariantChecks());
     List<SimulatedNode> owners = cluster.getOwners(KEY);
     survivors = owners.subList(0, owners.size() / 2);
     lostOwners = owners.subList(owners.size() / 2, owners.size());
     cluster.setBootstrapNodes(survivors);
-    lostOwners.forEach(SimulatedNode::crash);
-    runSeconds(30);
+    startFault(fault, lostOwners);
+    runSeconds(fault == Fault.PARTITION ? 15 : 30);
+  }
+
+  /** Ends with {@code fault} at the survivors. */
+  private void commitInLostEpoch(int nodeCount, Fault fault, Step step) {
+    // A running majority of more than three owners would replace the others.
+    loseMajority(nodeCount, createSettings(), nodeCount == 3 ? Fault.PARTITION : Fault.PAUSE);
+    cluster.isolatePeers(lostOwners);
+    Configuration lost = survivors.get(0).getStatus().getRoles(0).getConfiguration();
+    runRevivalUntil(step);
+    removeNetworkFaults();
+    startFault(fault, survivors);
+    if (nodeCount > 3) {
+      lostOwners.forEach(SimulatedNode::resume);
+    }
+    cluster.setBootstrapNodes(lostOwners);
+    runSeconds(1);
+    assertThat(cluster.addClient().commit(createBlindPut("later")).isCommitted()).isTrue();
+    assertThat(lostOwners.get(0).getStatus().getRoles(0).getConfiguration()).isEqualTo(lost);
+  }
+
+  private void assertOperatorCanKeepLaterCommit() {
+    assertThat(listArchivedValues(cluster.getNodes())).isEmpty();
+    assertBothChainsAreStopped();
+    keepBranchOf(lostOwners.get(0));
+    assertOneChainServes("later");
   }
 
   private void runRevivalUntil(Step step) {
@@ -257,12 +353,16 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     return List.of(KEY, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k");
   }
 
-  private void commitDuringFault(Fault fault, List<SimulatedNode> nodes) {
+  private void startFault(Fault fault, List<SimulatedNode> nodes) {
     switch (fault) {
       case CRASH -> nodes.forEach(SimulatedNode::crash);
       case PAUSE -> nodes.forEach(SimulatedNode::pause);
       case PARTITION -> cluster.isolatePeers(nodes);
     }
+  }
+
+  private void commitDuringFault(Fault fault, List<SimulatedNode> nodes) {
+    startFault(fault, nodes);
     runSeconds(1);
     cluster.setBootstrapNodes(lostOwners);
     lostOwners.forEach(SimulatedNode::start);

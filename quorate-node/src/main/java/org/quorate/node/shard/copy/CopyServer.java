@@ -218,6 +218,7 @@ public final class CopyServer {
    */
   private boolean isWithheld(Role role, RoleId requested) {
     return (!role.holdsState() && context.roles().getForks().isDiscarded(role.getShard()))
+        || context.roles().getFences().hasRevivedRole(requested)
         || !sources.findLaterGenerations(role.getShard(), requested.getEpoch()).isEmpty();
   }
 

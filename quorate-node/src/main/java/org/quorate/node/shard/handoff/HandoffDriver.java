@@ -134,7 +134,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   public void handleTick(boolean mayRepair, boolean mayMove) {
     long nowMillis = context.getMonotonicMillis();
     isAtTarget &= planner.hasFinalOwners();
-    if (role.awaitsElection()) {
+    if (role.awaitsElection() || isContestingRevival()) {
       renameOwnersIfDue();
       return;
     }
@@ -207,6 +207,10 @@ public final class HandoffDriver implements StagingRound.Listener {
       isRunning = true;
       startElection(planner::createRenamingPlan);
     }
+  }
+
+  private boolean isContestingRevival() {
+    return context.roles().getFences().isContestingRevival(role);
   }
 
   private boolean canElect() {
@@ -383,7 +387,9 @@ public final class HandoffDriver implements StagingRound.Listener {
     first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
     boolean isUnchanged =
         first.clearRecentRepairs().build().equals(current.toBuilder().clearRecentRepairs().build());
-    return isUnchanged && !rejoinsSuspendedOwner(plan) ? null : successors.build();
+    return isUnchanged && !rejoinsSuspendedOwner(plan) && !isContestingRevival()
+        ? null
+        : successors.build();
   }
 
   /** The fence of an abandoned revival suspends an owner without changing its incarnation. */

@@ -242,7 +242,7 @@ public final class HeartbeatService {
       heartbeat.setMovedTo(roles.getSelf().encode());
     }
     Heartbeat.Entry.Builder entry =
-        Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getPhase(id));
+        Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getReportedPhase(id));
     if (role != null) {
       FailureDetector.describeOwners(
           role,
@@ -370,7 +370,8 @@ public final class HeartbeatService {
   }
 
   private void retireUnlessHeld(Role role) {
-    if (!roles.getFences().isHeldForRevival(role, context.availability().isDraining())) {
+    if (!roles.getFences().isHeldForRevival(role, context.availability().isDraining())
+        && !roles.getFences().isContestingRevival(role)) {
       roles.retireRole(role);
     }
   }

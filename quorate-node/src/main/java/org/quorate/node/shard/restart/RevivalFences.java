@@ -60,6 +60,13 @@ public final class RevivalFences {
     return null;
   }
 
+  /** Returns whether this node has a role of a later generation in the shard of {@code id}. */
+  public boolean hasRevivedRole(RoleId id) {
+    return Iterables.any(
+        roles.findOverlappingRoles(id.getShard()),
+        role -> Epochs.getGeneration(role.id.getEpoch()) > Epochs.getGeneration(id.getEpoch()));
+  }
+
   /** Returns the known routes of later generations at the two ends of the shard of {@code id}. */
   public List<Route> findRevivedRoutes(RoleId id) {
     checkArgument(Shards.isValid(id.getShard()), "invalid shard %s", id.getShard());
@@ -81,6 +88,27 @@ public final class RevivalFences {
     List<Route> revived = findRevivedRoutes(id);
     return revived.size() == 2
         || Iterables.any(revived, route -> Shards.containsShard(route.getShard(), id.getShard()));
+  }
+
+  /**
+   * Returns whether {@code role} knows only of unopened revivals, which have neither fenced nor
+   * rejected it. It may have later commits than they have, so it does not retire. With a quorum it
+   * elects a successor, which conflicts with them.
+   */
+  public boolean isContestingRevival(Role role) {
+    List<Route> revived = findRevivedRoutes(role.id);
+    return !revived.isEmpty()
+        && Iterables.all(revived, Route::hasLostEpoch)
+        && role.state.getFencesCount() == 0
+        && !role.isRejected
+        && !role.route.wire().hasLostEpoch();
+  }
+
+  /** Like {@link #isContestingRevival}, but false if a revival knew a later epoch of the chain. */
+  boolean isContestingInLostEpoch(Role role) {
+    return isContestingRevival(role)
+        && Iterables.all(
+            findRevivedRoutes(role.id), route -> role.id.getEpoch() >= route.getLostEpoch());
   }
 
   /**

@@ -213,6 +213,7 @@ public final class RevivalService {
               || Branches.isConflict(role.route.wire(), chosen))) {
         roles.setActing(role, false);
       }
+      role.isRejected = !role.isActing;
     }
     return Result.DONE;
   }

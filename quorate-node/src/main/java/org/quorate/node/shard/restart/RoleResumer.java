@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.ShardContext;
@@ -225,7 +226,8 @@ public final class RoleResumer {
   private boolean isNeeded(Role role) {
     return !role.isActing
         && !role.isFenced()
-        && !context.roles().getFences().isReplacedByRevival(role.id)
+        && (!context.roles().getFences().isReplacedByRevival(role.id)
+            || context.roles().getFences().isContestingInLostEpoch(role))
         && context.lineage().isTrusted(role.getNamedIncarnation())
         && !context.roles().getForks().isFork(role.state)
         && !context.roles().getConflicts().isStopped(role)
@@ -314,9 +316,15 @@ public final class RoleResumer {
     return context.getMonotonicMillis() - view.repliedMillis <= REPLY_VALIDITY_MILLIS;
   }
 
+  private @Nullable ShardRoute findUncontestedRoute(Role role) {
+    return context.roles().getFences().isContestingInLostEpoch(role)
+        ? null
+        : context.roles().getForks().findReplacingRoute(role);
+  }
+
   /** One later epoch is not enough: every node that knew its handoff may have failed. */
   private boolean isOutlived(Role role) {
-    ShardRoute replacing = context.roles().getForks().findReplacingRoute(role);
+    ShardRoute replacing = findUncontestedRoute(role);
     return replacing != null && replacing.getEpoch() >= role.id.getEpoch() + 2;
   }
 
@@ -325,7 +333,7 @@ public final class RoleResumer {
    * majority has accepted the chosen one, so after the merge only a rollback explains its absence.
    */
   private boolean lacksChosenSuccessor(Role role) {
-    ShardRoute replacing = context.roles().getForks().findReplacingRoute(role);
+    ShardRoute replacing = findUncontestedRoute(role);
     return replacing != null
         && !Iterables.any(
             role.state.getAccepted().getConfigurationsList(),
