@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.wire.PendingRevival;
@@ -13,6 +14,18 @@ import org.quorate.protocol.wire.Route;
 class VersionFloorsTest {
   private static final long TIMESTAMP =
       Instant.parse("2027-01-09T00:00:00Z").toEpochMilli() * 1_000;
+
+  @Test
+  void laterRevivalPassesFloorOfLostOwnerWithFastClock() {
+    long floor = VersionFloors.computeFloor(0, 0, TIMESTAMP);
+    PendingRevival lost = PendingRevival.newBuilder().setHighestKnownFloor(floor).build();
+    PendingRevival repeated = lost.toBuilder().setUnknownFloorCount(1).build();
+    long hourMicros = 3_600_000_000L;
+
+    assertThat(VersionFloors.computeRevivalFloor(repeated, floor, 0, TIMESTAMP + hourMicros))
+        .isGreaterThan(
+            VersionFloors.computeRevivalFloor(lost, floor, 0, TIMESTAMP + 2 * hourMicros));
+  }
 
   /** Just after the origin, a clock is above version 7 and still below the lost versions. */
   @ParameterizedTest

@@ -26,6 +26,7 @@ import org.quorate.protocol.wire.Row;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A revived decision shard keeps each outcome of which one of its two survivors has evidence. */
 class RevivedOutcomeScenarioTest extends MemberScenario {
@@ -149,8 +150,13 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
     lostOwners.forEach(SimulatedNode::crash);
     cluster.setBootstrapNodes(List.of(nodeA, nodeB));
     removeNetworkFaults();
+    // Otherwise one survivor would apply its proposal with the other's outcome before the merge.
+    MessageRule outcomes =
+        dropMessages(
+            Messages.OUTCOME.and(envelope -> !envelope.sender().equals(envelope.recipient())));
     runSeconds(15);
     recoverShards();
+    outcomes.remove();
     return receipt;
   }
 
