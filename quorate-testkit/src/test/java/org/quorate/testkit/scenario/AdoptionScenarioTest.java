@@ -39,6 +39,13 @@ class AdoptionScenarioTest extends Scenario {
     verifyReturnKeepsCommits(List.of(nodeC));
   }
 
+  @Test
+  void waitsForSilentOwnerOfLaterEpoch() {
+    adoptStaleMajority(/* advancesEpoch= */ true);
+
+    assertUnreadable(cluster.addClient());
+  }
+
   /** With five owners, a second damaged owner is not adopted, and merges the adopted one. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
