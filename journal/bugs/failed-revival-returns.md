@@ -38,6 +38,9 @@ The model has whole chains, and neither owners nor locks. Three paths around the
 
 The price is that a majority which returns during a revival stops it, even if it has committed nothing. A rejection by `--keep` is not stored, so owners that restart before the merge ends can cause a second conflict.
 
+**Fixed: one returned owner blocked every further revival.** The revival's owner was lost, and a source had restarted, so only its fence named the revived generation. The plan omitted the returned
+owner's earlier copy, but did not list it as diverged, so the loss check found a running owner. A model-run tester found this outage on real processes.
+
 **Impossible: a revival that opens without hearing of the majority.** The lost owners have committed behind a partition, or they are destroyed. The command and the survivors have the same messages, and the second
 case must open. If only a minority returns, its later records look like commits that only the lost owners had acknowledged before the revival, whose loss the operator accepts by running `recover`.
 

@@ -244,7 +244,9 @@ record ShardRevival(
     plan.missingOwners().forEach(owner -> output.println("  missing " + owner));
     plan.survivors().forEach(survivor -> output.println("  copy on " + survivor));
     plan.divergedPeers()
-        .forEach(peer -> output.println("  fork on " + peer + ", which sets its records aside"));
+        .forEach(
+            peer ->
+                output.println("  diverged copy on " + peer + ", which sets its records aside"));
     if (plan.survivors().isEmpty()) {
       output.println(
           createsEmpty

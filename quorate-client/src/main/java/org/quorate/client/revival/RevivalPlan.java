@@ -43,8 +43,8 @@ import org.quorate.protocol.wire.StatusReply;
  * @param lostRoute the shard's latest known route, or null if no node knows one
  * @param missingOwners the owners in {@code lostRoute} that have no copy or do not answer
  * @param survivors the nodes that have a copy, in any epoch or phase; empty if none is left
- * @param divergedPeers the nodes whose copy belongs to a fork or a conflicting branch, and is not
- *     merged
+ * @param divergedPeers the nodes whose copy belongs to a fork, a conflicting branch or an earlier
+ *     generation, and is not merged
  * @param hasOnlyFormerOwners true if every survivor had handed the shard off
  * @param isNetworkKnown false if the nodes that answered have no copy and know no route at all.
  *     They may be new nodes that have not found the network, so the revival is refused.
@@ -151,7 +151,7 @@ public record RevivalPlan(
         && new HashSet<>(survivors).equals(new HashSet<>(other.survivors));
   }
 
-  /** Plans with the copies on {@code nodes}. Those on any other node count as diverged. */
+  /** Plans with the copies of the latest generation on {@code nodes}. All others are diverged. */
   private static RevivalPlan createPlan(
       NetworkStatus status,
       List<NodeStatus> nodes,
@@ -182,8 +182,8 @@ public record RevivalPlan(
       holders.add(orphan);
     }
     List<NodeStatus> diverged = DivergedCopies.findDivergedHolders(holders, shard, lostRoute);
+    Set<Peer> plannedPeers = new HashSet<>(Lists.transform(holders, NodeStatus::peer));
     holders.removeAll(diverged);
-    Set<Peer> plannedPeers = new HashSet<>(Lists.transform(nodes, NodeStatus::peer));
     for (NodeStatus node : status.nodes()) {
       if (!plannedPeers.contains(node.peer()) && !findRoles(node, shard).isEmpty()) {
         diverged.add(node);

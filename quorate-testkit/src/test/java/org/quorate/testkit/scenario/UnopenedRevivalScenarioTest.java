@@ -167,6 +167,21 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     assertOneChainServes("later");
   }
 
+  @Test
+  void returnedOwnerDoesNotBlockRevivalFromRestartedSource() {
+    loseMajority(5, createSettings());
+    runRevivalUntil(Step.BARRIER);
+    findOwners(Configuration::hasPendingRevival).forEach(SimulatedNode::crash);
+    cluster.getRunningNodes().forEach(SimulatedNode::restart);
+    endFault(Fault.CRASH, lostOwners.subList(0, 1));
+
+    var report = cluster.addClient().startRecovery().awaitResult();
+    runSeconds(90);
+
+    assertThat(report.failures()).isEmpty();
+    assertOneChainServes("10");
+  }
+
   @CartesianTest
   void cutOffMajorityCommitsInLostEpoch(
       @CartesianTest.Enum Fault fault, @CartesianTest.Enum Step step) {

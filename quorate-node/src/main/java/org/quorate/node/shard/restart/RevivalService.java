@@ -208,12 +208,10 @@ public final class RevivalService {
   private Result stopForks(Route chosen) {
     context.peer().routes().addRoute(chosen);
     for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
-      if (role.isActing
-          && (roles.getForks().isFork(role.state)
-              || Branches.isConflict(role.route.wire(), chosen))) {
+      if (roles.getForks().isFork(role.state) || Branches.isConflict(role.route.wire(), chosen)) {
+        role.isRejected = true;
         roles.setActing(role, false);
       }
-      role.isRejected = !role.isActing;
     }
     return Result.DONE;
   }
