@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
@@ -47,6 +48,26 @@ class InterruptedHandoffScenarioTest extends Scenario {
     interruptHandoff();
 
     assertCommitWithinBound();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-resumption-delays-abort", withExceptions = AssertionError.class)
+  void abortsVanishedIdWithinBoundOfRestartOnSlowestLinks() {
+    Duration delay = Duration.ofMillis(300);
+    startCluster(3, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
+    SimulatedClient client = addClient();
+    TransactionId id =
+        startTransaction(
+                client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}))
+            .id();
+    runSeconds(1);
+    client.crash();
+
+    interruptHandoff();
+    cluster.runFor(SETTLE_BOUND);
+
+    assertThat(cluster.getRunningNodes())
+        .anyMatch(node -> NodeState.getStoredRecord(node, getReceiptKey(id)).getVersion() > 0);
   }
 
   /**

@@ -1,0 +1,13 @@
+# A slow resumption delays an abort past 30 s (open)
+
+Found by random seed 440964 at 7ce5e42f (`late_settlement`). One of three owners was lost before a joining owner had its copy, and the other two restarted, one at a new address.
+
+| Seconds after the last fault | Event |
+|---|---|
+| 5 to 6 | The two owners find each other. |
+| 17 | The first has waited 10.5 s for the silent owner, and resumes. |
+| 22 | The joining owner has copied, and has waited its own 3.5 s. |
+| 24.5 | The next epoch serves. |
+| 32.5 at the earliest | `ReceiptTimers` has given the ID's call 8 s to show that it still runs. |
+
+Untried: count those 8 s from the node's start, and note the lock requests that reach a suspended role. A client that is looking up a route sends none, so its running call could be aborted.
