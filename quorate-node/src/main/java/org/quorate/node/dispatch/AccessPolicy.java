@@ -120,7 +120,8 @@ public final class AccessPolicy {
       throws DeniedException {
     boolean isClientRequest =
         switch (message.getBodyCase()) {
-          case SCAN_REQUEST, LIST_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST -> true;
+          case SCAN_REQUEST, LIST_REQUEST, CHANGE_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST ->
+              true;
           case PIN_REQUEST -> message.getPinRequest().getStep() != PinRequest.Step.FLOOR;
           default -> false;
         };

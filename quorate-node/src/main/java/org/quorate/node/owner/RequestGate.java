@@ -148,7 +148,7 @@ public final class RequestGate {
       case LOCK_REQUEST ->
           Iterables.any(
               message.getLockRequest().getEntriesList(), entry -> isRecordKey.test(entry.getKey()));
-      case WATCH_REQUEST, LIST_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
+      case WATCH_REQUEST, LIST_REQUEST, CHANGE_REQUEST, PIN_REQUEST, VALUE_OFFER -> true;
       default -> false;
     };
   }

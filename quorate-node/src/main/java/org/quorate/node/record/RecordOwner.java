@@ -49,6 +49,7 @@ public final class RecordOwner {
   private final OwnerContext context;
   private final ReadService reads;
   private final ListService listings;
+  private final ChangeService changes;
   private final WatchService watches;
   private final WriteBarriers barriers;
   private final ExportService exports;
@@ -70,6 +71,7 @@ public final class RecordOwner {
     releases = new ReleaseReporter(context.peer(), context.store());
     reads = new ReadService(context, holders);
     listings = new ListService(context);
+    changes = new ChangeService(context);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);
@@ -111,6 +113,7 @@ public final class RecordOwner {
         .put(Message.BodyCase.OUTCOME_REQUEST, decisions::handleOutcomeRequest)
         .put(Message.BodyCase.READ_REQUEST, reads::handleRequest)
         .put(Message.BodyCase.LIST_REQUEST, listings::handleRequest)
+        .put(Message.BodyCase.CHANGE_REQUEST, changes::handleRequest)
         .put(Message.BodyCase.PIN_REQUEST, exports::handlePinRequest)
         .put(Message.BodyCase.SCAN_REQUEST, exports::handleScanRequest)
         .put(Message.BodyCase.WATCH_REQUEST, watches::handleRequest)

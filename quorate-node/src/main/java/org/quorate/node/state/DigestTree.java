@@ -38,7 +38,15 @@ final class DigestTree {
     }
   }
 
-  private record Branch(Node node, long prefix) {}
+  private record Branch(Node node, long prefix) {
+    Region intersectRegion(Region region) {
+      return new Region(
+          region.startPeriod(),
+          region.endPeriod(),
+          Math.max(region.start(), Shards.getStart(prefix)),
+          Math.min(region.end(), Shards.getEnd(prefix)));
+    }
+  }
 
   private final RowSource source;
   private @Nullable Node root;
@@ -79,12 +87,7 @@ final class DigestTree {
     while (!branches.isEmpty()) {
       Branch branch = branches.remove();
       if (branch.node().isLeaf() || parts.size() + branches.size() + 1 >= partCount) {
-        parts.add(
-            new Region(
-                region.startPeriod(),
-                region.endPeriod(),
-                Math.max(region.start(), Shards.getStart(branch.prefix())),
-                Math.min(region.end(), Shards.getEnd(branch.prefix()))));
+        parts.add(branch.intersectRegion(region));
       } else {
         addBranch(branches, branch.node().lower, 2 * branch.prefix(), region);
         addBranch(branches, branch.node().upper, 2 * branch.prefix() + 1, region);
@@ -92,6 +95,34 @@ final class DigestTree {
     }
     parts.sort(Comparator.comparingLong(Region::start));
     return parts;
+  }
+
+  /**
+   * Visits the parts of {@code region}, one for each leaf and in ascending order, that may have a
+   * record above {@code timestamp}. Stops once they have {@code maxBytes}, and returns the end of
+   * the positions that it covered.
+   */
+  long visitChangedLeaves(Region region, long timestamp, long maxBytes, Consumer<Region> visitor) {
+    Deque<Branch> branches = new ArrayDeque<>();
+    addBranch(branches, root, Shards.ROOT, region);
+    long byteCount = 0;
+    while (!branches.isEmpty()) {
+      Branch branch = branches.removeLast();
+      Node node = branch.node();
+      if (node.maxTimestamp <= timestamp) {
+        continue;
+      }
+      if (!node.isLeaf()) {
+        addBranch(branches, node.upper, 2 * branch.prefix() + 1, region);
+        addBranch(branches, node.lower, 2 * branch.prefix(), region);
+      } else if (byteCount >= maxBytes) {
+        return Shards.getStart(branch.prefix());
+      } else {
+        byteCount += node.byteCount;
+        visitor.accept(branch.intersectRegion(region));
+      }
+    }
+    return region.end();
   }
 
   private static void addBranch(

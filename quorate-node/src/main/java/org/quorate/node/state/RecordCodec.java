@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.RoundingMode;
@@ -108,6 +109,22 @@ public final class RecordCodec {
         Keys.createHashedKey(
             NodeStore.getKeyNumber(storageKey), NodeStore.getKeySuffix(storageKey));
     return record.toBuilder().setKey(hashedKey).build();
+  }
+
+  /** Returns the commit timestamp in the stored {@code value} of a user's record. */
+  static long decodeTimestamp(ByteString value) {
+    try {
+      CodedInputStream input = value.newCodedInput();
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == Record.TIMESTAMP_FIELD_NUMBER) {
+          return input.readUInt64();
+        }
+        input.skipField(tag);
+      }
+      return 0;
+    } catch (IOException exception) {
+      throw new CorruptStoreException("a stored record does not parse", exception);
+    }
   }
 
   /** Returns the storage key of the lock of {@code attemptId} on {@code key}. */

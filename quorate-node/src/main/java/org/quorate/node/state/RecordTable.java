@@ -96,6 +96,19 @@ public final class RecordTable {
     return parts;
   }
 
+  /**
+   * Visits the ascending parts of {@code region} that may have a user's record above {@code
+   * timestamp}, without reading the store. Stops once they have {@code maxBytes}, and returns the
+   * end of the positions that it covered.
+   */
+  public long visitChangedRegions(
+      Region region, long timestamp, long maxBytes, Consumer<Region> visitor) {
+    DigestTree tree = treesByPeriod.get(Region.RECORD_PERIOD);
+    return tree == null
+        ? region.end()
+        : tree.visitChangedLeaves(region, timestamp, maxBytes, visitor);
+  }
+
   /** Returns one part of {@code region} for each of its periods that the store has rows of. */
   public List<Region> listPeriods(Region region) {
     return ImmutableList.copyOf(Iterables.transform(getTrees(region).keySet(), region::withPeriod));

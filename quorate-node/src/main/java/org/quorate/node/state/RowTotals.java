@@ -7,6 +7,9 @@ public class RowTotals {
   long tombstoneBytes;
   int rowCount;
 
+  /** An upper bound of the records' commit timestamps. The removal of a row does not lower it. */
+  long maxTimestamp;
+
   RowTotals() {}
 
   public long getDigest() {
@@ -31,6 +34,9 @@ public class RowTotals {
     byteCount += (long) sign * row.getByteCount();
     tombstoneBytes += row.isTombstone() ? (long) sign * row.getByteCount() : 0;
     rowCount += sign;
+    if (sign > 0 && row.getPeriod() == Region.RECORD_PERIOD) {
+      maxTimestamp = Math.max(maxTimestamp, RecordCodec.decodeTimestamp(row.storageValue()));
+    }
   }
 
   final void addTotals(RowTotals other) {
@@ -38,5 +44,6 @@ public class RowTotals {
     byteCount += other.byteCount;
     tombstoneBytes += other.tombstoneBytes;
     rowCount += other.rowCount;
+    maxTimestamp = Math.max(maxTimestamp, other.maxTimestamp);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Principal;
+import org.quorate.protocol.wire.ChangeRequest;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.ListRequest;
 import org.quorate.protocol.wire.Message;
@@ -27,6 +28,7 @@ class NodeCredentialScenarioTest extends MemberScenario {
 
     laptop.sendMessage(Message.newBuilder().setScanRequest(ScanRequest.getDefaultInstance()));
     laptop.sendMessage(Message.newBuilder().setListRequest(ListRequest.getDefaultInstance()));
+    laptop.sendMessage(Message.newBuilder().setChangeRequest(ChangeRequest.getDefaultInstance()));
     laptop.sendMessage(Message.newBuilder().setPinRequest(PinRequest.getDefaultInstance()));
     laptop.sendMessage(Message.newBuilder().setWatchRequest(WatchRequest.getDefaultInstance()));
     laptop.sendMessage(
@@ -34,7 +36,7 @@ class NodeCredentialScenarioTest extends MemberScenario {
     runSeconds(1);
 
     assertThat(laptop.getReceivedMessages())
-        .hasSize(5 * 3)
+        .hasSize(6 * 3)
         .allMatch(reply -> reply.message().getForbidden().getDetail().startsWith("a node may not"));
   }
 

@@ -1,0 +1,105 @@
+package org.quorate.node.record;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.shard.Role;
+import org.quorate.protocol.ChangeLimits;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.QuorumOrigins;
+import org.quorate.protocol.wire.ChangeReply;
+import org.quorate.protocol.wire.ChangeRequest;
+import org.quorate.protocol.wire.Message;
+
+/**
+ * Serves the pages of the change feed.
+ *
+ * <p>Invariant: a commit that this owner grants is above the settled timestamp of a page, unless
+ * the page lists its key or the cursor has passed it. See model/Feed.tla.
+ */
+final class ChangeService {
+  private static final int MAX_WAITING_REQUEST_COUNT = 256;
+
+  private final OwnerContext context;
+
+  /** The number of requests that wait for the disk. */
+  private int waitingRequestCount;
+
+  ChangeService(OwnerContext context) {
+    this.context = context;
+  }
+
+  void handleRequest(Peer sender, Message message) {
+    ChangeRequest request = message.getChangeRequest();
+    checkRequest(request);
+    Role role =
+        context.gate().admitRequest(sender, message, request.getStart(), request.getEpoch());
+    if (role == null) {
+      return;
+    }
+    if (waitingRequestCount >= MAX_WAITING_REQUEST_COUNT || context.store().isBacklogged()) {
+      context.peer().countEvent("read_replies_shed");
+      return;
+    }
+    // With the lower of two clocks, no single wrong one puts the marks above the requests in
+    // flight.
+    long markTimestamp =
+        Math.min(
+            request.getMarkTimestamp(),
+            context.peer().clock().getTimestamp() - ChangeLimits.MARK_AGE_MICROS);
+    context.readMarks().raiseFloor(markTimestamp);
+    waitingRequestCount++;
+    Runnable answer =
+        () -> {
+          waitingRequestCount--;
+          answerRequest(sender, message, markTimestamp);
+        };
+    Runnable preload =
+        () -> new ChangeScan(context.rows(), request, role.getShard()).preloadRows(answer);
+    if (context.readMarks().isDurable(markTimestamp)) {
+      preload.run();
+    } else {
+      context.store().sync(preload);
+    }
+  }
+
+  private static void checkRequest(ChangeRequest request) {
+    checkArgument(
+        request.getStart() >= 0
+            && request.getStart() < request.getEnd()
+            && request.getEnd() <= Shards.POSITION_LIMIT,
+        "invalid positions [%s, %s)",
+        request.getStart(),
+        request.getEnd());
+    checkArgument(
+        request.getCursorTimestamp() >= 0 && request.getMarkTimestamp() >= 0,
+        "invalid cursor timestamp %s or mark timestamp %s",
+        request.getCursorTimestamp(),
+        request.getMarkTimestamp());
+    checkArgument(
+        request.getMaxBytes() > 0 && request.getMaxBytes() <= ChangeLimits.MAX_REPLY_BYTES,
+        "max_bytes must be from 1 to %s, got %s",
+        ChangeLimits.MAX_REPLY_BYTES,
+        request.getMaxBytes());
+  }
+
+  private void answerRequest(Peer sender, Message message, long markTimestamp) {
+    ChangeRequest request = message.getChangeRequest();
+    // The role may have ended while the request waited for the disk.
+    Role role =
+        context.gate().admitRequest(sender, message, request.getStart(), request.getEpoch());
+    if (role == null) {
+      return;
+    }
+    context.peer().countEvent("change_pages");
+    ChangeReply.Builder reply =
+        QuorumOrigins.lacksState(role.route.wire(), request.getCursorOrigin())
+            ? ChangeReply.newBuilder().setIsReset(true)
+            : new ChangeScan(context.rows(), request, role.getShard()).readPage(markTimestamp);
+    context
+        .peer()
+        .sendReply(
+            sender, message, Message.newBuilder().setChangeReply(reply.setVoter(role.getVoter())));
+  }
+}
