@@ -34,7 +34,7 @@ dropped started the call's first round, with its retransmissions and lookups, so
 | Both, with 7 transmissions and a route lookup for each silent query | 32% | 1% | 165 |
 | **Both, with one lookup for a shard after 8 s of silence** | 41% | 3% | 281 |
 
-**Cost.** A client that has met a limit in the last 30 s refuses a call after 5 s of a blackout or of a wholly stale route, where it could have committed later.
+**Cost.** A client that has met a limit in the last 30 s refuses a call after 12 s of a blackout, where it could have committed later. See also [stale routes](overload-hides-stale-route.md).
 
 | Not kept | Goodput at 5 times | At 20 times |
 |---|---|---|

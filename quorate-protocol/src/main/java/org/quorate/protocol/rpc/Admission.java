@@ -215,7 +215,6 @@ public final class Admission {
             context,
             positions.subList(0, Math.min(positions.size(), Limits.MAX_RECORD_COUNT)),
             rank,
-            maxWaitMillis - getAgeMillis(),
             limit -> handleLimit(rank, limit));
     wait = query::close;
     query.start();

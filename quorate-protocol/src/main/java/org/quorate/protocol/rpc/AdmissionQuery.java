@@ -26,10 +26,14 @@ import org.quorate.protocol.wire.Message;
  * costs the nodes a small fraction of what a rejected first round does.
  */
 final class AdmissionQuery extends RetransmittedCall {
+  /** The last transmission follows the lookup's delay, and leaves the lookup time to end. */
+  private static final int MAX_SEND_COUNT = 4;
+
+  private static final long LOOKUP_DELAY_MILLIS = 7_000;
+
   private final PeerContext context;
   private final int rank;
-  private final long timeoutMillis;
-  private final Map<Long, Long> silenceStartsByShard;
+  private final Map<Long, Long> lookupTimesByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
   private final Set<Long> unansweredPositions = new LinkedHashSet<>();
@@ -38,19 +42,22 @@ final class AdmissionQuery extends RetransmittedCall {
 
   /**
    * Creates a query whose {@code callback} gets the lowest limit, or null if no shard has one. A
-   * shard that is silent for {@code timeoutMillis} and two transmissions has the limit 0.
+   * shard that stays silent after a lookup of its route has the limit 0.
    */
   AdmissionQuery(
       PeerContext context,
       Collection<Long> positions,
       int rank,
-      long timeoutMillis,
       Consumer<@Nullable AdmissionLimit> callback) {
-    super(context.environment().scheduler(), context.requester().getPolicy()::computeDelayMillis);
+    super(
+        context.environment().scheduler(),
+        sendCount ->
+            Math.max(
+                sendCount * RetryPolicy.BACKOFF_MILLIS,
+                context.requester().getPolicy().computeDelayMillis(sendCount)));
     this.context = context;
     this.rank = rank;
-    this.timeoutMillis = timeoutMillis;
-    this.silenceStartsByShard = context.requester().getSilenceStartsByShard();
+    this.lookupTimesByShard = context.requester().getLookupTimesByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
     unansweredPositions.addAll(positions);
@@ -68,7 +75,8 @@ final class AdmissionQuery extends RetransmittedCall {
     for (long position : unansweredPositions) {
       ShardRoute route = context.routes().findRoute(position);
       if (route != null) {
-        silenceStartsByShard.putIfAbsent(route.getShard(), context.getMonotonicMillis());
+        lookupTimesByShard.putIfAbsent(
+            route.getShard(), context.getMonotonicMillis() + LOOKUP_DELAY_MILLIS);
         Peer owner = Collections.min(route.owners(), order);
         requestsByOwner
             .computeIfAbsent(owner, unused -> AdmissionRequest.newBuilder().setRank(rank))
@@ -86,10 +94,11 @@ final class AdmissionQuery extends RetransmittedCall {
   /** R11: silence admits nothing, as a first round would add more requests to full queues. */
   @Override
   protected void prepareRetransmission() {
-    if (getSendCount() > 1 && getElapsedMillis() >= timeoutMillis) {
-      unansweredPositions.forEach(this::lookUpSilentRoute);
+    if (getSendCount() >= MAX_SEND_COUNT) {
       lowestLimit = AdmissionLimit.getDefaultInstance();
       finishQuery();
+    } else {
+      unansweredPositions.forEach(this::lookUpSilentRoute);
     }
   }
 
@@ -98,10 +107,29 @@ final class AdmissionQuery extends RetransmittedCall {
     ShardRoute route = context.routes().findRoute(position);
     long nowMillis = context.getMonotonicMillis();
     if (route != null
-        && nowMillis - silenceStartsByShard.getOrDefault(route.getShard(), nowMillis)
-            > QuorumCall.STALL_MILLIS) {
-      silenceStartsByShard.remove(route.getShard());
-      context.resolver().resolveRoute(position, route.getEpoch(), () -> {});
+        && nowMillis >= lookupTimesByShard.getOrDefault(route.getShard(), Long.MAX_VALUE)) {
+      lookupTimesByShard.put(route.getShard(), nowMillis + LOOKUP_DELAY_MILLIS);
+      lookUpRoute(position, route, /* isLast= */ false);
+    }
+  }
+
+  /** The first node to answer may have a stale route too, so one more lookup follows. */
+  private void lookUpRoute(long position, ShardRoute silentRoute, boolean isLast) {
+    Runnable onAnswer =
+        () -> {
+          if (isClosed() || !unansweredPositions.contains(position)) {
+            return;
+          }
+          if (!silentRoute.equals(context.routes().findRoute(position))) {
+            sendRequests();
+          } else if (!isLast) {
+            context.schedule(
+                RetryPolicy.BACKOFF_MILLIS,
+                () -> lookUpRoute(position, silentRoute, /* isLast= */ true));
+          }
+        };
+    if (!isClosed()) {
+      context.resolver().resolveRoute(position, silentRoute.getEpoch(), onAnswer);
     }
   }
 
@@ -119,7 +147,7 @@ final class AdmissionQuery extends RetransmittedCall {
     for (long position : positionsByOwnerKey.get(sender.publicKey())) {
       ShardRoute route = context.routes().findRoute(position);
       if (unansweredPositions.remove(position) && route != null) {
-        silenceStartsByShard.remove(route.getShard());
+        lookupTimesByShard.remove(route.getShard());
       }
     }
     if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {

@@ -36,7 +36,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   private static final long MAX_ADMITTED_CLOCK_ERROR_MILLIS = 20_000;
 
   /** A call with no new reply for this long counts as unavailable. */
-  static final long STALL_MILLIS = 8_000;
+  private static final long STALL_MILLIS = 8_000;
 
   /**
    * The same for a shard on which an earlier call has stalled, once a lookup has confirmed its

@@ -31,7 +31,7 @@ public final class Requester {
   private final CallWindow calls;
   private final RetryPolicy policy;
   private final ShardLatencies shardLatencies = new ShardLatencies();
-  private final Map<Long, Long> silenceStartsByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
+  private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
   /** Creates a requester with no request outstanding. */
@@ -59,9 +59,9 @@ public final class Requester {
     return uploads;
   }
 
-  /** Returns the monotonic time of the first admission query since each shard's last reply. */
-  Map<Long, Long> getSilenceStartsByShard() {
-    return silenceStartsByShard;
+  /** Returns the monotonic time of the next route lookup of each shard that answers no query. */
+  Map<Long, Long> getLookupTimesByShard() {
+    return lookupTimesByShard;
   }
 
   public ShardLatencies getShardLatencies() {

@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -26,6 +25,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
+import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -246,11 +246,21 @@ class OverloadScenarioTest extends Scenario {
     dropMessages(matchSenders(client));
     List<Envelope> requests = watchMessages(matchSenders(client));
 
-    assertOverloaded(startCommit(client, createBlindPut("9")));
+    Call first = startCommit(client, createBlindPut("9"));
+    runSeconds(6);
     assertThat(requests).allMatch(sent -> sent.message().hasAdmissionRequest());
     assertOverloaded(startCommit(client, createBlindPut("9")));
+    assertOverloaded(first);
 
-    assertThat(requests).anyMatch(sent -> sent.message().hasRouteRequest()).noneMatch(LOCK_REQUEST);
+    assertThat(
+            requests.stream()
+                .map(Envelope::message)
+                .filter(Message::hasRouteRequest)
+                .map(Message::getRequestId)
+                .distinct())
+        .hasSize(1);
+    assertThat(requests)
+        .allMatch(sent -> sent.message().hasAdmissionRequest() || sent.message().hasRouteRequest());
   }
 
   @Test
@@ -280,7 +290,6 @@ class OverloadScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-hides-stale-route", withExceptions = AssertionError.class)
   void clientFindsMovedOwnersAfterOverloadRejectedItsCall() {
     SimulatedClient client = startOverloadWithSpareNode();
     startCommit(client, createBlindPut("8"));
@@ -289,6 +298,22 @@ class OverloadScenarioTest extends Scenario {
     endOverloadAndMoveOwners();
 
     assertCommitted(startCommit(client, createBlindPut("9")));
+  }
+
+  @Test
+  void queryRepeatsLookupThatReturnsItsCachedRoute() {
+    SimulatedClient client = startOverloadWithSpareNode();
+    startCommit(client, createBlindPut("8"));
+    runLoad(600);
+    setQueueDelay(cluster.getNodes(), Duration.ZERO);
+    dropMessages(matchSenders(client).and(sent -> sent.message().hasAdmissionRequest()));
+    List<Envelope> lookups =
+        watchMessages(matchSenders(client).and(sent -> sent.message().hasRouteRequest()));
+
+    assertOverloaded(startCommit(client, createBlindPut("9")));
+
+    assertThat(lookups.stream().map(sent -> sent.message().getRequestId()).distinct())
+        .hasSizeGreaterThan(1);
   }
 
   /** Returns a client that has cached the route of {@link #KEY}. */
