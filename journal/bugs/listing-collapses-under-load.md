@@ -1,11 +1,23 @@
-# Listing collapses under sustained overload
+# Listing collapsed under sustained overload
 
-Open, with no test yet. A model-run tester saw it in 3 of 3 runs, with three nodes on one core and one gateway.
+**Found by** a model-run tester in 3 of 3 runs, with three nodes on one core and one gateway. 8 callers got 23 to 32 pages of 190 kB a second, and 240 callers 1.5 to 4.3.
 
-| Callers | Successful calls a second | Calls that return 503 |
-|---|---|---|
-| 8 list a page | 23 to 32 | |
-| 240 list a page | 1.5 to 4.3 | 77 to 90% |
-| 240 read a value of the same size | 117 to 160 | None |
+**Causes.**
 
-The probable cause, from the code alone: the requests of `PageDownload` have no shedding rank, are hedged, and each scans the page again.
+1. The requests of `PageDownload` had no shedding rank. They started before their read was admitted and were hedged, and each scanned the page again.
+2. A page counted as one key. A client's window held 256 of them, and a node assumed that it could serve at least 50 a second.
+
+**Fix.** Only one download of a read that a quorum has served is exempt; any other has the highest rank. A page weighs one key more for every 64 records of its limit.
+Downloading only after the quorum would cost every page a round trip, and was not built.
+
+The simulator now charges 4 µs for each entry of a scan, which is an estimate. Three nodes with a CPU slowdown of 15 served these pages of 500 records in 30 s; seed 1, one run each:
+
+| Clients | Callers | Before | After | 8 callers, after |
+|---|---|---|---|---|
+| 1 | 240 | 345 | 405 | 351 |
+| 240 | 240 | 184 | 345 | 405 |
+| 20 | 1,000 | 70 | 391 | 395 |
+
+**Cost.** The weight follows the limit, not the partition's size. A new client runs 16 pages with a limit of 1,000 at a time, and doubles that with each round of results while calls wait.
+
+**Test.** `ListingOverloadScenarioTest`.

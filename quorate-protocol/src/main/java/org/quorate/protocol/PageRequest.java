@@ -2,6 +2,7 @@ package org.quorate.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
@@ -15,6 +16,9 @@ import org.quorate.protocol.wire.ListRequest;
 public record PageRequest(String partition, int limit, @Nullable String cursor) {
   /** A page ends once its keys and values have this size. */
   public static final int MAX_PAGE_BYTES = 192 * 1024;
+
+  /** Scanning this many records costs an owner about as much as one key of a transaction. */
+  private static final int RECORDS_PER_KEY = 64;
 
   /** Throws {@link IllegalArgumentException} for an invalid argument. */
   public PageRequest {
@@ -49,6 +53,11 @@ public record PageRequest(String partition, int limit, @Nullable String cursor) 
         request.getPartition().toStringUtf8(),
         request.getLimit(),
         formatCursor(request.getStart()));
+  }
+
+  /** Returns as how many keys admission counts a page with {@code limit}, which may be invalid. */
+  public static int computeWeight(int limit) {
+    return 1 + Ints.constrainToRange(limit, 0, Limits.MAX_PAGE_RECORD_COUNT) / RECORDS_PER_KEY;
   }
 
   /** Returns the cursor of the page that starts at {@code hashedKey}. */

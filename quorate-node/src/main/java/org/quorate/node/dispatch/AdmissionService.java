@@ -15,6 +15,7 @@ import org.quorate.api.Limits;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.SheddingRanks;
@@ -85,7 +86,8 @@ public final class AdmissionService {
           LoadShedder.selectStricter(
               limit, role == null ? shedder.findNodeLimit() : findQuorumLimit(role.getOwners()));
     }
-    shedder.addOffer(request.getRank(), keyCount);
+    shedder.addOffer(
+        request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()));
     limit = LoadShedder.selectStricter(limit, shedder.findSenderLimit(sender));
     AdmissionReply.Builder reply = AdmissionReply.newBuilder();
     if (limit != null) {

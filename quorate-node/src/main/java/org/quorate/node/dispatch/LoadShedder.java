@@ -5,6 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Environment;
@@ -115,6 +116,6 @@ public final class LoadShedder {
     for (LockRequest.Entry entry : message.getLockRequest().getEntriesList()) {
       keyCount += Keys.isReceiptKey(entry.getKey()) ? 0 : 1;
     }
-    return Math.max(keyCount, 1);
+    return Math.max(keyCount, PageRequest.computeWeight(message.getListRequest().getLimit()));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.AdmissionLimit;
@@ -54,6 +55,7 @@ public final class Admission {
   private final long maxWaitMillis;
   private Runnable onRefused = () -> {};
   private State state;
+  private int pageLimit;
   private long startMillis;
   private boolean wasDeferred;
   private boolean isDelegated;
@@ -104,6 +106,11 @@ public final class Admission {
     onRefused = handler;
   }
 
+  /** Makes the call weigh as much as a page of up to {@code limit} records. */
+  public void setPageLimit(int limit) {
+    pageLimit = limit;
+  }
+
   /** Runs {@code next}, which sends requests for {@code nextKeys}, now or once it is admitted. */
   public void runWhenAdmitted(Collection<ByteString> nextKeys, Runnable next) {
     cancelStep();
@@ -111,7 +118,7 @@ public final class Admission {
     step = next;
     if (state == State.NEW) {
       state = State.QUEUED;
-      windowEntry = context.requester().getCalls().submitCall(1, this::enterWindow);
+      windowEntry = context.requester().getCalls().submitCall(getWeight(), this::enterWindow);
       if (state == State.QUEUED) {
         windowTimer = context.schedule(maxWaitMillis, this::refuseCall);
       }
@@ -138,7 +145,10 @@ public final class Admission {
   public void close() {
     cancelStep();
     if (state != State.QUEUED && windowEntry != Timer.NONE && !wasDeferred) {
-      context.requester().getCalls().adaptLimit(context.environment().load().isOverloaded());
+      context
+          .requester()
+          .getCalls()
+          .adaptLimit(getWeight(), context.environment().load().isOverloaded());
     }
     leaveWindow();
   }
@@ -215,6 +225,7 @@ public final class Admission {
             context,
             positions.subList(0, Math.min(positions.size(), Limits.MAX_RECORD_COUNT)),
             rank,
+            pageLimit,
             limit -> handleLimit(rank, limit));
     wait = query::close;
     query.start();
@@ -268,7 +279,7 @@ public final class Admission {
   private void recordDeferral() {
     if (!wasDeferred) {
       wasDeferred = true;
-      context.requester().getCalls().adaptLimit(/* isOverloaded= */ true);
+      context.requester().getCalls().adaptLimit(getWeight(), /* isOverloaded= */ true);
     }
   }
 
@@ -300,6 +311,10 @@ public final class Admission {
   private int computeRank(long ageMillis) {
     return (int)
         Math.max(firstRank * AGING_MILLIS / (AGING_MILLIS + ageMillis), SheddingRanks.MIN_RANK);
+  }
+
+  private int getWeight() {
+    return PageRequest.computeWeight(pageLimit);
   }
 
   private long getAgeMillis() {

@@ -33,6 +33,7 @@ final class AdmissionQuery extends RetransmittedCall {
 
   private final PeerContext context;
   private final int rank;
+  private final int pageLimit;
   private final Map<Long, Long> lookupTimesByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
@@ -48,6 +49,7 @@ final class AdmissionQuery extends RetransmittedCall {
       PeerContext context,
       Collection<Long> positions,
       int rank,
+      int pageLimit,
       Consumer<@Nullable AdmissionLimit> callback) {
     super(
         context.environment().scheduler(),
@@ -57,6 +59,7 @@ final class AdmissionQuery extends RetransmittedCall {
                 context.requester().getPolicy().computeDelayMillis(sendCount)));
     this.context = context;
     this.rank = rank;
+    this.pageLimit = pageLimit;
     this.lookupTimesByShard = context.requester().getLookupTimesByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
@@ -79,7 +82,9 @@ final class AdmissionQuery extends RetransmittedCall {
             route.getShard(), context.getMonotonicMillis() + LOOKUP_DELAY_MILLIS);
         Peer owner = Collections.min(route.owners(), order);
         requestsByOwner
-            .computeIfAbsent(owner, unused -> AdmissionRequest.newBuilder().setRank(rank))
+            .computeIfAbsent(
+                owner,
+                unused -> AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit))
             .addPositions(position);
       }
     }

@@ -49,11 +49,11 @@ final class CallWindow {
   }
 
   /** Changes the limit so that it falls if more than a quarter of the calls meet an overload. */
-  void adaptLimit(boolean isOverloaded) {
+  void adaptLimit(int weight, boolean isOverloaded) {
     if (isOverloaded) {
-      limit = Math.max(limit - 3, minLimit);
+      limit = Math.max(limit - 3 * weight, minLimit);
     } else if (limit < initialLimit || !waitingEntries.isEmpty()) {
-      limit++;
+      limit += weight;
     }
   }
 

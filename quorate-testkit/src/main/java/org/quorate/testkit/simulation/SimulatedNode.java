@@ -328,6 +328,7 @@ public final class SimulatedNode extends SimulatedPeer {
 
     storage = openStorage(getProcess());
     storage.setFull(diskFull);
+    storage.setScanListener(getHost()::chargeScannedEntry);
     BiConsumer<ByteString, @Nullable ByteString> checker = cluster.createDurabilityListener(this);
     storage.getVisibleEntries().forEach(checker);
     storage.setDurabilityListener(

@@ -23,6 +23,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
@@ -234,6 +235,22 @@ class OverloadScenarioTest extends Scenario {
     assertCommitted(call);
     assertThat(queries).anyMatch(matchSenders(member)).noneMatch(FROM_NODE);
     verifyRecords(Map.of("ledger", createValue(1, "booked")));
+  }
+
+  @Test
+  void ownersSendNoPageToRejectedRead() {
+    startLoadedCluster();
+    SimulatedClient client = addClient();
+    PageRequest request = new PageRequest("item/elm/~/", 10, null);
+    assertThat(client.startPageRead(request).awaitResult()).isPresent();
+    startSustainedOverload();
+    List<Envelope> pages = watchMessages(sent -> sent.message().hasListReply());
+
+    var rejected = client.startPageRead(request);
+    runLoad(600);
+
+    assertThat(rejected.awaitResult()).isEmpty();
+    assertThat(pages).isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.ProbedCall;
@@ -20,6 +21,9 @@ import org.quorate.protocol.wire.Message;
 
 /**
  * Fetches one owner's page with its values. It adds a source whenever the earlier ones are slow.
+ *
+ * <p>R11: one request at a time is exempt from shedding, once a quorum has admitted the read. Any
+ * other is speculative and has the highest rank, so overloaded owners reject it first.
  */
 final class PageDownload {
   private static final long MIN_HEDGE_DELAY_MILLIS = 1_000;
@@ -32,6 +36,7 @@ final class PageDownload {
   private final Map<Peer, Timer> callsBySource = new LinkedHashMap<>();
   private Timer hedgeTimer = Timer.NONE;
   private boolean needsSource = true;
+  private boolean isAdmitted;
   private @Nullable Consumer<Peer> listener;
   private @Nullable ListReply values;
 
@@ -64,6 +69,14 @@ final class PageDownload {
     }
   }
 
+  /** Records that a quorum has served the read, and repeats a request that was rejected. */
+  void markAdmitted() {
+    isAdmitted = true;
+    if (values == null && callsBySource.isEmpty()) {
+      askNextSource();
+    }
+  }
+
   /** Ends the download without a callback. */
   void cancel() {
     needsSource = false;
@@ -89,10 +102,12 @@ final class PageDownload {
         request.encode().setDetail(ListRequest.Detail.VALUES).setEpoch(epoch);
     long delayMillis = Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS);
     hedgeTimer = context.schedule(delayMillis << callsBySource.size(), this::askNextSource);
+    int rank =
+        isAdmitted && callsBySource.isEmpty() ? SheddingRanks.EXEMPT : SheddingRanks.MAX_RANK;
     callsBySource.put(
         source,
         new ProbedCall(context, source, probe, reply -> handleReply(source, epoch, reply))
-            .start(Message.newBuilder().setListRequest(values)));
+            .start(Message.newBuilder().setListRequest(values).setSheddingRank(rank)));
   }
 
   private long getEpoch() {
@@ -110,7 +125,13 @@ final class PageDownload {
       }
       return;
     }
-    if (reply != null) {
+    if (reply != null && reply.hasOverloaded()) {
+      spareSources.add(source);
+      if (!isAdmitted || !callsBySource.isEmpty()) {
+        hedgeTimer.cancel();
+        return;
+      }
+    } else if (reply != null) {
       reply.getRouteUpdate().getRoutesList().forEach(context.routes()::addRoute);
     }
     // A prefetch that no read has taken ends with its source.

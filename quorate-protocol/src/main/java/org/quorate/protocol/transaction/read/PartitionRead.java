@@ -58,6 +58,7 @@ public final class PartitionRead {
     this.admission = admission;
     this.callback = callback;
     this.sources = sources;
+    admission.setPageLimit(request.limit());
     download = sources.takeDownload(request);
   }
 
@@ -149,6 +150,9 @@ public final class PartitionRead {
       if (reply.getLatestTimestamp() == 0) {
         digestsByOwner.put(sender, reply.getDigest());
         prefetchNextPage(reply.getEnd());
+      }
+      if (target.getTally().hasQuorum(unused -> true)) {
+        download.markAdmitted();
       }
       if (isComplete()) {
         close();

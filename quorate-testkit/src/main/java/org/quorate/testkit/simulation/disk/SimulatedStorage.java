@@ -49,6 +49,7 @@ public final class SimulatedStorage implements Storage {
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private List<Runnable> waitingCallbacks = new ArrayList<>();
   private BiConsumer<ByteString, @Nullable ByteString> durabilityListener = (key, value) -> {};
+  private Runnable scanListener = () -> {};
   private BooleanSupplier corruptionCondition = () -> false;
   private Timer backgroundFlush = Timer.NONE;
   private long diskLimitBytes = Long.MAX_VALUE;
@@ -97,6 +98,7 @@ public final class SimulatedStorage implements Storage {
       return;
     }
     for (Map.Entry<ByteString, ByteString> entry : entries.subMap(start, end).entrySet()) {
+      scanListener.run();
       if (!visitor.test(entry.getKey(), entry.getValue())) {
         return;
       }
@@ -178,6 +180,11 @@ public final class SimulatedStorage implements Storage {
   /** Passes each write to {@code listener}, in order, when it becomes durable. */
   public void setDurabilityListener(BiConsumer<ByteString, @Nullable ByteString> listener) {
     durabilityListener = listener;
+  }
+
+  /** Runs {@code listener} for each entry that a scan visits. */
+  public void setScanListener(Runnable listener) {
+    scanListener = listener;
   }
 
   /** Returns the entries that reads see, with no integrity check. */

@@ -3,11 +3,15 @@ package org.quorate.testkit.simulation.network;
 import org.quorate.protocol.wire.Message;
 
 /**
- * The CPU time that a host with a slowdown of 1 spends on what it sends or receives. The costs
- * include the handlers and the store, and suit a saturated node; see journal/feedback-loops.md.
+ * The CPU time that a host with a slowdown of 1 spends on what it sends, receives or scans. The
+ * costs of messages include the handlers and the store, and suit a saturated node; see
+ * journal/feedback-loops.md.
  */
 final class CpuCosts {
   static final double DATAGRAM_MICROS = 15;
+
+  /** Reading, parsing and hashing one entry of the store. */
+  static final double SCANNED_ENTRY_MICROS = 4;
 
   private static final double MESSAGE_MICROS = 8;
   private static final double MICROS_PER_BYTE = 0.1;

@@ -136,7 +136,7 @@ public abstract class SimulatedEndpoint implements Network {
     scheduleBatch();
   }
 
-  private void chargeCpuTime(double durationMicros) {
+  final void chargeCpuTime(double durationMicros) {
     process.chargeCpuTime(Math.round(durationMicros * host.getCpuSlowdown()));
   }
 

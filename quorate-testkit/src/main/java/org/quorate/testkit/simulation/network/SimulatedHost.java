@@ -161,6 +161,13 @@ public final class SimulatedHost {
     cpuSlowdown = factor;
   }
 
+  /** Charges the running task, if there is one, for one entry of a scan of the store. */
+  public void chargeScannedEntry() {
+    if (endpoint != null && cpuSlowdown > 0 && endpoint.process.isInsideTask()) {
+      endpoint.chargeCpuTime(CpuCosts.SCANNED_ENTRY_MICROS);
+    }
+  }
+
   /** Returns the factor of {@link #setCpuSlowdown}. */
   public double getCpuSlowdown() {
     return cpuSlowdown;
