@@ -33,5 +33,5 @@ and conflicts with a chain whose latest one it does not list.
 ## Limits
 
 - A late node with a revival or an adoption from after the backup stops the shard until `recover --keep`. No route shows that it is from an earlier generation.
-- A late route with 2,048 resumptions since the backup looks like a descendant that has dropped the entry.
+- In the first fix, a late route with 2,048 resumptions since the backup looked like a descendant that had dropped the entry. Routes and summaries now keep the latest adoption that they drop.
 - The random runs have no adoption fault, because their checker allows no lost commit. `keepsCommitsAfterRandomHistory` draws histories and start orders instead.

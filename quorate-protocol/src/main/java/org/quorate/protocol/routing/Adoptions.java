@@ -2,6 +2,7 @@ package org.quorate.protocol.routing;
 
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -17,16 +18,30 @@ import org.quorate.protocol.wire.Route;
 public final class Adoptions {
   private Adoptions() {}
 
-  /** Returns the latest adoption by any release that {@code route} lists, or null. */
+  /** Returns the latest adoption of {@code route} by any release, or null. */
   static @Nullable Resumption findLatestAdoption(Route route) {
-    return Iterables.find(
-        Lists.reverse(route.getResumptionsList()), Resumption::getIsAdoption, null);
+    return Iterables.find(listNewestFirst(route), Resumption::getIsAdoption, null);
   }
 
-  /** Returns the latest generation start that {@code route} lists, or null. */
+  /** Returns the latest generation start of {@code route}, or null. */
   public static @Nullable Resumption findGenerationStart(Route route) {
-    return Iterables.find(
-        Lists.reverse(route.getResumptionsList()), Resumption::getStartsGeneration, null);
+    return Iterables.find(listNewestFirst(route), Resumption::getStartsGeneration, null);
+  }
+
+  private static Iterable<Resumption> listNewestFirst(Route route) {
+    return Iterables.concat(
+        Lists.reverse(route.getResumptionsList()), ImmutableList.of(route.getDroppedAdoption()));
+  }
+
+  /**
+   * Removes the first {@code count} resumptions of {@code route}, and keeps their last adoption.
+   */
+  static void dropResumptions(Route.Builder route, int count) {
+    List<Resumption> entries = ImmutableList.copyOf(route.getResumptionsList());
+    entries.subList(0, count).stream()
+        .filter(Resumption::getIsAdoption)
+        .forEach(route::setDroppedAdoption);
+    route.clearResumptions().addAllResumptions(entries.subList(count, entries.size()));
   }
 
   /** Returns the IDs by which a revival lists the generation starts of {@code route}. */
@@ -43,13 +58,12 @@ public final class Adoptions {
   }
 
   /**
-   * Returns whether {@code route} does not list {@code adoption}, and cannot have dropped it from a
-   * list of at most {@code maxEntryCount} entries. Returns false if {@code adoption} is null.
+   * Returns whether {@code route} does not have {@code adoption}, and has dropped no later one.
+   * Returns false if {@code adoption} is null.
    */
-  static boolean lacksAdoption(Route route, @Nullable Resumption adoption, int maxEntryCount) {
+  static boolean lacksAdoption(Route route, @Nullable Resumption adoption) {
     return adoption != null
-        && !route.getResumptionsList().contains(adoption)
-        && (route.getResumptionsCount() < maxEntryCount
-            || route.getResumptions(0).getEpoch() <= adoption.getEpoch());
+        && !Iterables.contains(listNewestFirst(route), adoption)
+        && route.getDroppedAdoption().getEpoch() <= adoption.getEpoch();
   }
 }

@@ -58,7 +58,7 @@ public final class Branches {
     Route.Builder route = successor.toBuilder();
     if (count >= MAX_RESUMPTION_COUNT) {
       // This also moves is_list_complete off the index at which it counts.
-      route.removeResumptions(0);
+      Adoptions.dropResumptions(route, 1);
     }
     return route
         .addResumptions(resumption.toBuilder().setIsListComplete(count + 1 == MIN_TRUNCATED_COUNT))
@@ -79,15 +79,21 @@ public final class Branches {
         Rejection.newBuilder().setResumption(resumption).setLastEpoch(rival.getEpoch()));
   }
 
-  /** Returns a route that has only the revival and the latest resumptions of {@code route}. */
+  /**
+   * Returns a route that has only the revival, the adoption and the latest resumptions of {@code
+   * route}.
+   */
   public static Route summarizeChain(Route route) {
-    return Route.newBuilder()
-        .addRevivalIds(RevivalIds.getLatestId(route))
-        .addAllResumptions(
-            Iterables.skip(
-                route.getResumptionsList(),
-                Math.max(0, route.getResumptionsCount() - MAX_SUMMARY_RESUMPTION_COUNT)))
-        .build();
+    Route.Builder summary =
+        Route.newBuilder()
+            .addRevivalIds(RevivalIds.getLatestId(route))
+            .addAllResumptions(route.getResumptionsList());
+    if (route.hasDroppedAdoption()) {
+      summary.setDroppedAdoption(route.getDroppedAdoption());
+    }
+    Adoptions.dropResumptions(
+        summary, Math.max(0, route.getResumptionsCount() - MAX_SUMMARY_RESUMPTION_COUNT));
+    return summary.build();
   }
 
   /**
@@ -97,8 +103,7 @@ public final class Branches {
   public static boolean hasDivergedBefore(Route summary, Route route) {
     return Iterables.any(summary.getRevivalIdsList(), id -> id != RevivalIds.getLatestId(route))
         || findUnsharedResumption(summary, route) != null
-        || Adoptions.lacksAdoption(
-            summary, Adoptions.findGenerationStart(route), MAX_SUMMARY_RESUMPTION_COUNT);
+        || Adoptions.lacksAdoption(summary, Adoptions.findGenerationStart(route));
   }
 
   /** Returns the name of the branch of {@code route} in all output. */
@@ -148,7 +153,7 @@ public final class Branches {
       return false;
     }
     if (areSeparatedByAdoption(route, other)) {
-      return !mayHaveUnsharedAdoption(route, other);
+      return !Adoptions.lacksAdoption(other, Adoptions.findLatestAdoption(route));
     }
     Resumption own = findUnsharedResumption(route, other);
     Resumption rival = findUnsharedResumption(other, route);
@@ -218,17 +223,10 @@ public final class Branches {
   private static boolean hasLeftByAdoption(Route route, Route other) {
     Resumption start = Adoptions.findGenerationStart(route);
     return start != null
-        && Adoptions.lacksAdoption(other, start, MAX_RESUMPTION_COUNT)
+        && Adoptions.lacksAdoption(other, start)
         && (other.getEpoch() > start.getEpoch()
             || findUnsharedResumption(route, other) != null
             || findUnsharedResumption(other, route) != null);
-  }
-
-  /** A full list may have dropped such an adoption, unless {@code other} shares its first entry. */
-  private static boolean mayHaveUnsharedAdoption(Route route, Route other) {
-    return Adoptions.lacksAdoption(other, Adoptions.findLatestAdoption(route), MAX_RESUMPTION_COUNT)
-        || (route.getResumptionsCount() == MAX_RESUMPTION_COUNT
-            && !other.getResumptionsList().contains(route.getResumptions(0)));
   }
 
   /** Returns whether {@code other} rejects {@code route}, which diverged at {@code resumption}. */

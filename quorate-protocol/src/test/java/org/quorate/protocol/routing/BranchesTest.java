@@ -214,6 +214,18 @@ class BranchesTest {
   }
 
   @Test
+  void lateRouteYieldsAfterAnyNumberOfResumptions() {
+    Route adopted = adoptRoute(createRoute(2, 3), 1);
+    for (int count : List.of(20, Branches.MAX_RESUMPTION_COUNT + 1)) {
+      Route late = resumeRepeatedly(createRoute(4, 3), count);
+
+      assertThat(Branches.isFork(late, adopted)).isTrue();
+      assertThat(Branches.supersedesRoute(late, adopted)).isFalse();
+      assertThat(Branches.hasDivergedBefore(Branches.summarizeChain(late), adopted)).isTrue();
+    }
+  }
+
+  @Test
   void chainThatHasDroppedItsAdoptionDescendsFromIt() {
     Route adopted = adoptRoute(createRoute(2, 3), 1);
     Route later = resumeRepeatedly(adopted, Branches.MAX_RESUMPTION_COUNT);
