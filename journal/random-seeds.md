@@ -20,7 +20,7 @@ An inconclusive run has no violation, but the checker left over 40% of some kind
 | 410137, 410445, 413451, 419215, 421073, 422165 | No shard serves | [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) | Open by design |
 | 423941 | `history_partial_commit` | [fork-deletes-commits](bugs/fork-deletes-commits.md), across shards | Open |
 | 430023, 430426, 431594 | `late_settlement`, `unsettled_id` | Attributed by the simulator to [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md); not replayed | Open by design |
-| 430407 | `not_settled` | [slow-partition-split](bugs/slow-partition-split.md) | Open |
+| 430407 | `not_settled` | [slow-partition-split](bugs/slow-partition-split.md) | Fixed |
 | 430887 | `unavailable` | [overload-hides-stale-route](bugs/overload-hides-stale-route.md) | Fixed |
 | 432603, 433159 | `history_snapshot_out_of_order` | [checker-rejects-page-order](bugs/checker-rejects-page-order.md) | Fixed, in the checker |
 

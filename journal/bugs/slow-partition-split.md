@@ -6,8 +6,8 @@
 All owners were active. The run ended before its final audit.
 
 **Cause.** The keys of a partition share 24 bits of their position, and a split adds one bit, so the 25th split is the first to divide them.
-`EpochProber.getSplitDelayMillis` delays each split by 10.5 s if the shard has fewer than 7 owners and its chain has a resumption.
-A watermark handoff creates a new `HandoffPlanner`, which restarts that delay. In the seed, one split took 87 s because of nine such handoffs.
+`EpochProber.getSplitDelayMillis` delayed each split by 10.5 s if the shard has fewer than 7 owners and its chain has a resumption.
+A watermark handoff created a new `HandoffPlanner`, which restarted that delay. In the seed, one split took 87 s because of nine such handoffs.
 
 | Nodes | Retention | Simulated time for 25 splits |
 |---|---|---|
@@ -17,7 +17,10 @@ A watermark handoff creates a new `HandoffPlanner`, which restarts that delay. I
 
 **Wrong guess.** That it needs a restart. These new networks already had one resumption.
 
-**Status.** Open; no fix was tried. The delay is a safety rule of [conflicts](../conflicts.md). A successor with the same owners could
-inherit the elapsed delay, which needs a model first.
+**Fix.** A successor with the same incarnations inherits the elapsed delay. A child does so only if its data exceed the split size.
+The delay keeps contact with a [conflicting chain](../conflicts.md) from causing the split by which a fork wins, and contact changes the
+node count, not the data. `model/Conflict.tla` has no delay and lets a chain split at any time, so it is unchanged.
 
-**Test.** `ListingScenarioTest#oversizedPartitionSplitsWithinFiveMinutesWithThreeOwners`, an expected failure.
+**Rejected.** No delay for any split by size: a fork that is restored from an oversized shard would split before its first probes.
+
+**Test.** `ListingScenarioTest#oversizedPartitionSplitsWithinFiveMinutesWithThreeOwners`, which failed before.

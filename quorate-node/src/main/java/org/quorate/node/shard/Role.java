@@ -120,6 +120,9 @@ public final class Role {
   /** When another owner last asked this node to stage a successor; negative infinity if never. */
   public long stagedMillis = Long.MIN_VALUE / 2;
 
+  /** Since when every plan has found a split due, or infinity. */
+  public long splitDueMillis = Long.MAX_VALUE;
+
   private long requestCount;
 
   Role(

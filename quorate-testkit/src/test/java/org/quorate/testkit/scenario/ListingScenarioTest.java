@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -239,7 +238,6 @@ class ListingScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-partition-split", withExceptions = AssertionError.class)
   void oversizedPartitionSplitsWithinFiveMinutesWithThreeOwners() {
     startClusterWithShortRetention(3);
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -90,14 +89,8 @@ class LongOutageScenarioTest extends Scenario {
     load.stopAndVerify();
   }
 
-  @Test
-  @ExpectedToFail(value = "healed-partition-starts-copies", withExceptions = AssertionError.class)
-  void movesShardsOnlyBackAfterPartition() {
-    movesShardsOnlyBackWhileNodesReturn(Outage.PARTITION, 12);
-  }
-
   @ParameterizedTest
-  @CsvSource({"POWER_CUT, 12", "POWER_CUT, 40"})
+  @CsvSource({"PARTITION, 12", "POWER_CUT, 12", "POWER_CUT, 40"})
   void movesShardsOnlyBackWhileNodesReturn(Outage outage, int victimCount) {
     startCluster(40, createSettings().withGenesis(genesis -> genesis.setEligibilityMillis(30_000)));
     // Returning owners stay newcomers for longer in an older network, so its age is fixed.

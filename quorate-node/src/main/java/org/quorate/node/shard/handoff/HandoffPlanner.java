@@ -89,8 +89,8 @@ public final class HandoffPlanner {
 
   private long quorumLostMillis = Long.MIN_VALUE / 2;
 
-  /** Since when every plan has found a split due, or infinity. */
-  private long splitDueMillis = Long.MAX_VALUE;
+  /** When a plan last found no peer that could replace an owner whose grace period had ended. */
+  private long noSubstituteMillis = Long.MIN_VALUE / 2;
 
   public HandoffPlanner(
       ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
@@ -102,6 +102,7 @@ public final class HandoffPlanner {
     this.context = context;
     this.role = role;
     this.point = Shards.computePoint(role.getShard());
+    splits.inheritSplitDelay();
   }
 
   long getPoint() {
@@ -130,6 +131,9 @@ public final class HandoffPlanner {
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
     long failedMillis = measureFailure(owners);
+    if (outsiders.isEmpty() && isSlow == null && failedMillis >= FailureDetector.GRACE_MILLIS) {
+      noSubstituteMillis = context.getMonotonicMillis();
+    }
     boolean awaitsReturn =
         canSpareQuittingOwner()
             && context.getMonotonicMillis() - noQuitMillis < FailureDetector.GRACE_MILLIS;
@@ -158,9 +162,9 @@ public final class HandoffPlanner {
             && (isSame
                 || (selected.size() == owners.size()
                     && countInShard(owners) >= role.getQuorumSize()));
-    splitDueMillis =
+    role.splitDueMillis =
         maySplit && isSplitDue(candidates)
-            ? Math.min(splitDueMillis, context.getMonotonicMillis())
+            ? Math.min(role.splitDueMillis, context.getMonotonicMillis())
             : Long.MAX_VALUE;
     if (hasSplitDelayElapsed()) {
       return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
@@ -218,7 +222,7 @@ public final class HandoffPlanner {
         return false;
       }
     }
-    boolean isSplitPostponed = splitDueMillis != Long.MAX_VALUE && !hasSplitDelayElapsed();
+    boolean isSplitPostponed = role.splitDueMillis != Long.MAX_VALUE && !hasSplitDelayElapsed();
     return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
   }
 
@@ -316,7 +320,7 @@ public final class HandoffPlanner {
   }
 
   private boolean hasSplitDelayElapsed() {
-    return splitDueMillis
+    return role.splitDueMillis
         <= context.getMonotonicMillis() - EpochProber.getSplitDelayMillis(role.route.wire());
   }
 
@@ -339,13 +343,17 @@ public final class HandoffPlanner {
     return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
   }
 
-  /** Returns whether failed owners get time to return: one of 7, or any after a lost quorum. */
+  /**
+   * Returns whether failed owners get time to return: one of 7, or any after a time with no quorum
+   * or no substitute. The end of a partition brings those back together with the failed owners.
+   */
   private boolean isInGrace(List<Candidate> owners, long failedMillis) {
 
     return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
         && ((failedMillis < FailureDetector.GRACE_MILLIS
                 && countReliableOwners() == Shards.OWNER_COUNT - 1)
-            || context.getMonotonicMillis() - quorumLostMillis < FailureDetector.GRACE_MILLIS);
+            || context.getMonotonicMillis() - Math.max(quorumLostMillis, noSubstituteMillis)
+                < FailureDetector.GRACE_MILLIS);
   }
 
   /** Leaves the original owners, and their substitutes as the first to be replaced. */

@@ -1,10 +1,12 @@
 package org.quorate.node.shard.handoff;
 
+import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Configuration;
 
 /** Measures the shard of one active role, and decides whether its data or load outgrow it. */
 public final class SplitRule {
@@ -61,14 +63,35 @@ public final class SplitRule {
     sampledMillis = nowMillis;
     sampledSequence = context.store().getSyncedSequence();
     sampleCount++;
-    RowTotals totals =
-        context
-            .rows()
-            .getTable()
-            .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
+    RowTotals totals = sumRecords();
     growthBytesPerSecond = (totals.getByteCount() - size.byteCount()) * 1_000 / elapsedMillis;
     size = new Size(totals.getRowCount(), totals.getByteCount());
     return size;
+  }
+
+  /**
+   * Continues the split delay of a predecessor with the same incarnations, whose probes count for
+   * this role too. A child continues it only if its data outgrow it, because contact with a
+   * conflicting chain cannot have caused that.
+   */
+  void inheritSplitDelay() {
+    Configuration origin = role.state.getOrigin().getPredecessor();
+    if (!origin.getIncarnationsList().equals(role.getConfiguration().getIncarnationsList())) {
+      return;
+    }
+    Role predecessor = context.roles().findRole(Configurations.getRoleId(origin));
+    if (predecessor != null
+        && (predecessor.getShard() == role.getShard()
+            || sumRecords().getByteCount() > context.genesis().getSplitBytes())) {
+      role.splitDueMillis = predecessor.splitDueMillis;
+    }
+  }
+
+  private RowTotals sumRecords() {
+    return context
+        .rows()
+        .getTable()
+        .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
   }
 
   boolean isSplitDue(int peersInShard, int candidateCount) {
