@@ -108,6 +108,10 @@ public final class JobWindow {
     }
   }
 
+  public int getRunningCount() {
+    return runningQueues.size();
+  }
+
   private int getScaledCount() {
     return context.environment().load().scaleBudget(baseRunningCount);
   }

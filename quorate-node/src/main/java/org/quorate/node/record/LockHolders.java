@@ -350,6 +350,7 @@ final class LockHolders {
               .setIsAwaited(isAwaited)
               .build();
       OutcomeQuery call = new OutcomeQuery(context.peer(), request, onOutcome);
+      call.setQueryCounter(() -> isAwaited || startsRecovery ? 0 : queries.getRunningCount());
       if (learner.isEmpty() || startsRecovery) {
         call.start();
       } else {

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -25,6 +26,7 @@ import org.quorate.protocol.transaction.commit.AttemptFailure;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.Record;
@@ -73,6 +75,7 @@ final class TransactionCall implements Attempt.Listener {
 
   private int conflictCount;
   private boolean hasUploaded;
+  private boolean hasAwaitedQuorum;
 
   /** True in the last part of the timeout, in which only an abort is retried. */
   private boolean isRetryDeadlineExceeded;
@@ -299,24 +302,51 @@ final class TransactionCall implements Attempt.Listener {
       attempts.setReadMode(ReadMode.LOCKING);
     }
     switch (failure.kind()) {
-      case DENIED, BLOCKED -> {
-        attempts.setContention(failure);
-        requireNonNull(execution).getDeclaredKeys().remove(failure.key());
-        retryStep();
-      }
+      case DENIED, BLOCKED -> retryInQueue(failure);
+      case SILENT -> retryAfterQuorum(failure.key());
       case CHECK_FAILED, NEEDS_SNAPSHOT ->
           requireNonNull(execution).retryAfterSnapshot(failure.key());
       case CONFLICT -> retryAfterBackoff();
       case IDLE -> {}
       case QUEUE_TOO_LONG -> refuseContended(failure.key());
-      case UNAVAILABLE ->
-          refuseCall(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
+      case UNAVAILABLE -> refuseUngranted();
       case OVERLOADED -> {
         attempts.getAdmission().recordFullOwners();
         retryStep();
       }
       default -> retryStep();
     }
+  }
+
+  private void retryInQueue(AttemptFailure failure) {
+    attempts.setContention(failure);
+    requireNonNull(execution).getDeclaredKeys().remove(failure.key());
+    retryStep();
+  }
+
+  /**
+   * Waits for a quorum of the owners of {@code key} with no open attempt, whose progress messages
+   * and overdue locks would load the healthy shards. Owners that answer that read may still be slow
+   * to grant a lock, so after a second silence the next attempt waits for the lock itself.
+   */
+  private void retryAfterQuorum(ByteString key) {
+    if (hasAwaitedQuorum) {
+      retryInQueue(new AttemptFailure(Kind.BLOCKED, key));
+      return;
+    }
+    hasAwaitedQuorum = true;
+    CommittedRead read =
+        CommittedRead.verifyApplied(
+            context,
+            ImmutableMap.of(key, 0L),
+            hasQuorum -> {
+              if (hasQuorum) {
+                retryStep();
+              } else {
+                refuseUngranted();
+              }
+            });
+    setOperation(read::close);
   }
 
   /** The first retry is immediate, because it queues behind whichever attempt has won. */
@@ -380,6 +410,10 @@ final class TransactionCall implements Attempt.Listener {
 
   private void refuseOverloaded() {
     refuseCall(RefusalReason.UNAVAILABLE, "the owners are overloaded or cannot write to disk");
+  }
+
+  private void refuseUngranted() {
+    refuseCall(RefusalReason.UNAVAILABLE, "a quorum of owners did not grant a lock in time");
   }
 
   private void refuseContended(ByteString key) {

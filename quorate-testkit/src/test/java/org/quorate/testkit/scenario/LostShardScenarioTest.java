@@ -5,11 +5,15 @@ import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
@@ -19,7 +23,7 @@ import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** Records of healthy shards while the decision shard of some attempts has no quorum. */
+/** Records of healthy shards while another shard of some attempts has no quorum. */
 class LostShardScenarioTest extends ShardedScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -132,6 +136,103 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(30);
 
     assertThat(observer.startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callWaitsForLostRecordShardWithoutAttempt(boolean returnsInTime) {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    TransactionId id = createRemoteId(client);
+    List<SimulatedNode> victims = otherOwners.subList(0, 4);
+    victims.forEach(SimulatedNode::pause);
+    Call call =
+        startCommit(
+            client, id, TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build());
+    runSeconds(3);
+
+    List<Envelope> messages =
+        watchMessages(Messages.PROGRESS.or(Messages.LOCK_REQUEST).or(Messages.OUTCOME_REQUEST));
+    runSeconds(3);
+
+    assertThat(messages.size()).as("messages of an open attempt").isZero();
+    assertThat(cluster.getNodes())
+        .filteredOn(node -> !victims.contains(node))
+        .allMatch(node -> node.getStatus().getLockCount() == 0);
+    if (returnsInTime) {
+      victims.forEach(SimulatedNode::resume);
+      assertCommitted(call);
+      verifyTransferred();
+    } else {
+      assertRefused(call, RefusalReason.UNAVAILABLE);
+      victims.forEach(SimulatedNode::resume);
+      verifyRecord(1, "10");
+    }
+  }
+
+  @Test
+  void waiterKeepsItsAttemptBehindCallOnLostRecordShard() {
+    startShardedCluster(createSettings());
+    SimulatedClient holder = addClient();
+    SimulatedClient waiter = addClient();
+    otherOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    holdMessages(Messages.ANNOUNCEMENT.and(Messages.matchSenders(holder)))
+        .setDelayMillis(() -> 100);
+    startCommit(
+        holder,
+        createRemoteId(holder),
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build());
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+
+    assertCommitted(
+        startCommit(
+            waiter,
+            createRemoteId(waiter),
+            TransactionRequest.newBuilder()
+                .put(KEY, "9")
+                .put(findNeighborKeys(1).get(0), "1")
+                .build()));
+
+    assertThat(NodeState.getCount(waiter, "attempts")).isOne();
+  }
+
+  @Test
+  void ownerOfManyOrphansRepeatsEachQueryEveryFourSeconds() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    List<String> keys = findNeighborKeys(20);
+    for (String key : keys) {
+      startTransaction(
+          client,
+          createRemoteId(client),
+          transaction -> transaction.read(List.of(key), records -> {}, () -> {}));
+    }
+    keys.forEach(key -> awaitLocks(key, 1, nodeA));
+    client.crash();
+    List<SimulatedNode> victims = decisionOwners.subList(0, 4);
+    victims.forEach(SimulatedNode::pause);
+    runSeconds(5);
+
+    List<Envelope> queries =
+        watchMessages(
+            Messages.OUTCOME_REQUEST
+                .and(Messages.matchSenders(nodeA))
+                .and(Messages.matchRecipients(victims.get(0))));
+    runSeconds(20);
+
+    assertThat(queries.size()).as("queries").isEqualTo(5 * keys.size());
+    victims.forEach(SimulatedNode::resume);
+    keys.forEach(key -> awaitLocks(key, 0, nodeA));
+    verifyRecord(1, "10");
+  }
+
+  private List<String> findNeighborKeys(int keyCount) {
+    long shard = getRoute().getShard();
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "ledger/" + index)
+        .filter(key -> isInShard(Keys.encodeKey(key), shard))
+        .limit(keyCount)
+        .toList();
   }
 
   private void installUnsplitRoute(SimulatedClient client) {

@@ -16,8 +16,10 @@ public record AttemptFailure(Kind kind, ByteString key) {
     RECOVERED,
     /** The key has a queue, in which an attempt waits without other record locks. */
     DENIED,
-    /** The key's owners are silent, or its earlier locks do not end. */
+    /** The key's earlier locks do not end, or it is a receipt whose owners are silent. */
     BLOCKED,
+    /** No quorum of the record's owners has answered. */
+    SILENT,
     /** The key's queue is longer than the call's timeout allows. */
     QUEUE_TOO_LONG,
     /** Some owners find the key's guard or expected version broken, which is no proof. */

@@ -58,7 +58,12 @@ abstract class LockRound extends QuorumCall<Vote> {
     return target.getTally().hasQuorum();
   }
 
-  /** Runs when {@code target} has kept the attempt's other keys locked for too long. */
+  /** Returns whether {@code target} has kept the attempt's other keys locked for too long. */
+  protected boolean isLongWait(Target<Vote> target) {
+    return getElapsedMillis() > attempt.getMaxWaitMillis();
+  }
+
+  /** Runs before each retransmission for a {@code target} with {@link #isLongWait}. */
   protected void handleLongWait(Target<Vote> target) {}
 
   /** Closes the round with whatever it has started. */
@@ -163,7 +168,6 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   @Override
   protected final void handleTimeout() {
-    boolean isLongWait = getElapsedMillis() > attempt.getMaxWaitMillis();
     boolean isQueued = false;
     for (Target<Vote> target : getTargets()) {
       if (isClosed() || isSatisfied(target)) {
@@ -182,7 +186,7 @@ abstract class LockRound extends QuorumCall<Vote> {
           && !tally.hasQuorum(vote -> !isLagging(vote) && !isRefusal(vote))) {
         // The expected version may not exist. If it does, a snapshot brings it to these owners.
         attempt.abandon(new AttemptFailure(Kind.CHECK_FAILED, target.getKey()));
-      } else if (isLongWait) {
+      } else if (isLongWait(target)) {
         handleLongWait(target);
       }
     }

@@ -154,9 +154,19 @@ final class ReadRound extends LockRound {
     return records.containsKey(target.getKey()) || skippedKeys.contains(target.getKey());
   }
 
+  /** Silence ends a round sooner, so that the attempts behind its locks stay within their limit. */
+  @Override
+  protected boolean isLongWait(Target<Vote> target) {
+    return super.isLongWait(target)
+        || (isSilentRecord(target)
+            && getSendCount() > 1
+            && getElapsedMillis() > attempt.getMaxWaitMillis() * 2 / 3);
+  }
+
   @Override
   protected void handleLongWait(Target<Vote> target) {
-    if (getElapsedMillis() - decisionMillis <= attempt.getMaxWaitMillis()) {
+    Target<Vote> silent = Iterables.find(getTargets(), this::isSilentRecord, null);
+    if (silent == null && getElapsedMillis() - decisionMillis <= attempt.getMaxWaitMillis()) {
       // The queue is moving, and a new attempt would start at its end.
       return;
     }
@@ -165,8 +175,17 @@ final class ReadRound extends LockRound {
       // The next attempt waits for this key alone, so it would replace only one stale route.
       lookUpUnansweredRoutes();
       attempt.abandon(
-          new AttemptFailure(awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
+          silent != null
+              ? new AttemptFailure(Kind.SILENT, silent.getKey())
+              : new AttemptFailure(
+                  awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
     }
+  }
+
+  private boolean isSilentRecord(Target<Vote> target) {
+    return !isSatisfied(target)
+        && !Keys.isReceiptKey(target.getKey())
+        && !target.getTally().hasQuorum(vote -> true);
   }
 
   private void handleDecision() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -28,12 +29,16 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   /** The owners answer only after their recovery, and a node has few round-trip samples. */
   private static final long MIN_FALLBACK_DELAY_MILLIS = 2_000;
 
+  /** Every owner of a lock has a query, and they accumulate while a shard has no quorum. */
+  private static final long RETRANSMIT_MILLIS_PER_QUERY = 250;
+
   private static final int EXPECTED_REPLY_BYTES = 400;
 
   private final OutcomeRequest request;
   private final OutcomeProof proof;
   private final Consumer<AttemptOutcome> callback;
   private LongConsumer onMinTimestamp = timestamp -> {};
+  private IntSupplier queryCounter = () -> 0;
 
   /** Creates a query that sends {@code request} to the decision owners. */
   public OutcomeQuery(
@@ -109,6 +114,19 @@ public final class OutcomeQuery extends QuorumCall<RegisterReply> {
   @Override
   protected long getExpectedSilenceMillis() {
     return 2 * MIN_FALLBACK_DELAY_MILLIS;
+  }
+
+  /** Makes retransmissions rarer while {@code counter} reports many concurrent queries. */
+  public void setQueryCounter(IntSupplier counter) {
+    queryCounter = counter;
+  }
+
+  @Override
+  protected long computeRetransmitMillis() {
+    return Math.max(
+        super.computeRetransmitMillis(),
+        Math.min(
+            queryCounter.getAsInt() * RETRANSMIT_MILLIS_PER_QUERY, getExpectedSilenceMillis()));
   }
 
   @Override
