@@ -102,7 +102,7 @@ final class ImportCommand extends ClientCommand {
     }
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
-    if (!keepsClosed && !input.hasOnlySelections()) {
+    if (!keepsClosed) {
       ShardOpening.checkOrigin(client, input.getSummaries());
     }
     input

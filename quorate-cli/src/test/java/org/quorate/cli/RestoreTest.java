@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.CredentialException;
 import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
@@ -275,13 +277,14 @@ class RestoreTest {
     assertThat(watchFailure.get()).isInstanceOf(GenerationChangedException.class);
   }
 
-  @Test
-  void exportOfOtherNetworkNeitherFillsNorOpensRestoredNetwork() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", KEY})
+  void exportOfOtherNetworkNeitherFillsNorOpensRestoredNetwork(String prefix) throws IOException {
     Invite other = QuorateNode.createNetwork(createConfig("other").build(), oldInvite.getGenesis());
     other = startNode("other", other).getInvite();
     connectClient(other).runTransaction(transaction -> transaction.put(KEY, "other"));
     String otherExport = directory.resolve("other.jsonl").toString();
-    runSuccessfully("export", writeInvite(other), otherExport);
+    runSuccessfully("export", writeInvite(other), "--prefix=" + prefix, otherExport);
     oldNode.close();
     Invite invite = startRestoredNode("new", oldInvite);
     QuorateClient client = connectClient(invite);
