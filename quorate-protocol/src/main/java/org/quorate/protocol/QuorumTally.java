@@ -11,18 +11,14 @@ import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Voter;
 
 /**
- * The replies of one shard's owners to one request. A quorum is a majority of one configuration,
- * all replying in that epoch and in one term (R3), so a reply from a later epoch or term discards
- * the earlier ones unless they already form a quorum. So does a reply from another branch, because
- * a fork's epoch may be above that of the chosen chain, which the caller admits in its place.
+ * The replies of one shard's owners to one request. A quorum is a majority that replies with one
+ * {@link ConfigurationId} (R3). A reply with another ID may discard the earlier ones, unless they
+ * already form a quorum.
  */
 public final class QuorumTally<T> {
   private final Predicate<T> isPositive;
   private final List<@Nullable T> replies = new ArrayList<>(Shards.OWNER_COUNT);
-  private long epoch = -1;
-  private long term;
-  private int branch;
-  private QuorumOrigin origin = QuorumOrigin.getDefaultInstance();
+  private ConfigurationId configuration = ConfigurationId.NONE;
   private int positiveCount;
 
   /** Creates a tally in which the replies that satisfy {@code isPositive} form the quorum. */
@@ -43,22 +39,16 @@ public final class QuorumTally<T> {
         "invalid voter index %s of %s",
         voter.getIndex(),
         ownerCount);
-    boolean isLater =
-        voter.getEpoch() > epoch || (voter.getEpoch() == epoch && voter.getTerm() > term);
-    if ((isLater || voter.getBranch() != branch) && !hasQuorum()) {
-      epoch = voter.getEpoch();
-      term = voter.getTerm();
-      branch = voter.getBranch();
-      origin = createOrigin(voter);
+    ConfigurationId id = ConfigurationId.fromVoter(voter);
+    if (id.discardsVotesOf(configuration) && !hasQuorum()) {
+      configuration = id;
       positiveCount = 0;
       replies.clear();
       replies.addAll(Collections.nCopies(ownerCount, null));
     }
-    if (voter.getEpoch() != epoch
-        || voter.getTerm() != term
-        || voter.getBranch() != branch
+    if (!id.sharesQuorumWith(configuration)
         || ownerCount != replies.size()
-        || hasPositiveReply(epoch, voter.getIndex())) {
+        || hasPositiveReply(id.epoch(), voter.getIndex())) {
       return false;
     }
     T previous = replies.set(voter.getIndex(), reply);
@@ -68,28 +58,19 @@ public final class QuorumTally<T> {
     return !reply.equals(previous);
   }
 
-  /** Returns the origin of a quorum that consists of {@code voter}. */
-  public static QuorumOrigin createOrigin(Voter voter) {
-    return QuorumOrigin.newBuilder()
-        .setShard(voter.getShard())
-        .setEpoch(voter.getEpoch())
-        .setBranch(voter.getBranch())
-        .build();
-  }
-
   /** Returns the epoch of the recorded replies, or -1 if there is none. */
   public long getEpoch() {
-    return epoch;
+    return configuration.epoch();
   }
 
   /** Returns the configuration of the recorded replies, which is unset if there is none. */
   public QuorumOrigin getOrigin() {
-    return origin;
+    return configuration.toOrigin();
   }
 
   /** Returns whether {@code voter} belongs to the configuration of the recorded replies. */
   public boolean matchesConfiguration(Voter voter) {
-    return voter.getEpoch() == epoch && voter.getBranch() == branch;
+    return configuration.hasSameOwners(ConfigurationId.fromVoter(voter));
   }
 
   /** Returns whether a majority has replied positively. */
@@ -115,7 +96,7 @@ public final class QuorumTally<T> {
 
   /** Returns the reply of the owner at {@code ownerIndex} in {@code ownerEpoch}, or null. */
   public @Nullable T getReply(long ownerEpoch, int ownerIndex) {
-    return ownerEpoch == epoch && ownerIndex < replies.size() ? replies.get(ownerIndex) : null;
+    return ownerEpoch == getEpoch() && ownerIndex < replies.size() ? replies.get(ownerIndex) : null;
   }
 
   /** Returns whether the owner at {@code ownerIndex} in {@code ownerEpoch} replied positively. */

@@ -8,8 +8,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -76,7 +76,7 @@ final class Recovery implements RegisterCall.Listener {
             .setDecision(Records.ABANDON)
             .setPromiseEpoch(promises.get(0).getVoter().getEpoch());
     promises.stream()
-        .map(promise -> QuorumTally.createOrigin(promise.getVoter()))
+        .map(promise -> ConfigurationId.fromVoter(promise.getVoter()).toOrigin())
         .distinct()
         .forEach(proposal::addOrigins);
     Register adopted = RegisterCall.findHighestAccepted(promises);

@@ -11,13 +11,9 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.QuorumOrigins;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.Proposal;
-import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 
@@ -62,7 +58,9 @@ public final class RegisterAcceptor {
     if (ballot < stored.getPromisedBallot()
         || isOutdated
         || (proposal != null
-            && Iterables.any(proposal.getOriginsList(), origin -> isReplaced(role, origin)))) {
+            && Iterables.any(
+                proposal.getOriginsList(),
+                origin -> context.gate().isQuorumReplaced(role, origin)))) {
       reply.setKind(RegisterReply.Kind.REJECTED);
     } else if (proposal == null) {
       reply.setKind(RegisterReply.Kind.PROMISED);
@@ -93,25 +91,6 @@ public final class RegisterAcceptor {
     }
     boolean mayBeAdopted = isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED;
     return reply.setRegister(mayBeAdopted ? next : next.clearWrites()).build();
-  }
-
-  /**
-   * Returns whether {@code role}, or a cached route of another shard, shows that the quorum of
-   * {@code origin} no longer counts (R7). That route may itself be a fork's, so it is looked up.
-   */
-  private boolean isReplaced(Role role, QuorumOrigin origin) {
-    if (Shards.overlaps(role.getShard(), origin.getShard())) {
-      return QuorumOrigins.lacksState(role.route.wire(), origin);
-    }
-    long position = Shards.getStart(origin.getShard());
-    ShardRoute cached = context.peer().routes().findRoute(position);
-    if (cached == null
-        || cached.getEpoch() < origin.getEpoch()
-        || !QuorumOrigins.lacksState(cached.wire(), origin)) {
-      return false;
-    }
-    context.peer().resolver().resolveRoute(position, cached.getEpoch(), () -> {});
-    return true;
   }
 
   /** Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. */

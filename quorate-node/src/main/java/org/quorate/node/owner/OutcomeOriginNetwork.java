@@ -5,7 +5,6 @@ import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.runtime.ForwardingNetwork;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -41,6 +40,6 @@ public final class OutcomeOriginNetwork extends ForwardingNetwork {
     Role role = active != null ? active : roles.get().findLatestRole(position);
     return role == null
         ? message
-        : message.toBuilder().setOutcomeOrigin(QuorumTally.createOrigin(role.getVoter())).build();
+        : message.toBuilder().setOutcomeOrigin(role.route.getId().toOrigin()).build();
   }
 }

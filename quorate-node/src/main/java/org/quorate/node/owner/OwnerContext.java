@@ -2,7 +2,6 @@ package org.quorate.node.owner;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
@@ -99,14 +98,5 @@ public record OwnerContext(
         .setReceiptTimestamp(receipt.getTimestamp())
         .setReceiptFingerprint(content.getRequestFingerprint())
         .build();
-  }
-
-  /**
-   * Returns whether this node serves {@code key} on one of the {@code branches} of a message, if it
-   * names any. A co-owner may be in another chain, where the same version has another value (R7).
-   */
-  public boolean isActiveOnBranch(ByteString key, List<Integer> branches) {
-    Role role = roles.findActiveRole(rows.getPosition(key));
-    return role != null && (branches.isEmpty() || branches.contains(role.getId().getBranch()));
   }
 }

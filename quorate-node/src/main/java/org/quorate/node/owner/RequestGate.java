@@ -12,8 +12,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
+import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -21,13 +25,16 @@ import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.PendingRevival;
+import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
 
 /**
  * Finds the active role for a request's key. It tells a sender whose route is stale, and keeps a
- * request that arrives during a handoff's pause until the new role is active.
+ * request that arrives during a handoff's pause until the new role is active. It also checks the
+ * configurations that a request names, so that the services need no rules for forks.
  */
 public final class RequestGate {
   private static final int MAX_DEFERRED_BYTES = 4 << 20;
@@ -73,9 +80,7 @@ public final class RequestGate {
     if (role != null && isReplaced(role, position, senderEpoch)) {
       role = null;
     }
-    if (role != null
-        && message.getRouteBranchesCount() > 0
-        && !message.getRouteBranchesList().contains(role.getId().getBranch())) {
+    if (role != null && !role.route.getId().isAddressedBy(message)) {
       // The sender's cache decides whether this route succeeds its own, or is a fork.
       sendRoute(sender, message, role.getConfiguration().getRoute());
       return null;
@@ -100,6 +105,70 @@ public final class RequestGate {
       sendRoute(sender, message, known.wire());
     }
     return null;
+  }
+
+  /**
+   * Returns whether this node serves {@code key} on a branch that {@code message} addresses. A
+   * co-owner may be in another chain, where the same version has another value (R7).
+   */
+  public boolean admitRepair(ByteString key, Message message) {
+    Role role = roles.findActiveRole(context.routes().computePosition(key));
+    return role != null && role.route.getId().isAddressedBy(message);
+  }
+
+  /** Returns whether {@code role} may lack the state of the quorum of {@code origin} (R7). */
+  public static boolean lacksState(Role role, QuorumOrigin origin) {
+    return QuorumOrigins.lacksState(role.route.wire(), origin);
+  }
+
+  /**
+   * Returns whether the read lock of {@code entry} may not have reached {@code role} (R7). A write
+   * that an adoption or a revival has separated from its lock is exempt, because other shards may
+   * have applied its COMMIT.
+   */
+  public static boolean lacksReadLock(Role role, LockRequest.Entry entry) {
+    QuorumOrigin origin = entry.getLockOrigin();
+    if (!lacksState(role, origin)) {
+      return false;
+    }
+    if (entry.getMode() != LockRequest.Mode.WRITE) {
+      return true;
+    }
+    return Epochs.getGeneration(origin.getEpoch()) < role.route.getId().getGeneration()
+        ? !takesLostWrite(role, entry)
+        : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
+  }
+
+  /**
+   * Returns whether the revived {@code role} takes a write of the lost chain. A change below the
+   * floor belongs to a chain that an earlier revival has replaced.
+   */
+  private static boolean takesLostWrite(Role role, LockRequest.Entry entry) {
+    PendingRevival pending = role.getConfiguration().getPendingRevival();
+    return pending.getTakesLostWrites()
+        && entry.getChange().getReplace().getExpectedVersion()
+            >= role.route.wire().getVersionFloor()
+        && !(pending.hasKeptRoute()
+            && QuorumOrigins.lacksState(pending.getKeptRoute(), entry.getLockOrigin()));
+  }
+
+  /**
+   * Returns whether {@code role}, or a cached route of another shard, shows that the quorum of
+   * {@code origin} no longer counts (R7). That route may itself be a fork's, so it is looked up.
+   */
+  public boolean isQuorumReplaced(Role role, QuorumOrigin origin) {
+    if (Shards.overlaps(role.getShard(), origin.getShard())) {
+      return lacksState(role, origin);
+    }
+    long position = Shards.getStart(origin.getShard());
+    ShardRoute cached = context.routes().findRoute(position);
+    if (cached == null
+        || cached.getEpoch() < origin.getEpoch()
+        || !QuorumOrigins.lacksState(cached.wire(), origin)) {
+      return false;
+    }
+    context.resolver().resolveRoute(position, cached.getEpoch(), () -> {});
+    return true;
   }
 
   /** Returns whether the sender or this node knows a later epoch than that of {@code role} (R3). */

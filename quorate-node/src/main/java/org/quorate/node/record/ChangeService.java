@@ -3,11 +3,11 @@ package org.quorate.node.record;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.RequestGate;
 import org.quorate.node.shard.Role;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.ChangeReply;
 import org.quorate.protocol.wire.ChangeRequest;
 import org.quorate.protocol.wire.Message;
@@ -94,7 +94,7 @@ final class ChangeService {
     }
     context.peer().countEvent("change_pages");
     ChangeReply.Builder reply =
-        QuorumOrigins.lacksState(role.route.wire(), request.getCursorOrigin())
+        RequestGate.lacksState(role, request.getCursorOrigin())
             ? ChangeReply.newBuilder().setIsReset(true)
             : new ChangeScan(context.rows(), request, role.getShard()).readPage(markTimestamp);
     context

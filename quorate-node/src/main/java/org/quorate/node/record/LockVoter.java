@@ -10,26 +10,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.RequestGate;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
-import org.quorate.protocol.routing.Branches;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.Network;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.LockRequest;
-import org.quorate.protocol.wire.PendingRevival;
-import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 
@@ -154,7 +150,7 @@ final class LockVoter {
 
   private Vote.Kind classifyRequest(
       Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    if (lacksReadLock(role, entry)) {
+    if (RequestGate.lacksReadLock(role, entry)) {
       return Vote.Kind.LATE;
     }
     if (entry.getMode() == LockRequest.Mode.WRITE) {
@@ -206,41 +202,6 @@ final class LockVoter {
     return Records.isRecordRead(entry)
         ? classifyReadLock(row, request, queue.hasOlderWaiter())
         : classifyVote(role, row, request, entry, queue);
-  }
-
-  /**
-   * Returns whether the read lock of {@code entry} may not have reached {@code role} (R7). A write
-   * that an adoption or a revival has separated from its lock is exempt, because other shards may
-   * have applied its COMMIT.
-   */
-  private static boolean lacksReadLock(Role role, LockRequest.Entry entry) {
-    QuorumOrigin origin = entry.getLockOrigin();
-    if (!QuorumOrigins.lacksState(role.route.wire(), origin)) {
-      return false;
-    }
-    if (entry.getMode() != LockRequest.Mode.WRITE) {
-      return true;
-    }
-    return isBeforeGenerationOf(role, origin.getEpoch())
-        ? !takesLostWrite(role, entry)
-        : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
-  }
-
-  /**
-   * Returns whether the revived {@code role} takes a write of the lost chain. A change below the
-   * floor belongs to a chain that an earlier revival has replaced.
-   */
-  private static boolean takesLostWrite(Role role, LockRequest.Entry entry) {
-    PendingRevival pending = role.getConfiguration().getPendingRevival();
-    return pending.getTakesLostWrites()
-        && entry.getChange().getReplace().getExpectedVersion()
-            >= role.route.wire().getVersionFloor()
-        && !(pending.hasKeptRoute()
-            && QuorumOrigins.lacksState(pending.getKeptRoute(), entry.getLockOrigin()));
-  }
-
-  private static boolean isBeforeGenerationOf(Role role, long epoch) {
-    return Epochs.getGeneration(epoch) < Epochs.getGeneration(role.getId().getEpoch());
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */

@@ -92,7 +92,7 @@ final class RecordFetcher {
               && record.getValue().size() > LargeValues.MAX_INLINE_BYTES;
       if (record.getVersion() > known.getVersion()
           && !isOmitted
-          && context.isActiveOnBranch(known.getKey(), message.getRouteBranchesList())) {
+          && context.gate().admitRepair(known.getKey(), message)) {
         reply.addRecords(record);
         replyBytes += record.getSerializedSize();
       }
@@ -185,7 +185,9 @@ final class RecordFetcher {
 
   /** One round for some records of one shard. */
   private final class Batch {
-    private final List<Integer> branches;
+    /** The part that all requests of the round share. */
+    private final Message header;
+
     private final List<Fetch> fetches;
     private final List<Timer> calls = new ArrayList<>();
     private int finishedCallCount;
@@ -194,7 +196,7 @@ final class RecordFetcher {
     private int firstOmittedIndex = Integer.MAX_VALUE;
 
     Batch(Role role, List<Fetch> fetches) {
-      this.branches = ImmutableList.of(role.getId().getBranch());
+      this.header = role.route.getId().addressRequest(Message.newBuilder()).build();
       this.fetches = fetches;
     }
 
@@ -217,9 +219,7 @@ final class RecordFetcher {
           MIN_TIMEOUT_MILLIS + context.peer().getSlowRoundTripMillis() + 2 * load.getDelayMillis();
       for (Peer source : Iterables.limit(sources, usesSeveralSources ? MAX_SOURCE_COUNT : 1)) {
         Message.Builder message =
-            Message.newBuilder()
-                .setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()))
-                .addAllRouteBranches(branches);
+            header.toBuilder().setFetchRequest(request.setOmitsLargeRecords(!calls.isEmpty()));
         calls.add(
             context.peer().requester().call(source, message, timeoutMillis, this::handleReply));
       }
@@ -229,7 +229,7 @@ final class RecordFetcher {
       if (message != null) {
         FetchReply reply = message.getFetchReply();
         for (Record record : reply.getRecordsList()) {
-          if (context.isActiveOnBranch(record.getKey(), branches)) {
+          if (context.gate().admitRepair(record.getKey(), header)) {
             onRecord.accept(record);
           }
         }

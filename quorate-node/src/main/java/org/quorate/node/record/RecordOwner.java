@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
+import org.quorate.node.owner.RequestGate;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
@@ -20,7 +21,6 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.runtime.MessageHandler;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.wire.Activity;
@@ -193,7 +193,7 @@ public final class RecordOwner {
       if (change.hasReplace()
           && Records.canReplace(record, change)
           && role != null
-          && !QuorumOrigins.lacksState(role.route.wire(), entry.getLockOrigin())) {
+          && !RequestGate.lacksState(role, entry.getLockOrigin())) {
         RecordLock lock =
             RecordLock.createLock(
                     request.getTransactionId(), request.getAttemptId(), request.getPriority())

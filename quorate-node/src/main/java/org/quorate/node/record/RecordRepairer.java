@@ -57,7 +57,7 @@ final class RecordRepairer {
   /** Merges the records that a co-owner has folded. */
   void handleRepair(Message message) {
     for (Record record : message.getRepair().getRecordsList()) {
-      if (context.isActiveOnBranch(record.getKey(), message.getRouteBranchesList())) {
+      if (context.gate().admitRepair(record.getKey(), message)) {
         mergeOwnedRecord(record);
       }
     }
@@ -154,9 +154,10 @@ final class RecordRepairer {
         return;
       }
       Message.Builder repair =
-          Message.newBuilder()
-              .setRepair(Repair.newBuilder().addRecords(record))
-              .addRouteBranches(role.getId().getBranch());
+          role.route
+              .getId()
+              .addressRequest(Message.newBuilder())
+              .setRepair(Repair.newBuilder().addRecords(record));
       for (int index = 0; index < role.getOwners().size(); index++) {
         if (index != role.getOwnerIndex()) {
           context.peer().send(role.getOwners().get(index), repair);

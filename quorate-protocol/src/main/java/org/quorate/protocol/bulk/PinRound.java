@@ -166,9 +166,7 @@ final class PinRound {
             .requester()
             .call(
                 owner,
-                Message.newBuilder()
-                    .setPinRequest(pin.getRequest())
-                    .addRouteBranches(route.getBranch()),
+                route.getId().addressRequest(Message.newBuilder()).setPinRequest(pin.getRequest()),
                 Math.max(4 * context.getSlowRoundTripMillis(), 1_000),
                 reply -> handleReply(owner, reply));
       }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Message;
@@ -35,7 +34,7 @@ final class RangePin {
     this.quorumSize = Shards.getQuorumSize(route.owners().size());
     this.owners = new ArrayList<>(route.owners());
     this.route = route.wire();
-    this.origin = QuorumOrigins.createOrigin(route.wire());
+    this.origin = route.getId().toOrigin();
     this.request =
         template.toBuilder()
             .setPinId(context.environment().createId())

@@ -16,15 +16,6 @@ import org.quorate.protocol.wire.Route;
 public final class QuorumOrigins {
   private QuorumOrigins() {}
 
-  /** Returns the origin of a quorum of {@code route}. */
-  public static QuorumOrigin createOrigin(Route route) {
-    return QuorumOrigin.newBuilder()
-        .setShard(route.getShard())
-        .setEpoch(route.getEpoch())
-        .setBranch(Branches.getRoleId(route).getBranch())
-        .build();
-  }
-
   /**
    * Returns whether {@code route} overlaps the shard of {@code origin}, and its owners may lack the
    * state of that quorum. An unset {@code origin} overlaps no shard.

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.KeyLocation;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -84,9 +85,9 @@ public final class ShardRoute {
     return wire.getEpoch();
   }
 
-  /** Returns what separates this configuration from a fork of the same epoch. */
-  public int getBranch() {
-    return branch;
+  /** Returns the name of the configuration. */
+  public ConfigurationId getId() {
+    return new ConfigurationId(getShard(), getEpoch(), branch, /* term= */ 0);
   }
 
   @Override

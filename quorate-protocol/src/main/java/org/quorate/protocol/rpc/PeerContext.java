@@ -2,9 +2,9 @@ package org.quorate.protocol.rpc;
 
 import com.google.protobuf.ByteString;
 import java.util.function.ObjLongConsumer;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.RouteResolver;
 import org.quorate.protocol.routing.ShardRoute;
@@ -50,10 +50,11 @@ public record PeerContext(
    */
   public boolean admitVoter(long position, Voter voter) {
     ShardRoute known = routes.findRoute(position);
+    ConfigurationId id = ConfigurationId.fromVoter(voter);
     if (known == null
         || (voter.getEpoch() >= known.getEpoch()
-            && voter.getBranch() == known.getBranch()
-            && !routes.isReplaced(QuorumTally.createOrigin(voter)))) {
+            && id.hasSameBranch(known.getId())
+            && !routes.isReplaced(id.toOrigin()))) {
       return true;
     }
     countEvent("replies_of_other_configurations");

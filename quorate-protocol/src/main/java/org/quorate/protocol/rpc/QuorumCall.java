@@ -487,7 +487,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
       boolean hasOlderReplies =
           target.hasIgnoredReply
               || target.oldestReplyEpoch < route.getEpoch()
-              || (target.route != null && target.route.getBranch() != route.getBranch());
+              || (target.route != null && !target.route.getId().hasSameBranch(route.getId()));
       List<Peer> skipped =
           onlyRerouted && !hasOlderReplies ? target.getOwners() : ImmutableList.of();
       if (target.route != null && route.getEpoch() > target.route.getEpoch()) {
@@ -507,10 +507,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   private void sendToOwner(Peer owner, List<Target<T>> owned) {
     Message.Builder request = buildRequest(owned).setRequestId(getRequestId());
     for (Target<T> target : owned) {
-      int branch = requireNonNull(target.route).getBranch();
-      if (!request.getRouteBranchesList().contains(branch)) {
-        request.addRouteBranches(branch);
-      }
+      requireNonNull(target.route).getId().addressRequest(request);
     }
     if (admission != null && !rejections.isServedBy(owner)) {
       request.setSheddingRank(admission.getRank());

@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -93,14 +92,14 @@ final class FloorRound {
             .setEpoch(route.getEpoch())
             .setTimestamp(timestamp)
             .build();
-    originsByRange.put(range, QuorumOrigins.createOrigin(route.wire()));
+    originsByRange.put(range, route.getId().toOrigin());
     for (Peer owner : route.owners()) {
       calls.add(
           context
               .requester()
               .call(
                   owner,
-                  Message.newBuilder().setPinRequest(request).addRouteBranches(route.getBranch()),
+                  route.getId().addressRequest(Message.newBuilder().setPinRequest(request)),
                   TIMEOUT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
                   reply -> handleReply(request, reply)));
     }

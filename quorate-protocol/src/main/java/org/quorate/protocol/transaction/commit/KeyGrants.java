@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.RecordLock;
@@ -28,9 +29,8 @@ final class KeyGrants {
   private Record newest;
   private boolean newestLacksValue;
 
-  // The configuration of the grants so far.
-  private long epoch;
-  private int branch;
+  /** The configuration of the grants so far. */
+  private ConfigurationId configuration = ConfigurationId.NONE;
 
   KeyGrants(ByteString key, OutcomeSubscriptions outcomes) {
     this.outcomes = outcomes;
@@ -50,13 +50,12 @@ final class KeyGrants {
     }
   }
 
-  /** Adds {@code grant}, and discards the grants of another configuration, which may be a fork. */
+  /** Adds {@code grant}, and discards the grants of another configuration. */
   void addGrant(Vote grant) {
     Record record = grant.getRecord();
-    boolean isNewConfiguration =
-        grant.getVoter().getEpoch() != epoch || grant.getVoter().getBranch() != branch;
-    epoch = grant.getVoter().getEpoch();
-    branch = grant.getVoter().getBranch();
+    ConfigurationId id = ConfigurationId.fromVoter(grant.getVoter());
+    boolean isNewConfiguration = !id.hasSameOwners(configuration);
+    configuration = id;
     if (isNewConfiguration) {
       predecessorsByAttempt.clear();
     }
