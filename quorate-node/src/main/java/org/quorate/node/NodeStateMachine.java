@@ -301,9 +301,10 @@ public final class NodeStateMachine implements MessageHandler {
         && Iterables.any(
             roles.getRoles(),
             role ->
-                role.isActing
-                    && !role.state.hasSuccessors()
-                    && QuorumOrigins.lacksState(role.route.wire(), message.getOutcomeOrigin()));
+                role.isActing()
+                    && !role.getStored().hasSuccessors()
+                    && QuorumOrigins.lacksState(
+                        role.getRoute().wire(), message.getOutcomeOrigin()));
   }
 
   private void routeMessage(Peer sender, Message message) {

@@ -155,7 +155,7 @@ public final class DelegationService {
     long position = Keys.computePosition(OwnerContext.toReceiptKey(request.getTransactionId()));
     Role decisionRole = context.gate().admitRequest(sender, message, position, request.getEpoch());
     if (decisionRole != null
-        && Collections2.filter(decisionRole.views, view -> !view.health.isDoubted()).size()
+        && Collections2.filter(decisionRole.getViews(), view -> !view.health.isDoubted()).size()
             >= decisionRole.getQuorumSize()) {
       sendReply(
           sender,

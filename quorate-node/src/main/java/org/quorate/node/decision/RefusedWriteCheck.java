@@ -62,7 +62,7 @@ final class RefusedWriteCheck {
     if (role != null) {
       target
           .setKnownEpoch(role.getId().getEpoch())
-          .setKnownChain(Branches.summarizeChain(role.route.wire()));
+          .setKnownChain(Branches.summarizeChain(role.getRoute().wire()));
     }
     lookup =
         context
@@ -109,6 +109,6 @@ final class RefusedWriteCheck {
 
   private boolean isReplaced(Role role) {
     return context.roles().getKnownEpoch(position) > role.getId().getEpoch()
-        || context.roles().getForks().isFork(role.state);
+        || context.roles().getForks().isFork(role.getStored());
   }
 }

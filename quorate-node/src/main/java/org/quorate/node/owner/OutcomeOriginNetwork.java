@@ -40,6 +40,6 @@ public final class OutcomeOriginNetwork extends ForwardingNetwork {
     Role role = active != null ? active : roles.get().findLatestRole(position);
     return role == null
         ? message
-        : message.toBuilder().setOutcomeOrigin(role.route.getId().toOrigin()).build();
+        : message.toBuilder().setOutcomeOrigin(role.getRoute().getId().toOrigin()).build();
   }
 }

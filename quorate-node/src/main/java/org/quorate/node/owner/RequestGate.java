@@ -80,7 +80,7 @@ public final class RequestGate {
     if (role != null && isReplaced(role, position, senderEpoch)) {
       role = null;
     }
-    if (role != null && !role.route.getId().isAddressedBy(message)) {
+    if (role != null && !role.getRoute().getId().isAddressedBy(message)) {
       // The sender's cache decides whether this route succeeds its own, or is a fork.
       sendRoute(sender, message, role.getConfiguration().getRoute());
       return null;
@@ -113,12 +113,12 @@ public final class RequestGate {
    */
   public boolean admitRepair(ByteString key, Message message) {
     Role role = roles.findActiveRole(context.routes().computePosition(key));
-    return role != null && role.route.getId().isAddressedBy(message);
+    return role != null && role.getRoute().getId().isAddressedBy(message);
   }
 
   /** Returns whether {@code role} may lack the state of the quorum of {@code origin} (R7). */
   public static boolean lacksState(Role role, QuorumOrigin origin) {
-    return QuorumOrigins.lacksState(role.route.wire(), origin);
+    return QuorumOrigins.lacksState(role.getRoute().wire(), origin);
   }
 
   /**
@@ -134,9 +134,9 @@ public final class RequestGate {
     if (entry.getMode() != LockRequest.Mode.WRITE) {
       return true;
     }
-    return Epochs.getGeneration(origin.getEpoch()) < role.route.getId().getGeneration()
+    return Epochs.getGeneration(origin.getEpoch()) < role.getRoute().getId().getGeneration()
         ? !takesLostWrite(role, entry)
-        : !Branches.continuesBranch(role.route.wire(), origin.getBranch());
+        : !Branches.continuesBranch(role.getRoute().wire(), origin.getBranch());
   }
 
   /**
@@ -147,7 +147,7 @@ public final class RequestGate {
     PendingRevival pending = role.getConfiguration().getPendingRevival();
     return pending.getTakesLostWrites()
         && entry.getChange().getReplace().getExpectedVersion()
-            >= role.route.wire().getVersionFloor()
+            >= role.getRoute().wire().getVersionFloor()
         && !(pending.hasKeptRoute()
             && QuorumOrigins.lacksState(pending.getKeptRoute(), entry.getLockOrigin()));
   }

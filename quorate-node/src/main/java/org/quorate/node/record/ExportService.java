@@ -214,7 +214,7 @@ final class ExportService {
     PinRequest request = message.getPinRequest();
     Role role = context.roles().findLatestRole(Shards.getStart(request.getRange()));
     if (role != null) {
-      reply.setRestoreId(Branches.getRestoreId(role.route.wire()));
+      reply.setRestoreId(Branches.getRestoreId(role.getRoute().wire()));
     }
     context.peer().sendReply(sender, message, Message.newBuilder().setPinReply(reply));
   }

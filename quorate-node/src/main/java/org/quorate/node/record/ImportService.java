@@ -26,7 +26,7 @@ public final class ImportService {
   public ImportService(OwnerContext context, IdScope idScope) {
     this.context = context;
     this.foreignIds = new ForeignIds(idScope);
-    context.roles().addListener(role -> scans.remove(role.id));
+    context.roles().addListener(role -> scans.remove(role.getId()));
   }
 
   /** Starts what an {@link ImportRequest} asks for, and answers whether that is done. */
@@ -41,8 +41,7 @@ public final class ImportService {
     clock.raiseIdFloor(request.getExportMillis());
     // A watermark never falls, so one client's clock must not put it into the future.
     if (request.getWatermarkMillis() <= clock.getIdMillis()) {
-      role.requestedImportMillis =
-          Math.max(role.requestedImportMillis, request.getWatermarkMillis());
+      role.getHandoff().requestImportWatermark(request.getWatermarkMillis());
     }
     ImportReply.Builder reply =
         ImportReply.newBuilder()
@@ -50,7 +49,8 @@ public final class ImportService {
             .setIsReady(role.getImportWatermarkMillis() >= request.getWatermarkMillis());
     if (reply.getIsReady() && request.getChecksForeignOutcomes()) {
       ForeignOutcomeScan scan =
-          scans.computeIfAbsent(role.id, id -> new ForeignOutcomeScan(context, role, foreignIds));
+          scans.computeIfAbsent(
+              role.getId(), id -> new ForeignOutcomeScan(context, role, foreignIds));
       scan.startIfPossible();
       reply.setForeignId(scan.getForeignId()).setIsReady(scan.hasFoundNone());
     }

@@ -248,12 +248,13 @@ final class LockHolders {
     RoleTable roles = context.roles();
     long position = context.rows().getPosition(key);
     Role role = roles.findLatestRole(position);
-    if (role != null && role.isActing) {
-      return roles.getFences().isReplacedByRevival(role.id);
+    if (role != null && role.isActing()) {
+      return roles.getFences().isReplacedByRevival(role.getId());
     }
     long receiptPosition = Keys.computePosition(Keys.getReceiptKey(transactionId));
     long epoch = Math.max(roles.getKnownEpoch(position), roles.getKnownEpoch(receiptPosition));
-    return Epochs.getGeneration(epoch) > 0 || (role != null && roles.getForks().isFork(role.state));
+    return Epochs.getGeneration(epoch) > 0
+        || (role != null && roles.getForks().isFork(role.getStored()));
   }
 
   /** Stops waiting for the decided {@code attemptId} if {@code key} had its last lock here. */

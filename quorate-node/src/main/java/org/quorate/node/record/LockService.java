@@ -173,14 +173,16 @@ final class LockService {
 
   /** A vote on version 0 asks for a key without a row, which has the floor as its version. */
   private static LockRequest.Entry applyVersionFloor(Role role, LockRequest.Entry entry) {
-    long floor = role.route.wire().getVersionFloor();
+    long floor = role.getRoute().wire().getVersionFloor();
     Change change = entry.getChange();
     return floor > 0
             && entry.getMode() == LockRequest.Mode.VOTE
             && change.hasReplace()
             && change.getReplace().getExpectedVersion() == 0
             && !Keys.isReceiptKey(entry.getKey())
-        ? entry.toBuilder().setChange(VersionFloors.raiseChange(change, role.route.wire())).build()
+        ? entry.toBuilder()
+            .setChange(VersionFloors.raiseChange(change, role.getRoute().wire()))
+            .build()
         : entry;
   }
 

@@ -196,7 +196,7 @@ final class RecordFetcher {
     private int firstOmittedIndex = Integer.MAX_VALUE;
 
     Batch(Role role, List<Fetch> fetches) {
-      this.header = role.route.getId().addressRequest(Message.newBuilder()).build();
+      this.header = role.getRoute().getId().addressRequest(Message.newBuilder()).build();
       this.fetches = fetches;
     }
 

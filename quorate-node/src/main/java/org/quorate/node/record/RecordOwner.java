@@ -272,7 +272,7 @@ public final class RecordOwner {
   private boolean isFrozenByRevival(ByteString key) {
     Role role = context.roles().findLatestRole(context.rows().getPosition(key));
     return role != null
-        && (role.state.getFencesCount() > 0
+        && (role.getStored().getFencesCount() > 0
             || context.roles().getFences().isContestingRevival(role));
   }
 
@@ -356,7 +356,7 @@ public final class RecordOwner {
   }
 
   private void handleRoleChange(Role role) {
-    if (context.roles().getForks().isFork(role.state)) {
+    if (context.roles().getForks().isFork(role.getStored())) {
       // R7: this node may join the chosen chain, which does not share a fork's decisions.
       context.recentDecisions().clear();
     }

@@ -115,10 +115,10 @@ final class RecordRepairer {
     ByteString key = record.getKey();
     Role role = context.roles().findWritableRole(context.rows().getPosition(key));
     if (role != null
-        && role.state.getFencesCount() == 0
+        && role.getStored().getFencesCount() == 0
         && (Keys.isReceiptKey(key)
             ? !role.isBelowDeleteWatermark(Keys.getTransactionId(key))
-            : record.getVersion() > role.route.wire().getVersionFloor())) {
+            : record.getVersion() > role.getRoute().wire().getVersionFloor())) {
       context.rows().mergeRecord(record);
     }
   }
@@ -154,7 +154,7 @@ final class RecordRepairer {
         return;
       }
       Message.Builder repair =
-          role.route
+          role.getRoute()
               .getId()
               .addressRequest(Message.newBuilder())
               .setRepair(Repair.newBuilder().addRecords(record));

@@ -264,7 +264,7 @@ final class ValueCache {
 
   private static boolean isDoubted(@Nullable Role role, Peer peer) {
     int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index >= 0 && requireNonNull(role).views.get(index).health.isDoubted();
+    return index >= 0 && requireNonNull(role).getViews().get(index).health.isDoubted();
   }
 
   /**

@@ -67,7 +67,9 @@ public final class BackgroundBudget {
     if (!source.isActive() || ownerCount < source.getQuorumSize()) {
       return BLOCKING;
     }
-    return ownerCount == source.views.size() ? MOVE : REPAIR + ownerCount - source.getQuorumSize();
+    return ownerCount == source.getViews().size()
+        ? MOVE
+        : REPAIR + ownerCount - source.getQuorumSize();
   }
 
   /** Runs {@code work}, which handles about one page, in a later task. */

@@ -85,8 +85,8 @@ public final class Participants {
     int index = Configurations.findOwnerIndex(role.getOwners(), owner);
     return index >= 0
         && index != role.getOwnerIndex()
-        && (role.views.get(index).isFailed()
-            || role.views.get(index).phase == RolePhase.ROLE_ABSENT);
+        && (role.getViews().get(index).isFailed()
+            || role.getViews().get(index).phase == RolePhase.ROLE_ABSENT);
   }
 
   private static boolean isIndependent(Configuration own, Configuration rival, long commonEpoch) {

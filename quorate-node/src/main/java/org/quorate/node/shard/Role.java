@@ -1,10 +1,11 @@
 package org.quorate.node.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
+import org.quorate.protocol.wire.Successors;
 import org.quorate.protocol.wire.Voter;
 import org.quorate.protocol.wire.WitnessedMarks;
 import org.quorate.protocol.wire.WriteMark;
@@ -63,84 +65,49 @@ public final class Role {
     }
   }
 
-  public final RoleId id;
-  public final ShardRoute route;
-  public final List<OwnerView> views = new ArrayList<>();
-  public final long createdMillis;
+  private final RoleId id;
+  private final ShardRoute route;
+  private final List<OwnerView> views = new ArrayList<>();
+  private final long createdMillis;
   private final ForeignIds foreignIds;
-  private Voter voter;
+  private final HandoffProgress handoff = new HandoffProgress();
+  private final boolean isInherited;
 
-  /** The latest state written; it may not be durable yet. */
-  public RoleState state;
+  /** Invariant: equals {@link #computeState}, which combines the next four fields. */
+  private ReplicaState state;
 
-  public WitnessedMarks witnessed;
-
-  /** R7: true if the configuration names an earlier incarnation, so that the role never serves. */
-  public final boolean isInherited;
-
-  /** R7: true if the configuration names this incarnation, or the role was resumed. */
-  public boolean isActing;
+  private RoleState stored;
 
   /** True once the activation is durable. */
-  boolean isActivated;
+  private boolean isActivated;
 
-  /** The public keys of the owners in the plans that this node is staging or proposing. */
-  public final Set<ByteString> nominatedKeys = new HashSet<>();
+  private boolean isActing;
 
-  /** The highest ballot that has beaten this node in an election of successors. */
-  public long highestRejectedBallot;
+  /** Implies that {@link #isActing} is false. */
+  private boolean isRejected;
 
-  /** True once a lookup for a later route of this suspended role has ended. */
-  public boolean isRouteChecked;
-
-  /** When the latest such lookup started; negative infinity if none has. */
-  public long routeLookupMillis = Long.MIN_VALUE / 2;
-
-  /** When this incarnation began the wait after which it resumed this role; infinity if never. */
-  public long resumptionWaitStartMillis = Long.MAX_VALUE;
-
-  /** True once an operator has asked to open this configuration, which awaits an import. */
-  public boolean isOpenRequested;
-
-  /** The floor of the successor, once this role's step of a pending revival has ended; else 0. */
-  public long nextVersionFloor;
-
-  /** The highest import watermark that an import has asked this configuration's successors for. */
-  public long requestedImportMillis;
-
-  /** True from a revival's rejection of this role's chain until the role acts again. */
-  public boolean isRejected;
-
-  /** When this role was last fenced, or last served a revival. */
-  public long fencedMillis;
-
-  /** The deferred outcomes of {@link #state}; null once their copy is durable. */
-  public @Nullable Region missingOutcomes;
-
-  /** When another owner last asked this node to stage a successor; negative infinity if never. */
-  public long stagedMillis = Long.MIN_VALUE / 2;
-
-  /** Since when every plan has found a split due, or infinity. */
-  public long splitDueMillis = Long.MAX_VALUE;
-
+  private Voter voter;
+  private WitnessedMarks witnessed;
+  private @Nullable Region missingOutcomes;
+  private long fencedMillis;
   private long requestCount;
 
   Role(
-      RoleState state,
+      RoleState stored,
       WitnessedMarks witnessed,
       int ownerIndex,
       long incarnation,
       long nowMillis,
       ForeignIds foreignIds) {
     this.foreignIds = foreignIds;
-    this.state = state;
-    this.route = ShardRoute.decode(state.getConfiguration().getRoute());
-    this.id = Configurations.getRoleId(state.getConfiguration());
-    this.isInherited = state.getConfiguration().getIncarnations(ownerIndex) != incarnation;
+    this.stored = stored;
+    this.route = ShardRoute.decode(stored.getConfiguration().getRoute());
+    this.id = Configurations.getRoleId(stored.getConfiguration());
+    this.isInherited = stored.getConfiguration().getIncarnations(ownerIndex) != incarnation;
     this.isActing = !isInherited;
-    this.isActivated = state.getActivated();
+    this.isActivated = stored.getActivated();
     this.missingOutcomes =
-        state.hasDeferredOutcomes() ? Region.decode(state.getDeferredOutcomes()) : null;
+        stored.hasDeferredOutcomes() ? Region.decode(stored.getDeferredOutcomes()) : null;
     this.createdMillis = nowMillis;
     this.fencedMillis = nowMillis;
     int ownerCount = route.owners().size();
@@ -155,7 +122,7 @@ public final class Role {
     WitnessedMarks.Builder marks = witnessed.toBuilder();
     for (int index = 0; index < ownerCount; index++) {
       OwnerView view = new OwnerView();
-      view.incarnation = state.getConfiguration().getIncarnations(index);
+      view.incarnation = stored.getConfiguration().getIncarnations(index);
 
       views.add(view);
       if (marks.getMarksCount() == index) {
@@ -163,6 +130,7 @@ public final class Role {
       }
     }
     this.witnessed = marks.build();
+    this.state = computeState();
   }
 
   /** Returns whether an owner in {@code phase} runs with the state of its configuration. */
@@ -176,12 +144,69 @@ public final class Role {
     return id;
   }
 
+  public ShardRoute getRoute() {
+    return route;
+  }
+
+  /** Returns a view of each owner, in the order of the configuration. */
+  public List<OwnerView> getViews() {
+    return views;
+  }
+
+  public long getCreatedMillis() {
+    return createdMillis;
+  }
+
+  public HandoffProgress getHandoff() {
+    return handoff;
+  }
+
+  /** Returns the latest row written for this role; it may not be durable yet. */
+  public RoleState getStored() {
+    return stored;
+  }
+
+  /**
+   * R7: returns whether the configuration names an earlier incarnation, so that the role never
+   * serves.
+   */
+  public boolean isInherited() {
+    return isInherited;
+  }
+
+  /** R7: returns false from a restart, suspension, fence or rejection until the role resumes. */
+  public boolean isActing() {
+    return isActing;
+  }
+
+  /** Returns the deferred outcomes; null once their copy is durable. */
+  public @Nullable Region getMissingOutcomes() {
+    return missingOutcomes;
+  }
+
+  public WitnessedMarks getWitnessed() {
+    return witnessed;
+  }
+
+  void setWitnessedMark(int ownerIndex, WriteMark mark) {
+    witnessed = witnessed.toBuilder().setMarks(ownerIndex, mark).build();
+  }
+
+  /** Records that this role was fenced, or has served a revival. */
+  public void renewFence(long nowMillis) {
+    fencedMillis = nowMillis;
+  }
+
+  public long getFencedMillis() {
+    return fencedMillis;
+  }
+
   public long getShard() {
     return id.getShard();
   }
 
   public Configuration getConfiguration() {
-    return state.getConfiguration();
+    return stored.getConfiguration();
   }
 
   /** Returns the owners with the addresses that the configuration has for them. */
@@ -194,7 +219,7 @@ public final class Role {
    */
   public Set<Peer> listAcceptedAddresses(int ownerIndex) {
     Peer owner = getOwners().get(ownerIndex);
-    return FluentIterable.from(state.getAccepted().getConfigurationsList())
+    return FluentIterable.from(stored.getAccepted().getConfigurationsList())
         .transformAndConcat(Configurations::decodeOwners)
         .filter(peer -> peer.publicKey().equals(owner.publicKey()) && !peer.equals(owner))
         .toSet();
@@ -234,30 +259,105 @@ public final class Role {
     return Shards.getQuorumSize(voter.getCount());
   }
 
+  public ReplicaState getState() {
+    return state;
+  }
+
   public RolePhase getPhase() {
-    if (state.getRetired()) {
-      return RolePhase.ROLE_RETIRED;
+    return state.getPhase();
+  }
+
+  /** Records the end of the merge. The state changes with {@link #finishActivation}. */
+  void startActivation(@Nullable Region deferredOutcomes, long deferredBytes) {
+    RoleState.Builder next =
+        stored.toBuilder().setActivated(true).setDeferredOutcomeBytes(deferredBytes);
+    missingOutcomes = deferredOutcomes;
+    setStored(
+        deferredOutcomes == null ? next : next.setDeferredOutcomes(deferredOutcomes.encode()));
+  }
+
+  void finishActivation() {
+    isActivated = true;
+    updateState();
+  }
+
+  void finishBackfill() {
+    missingOutcomes = null;
+  }
+
+  void seal(Successors successors) {
+    setStored(stored.toBuilder().setSuccessors(successors));
+  }
+
+  void suspend() {
+    isActing = false;
+    updateState();
+  }
+
+  /** Stops acting if a stored fence forbids it. */
+  void applyFences() {
+    isActing &= !isFenced();
+    updateState();
+  }
+
+  void reject() {
+    isRejected = true;
+    suspend();
+  }
+
+  void resume() {
+    isActing = true;
+    isRejected = false;
+    updateState();
+  }
+
+  void retire() {
+    setStored(stored.toBuilder().setRetired(true).clearOrigin().clearAccepted());
+  }
+
+  void setStored(RoleState.Builder next) {
+    stored = next.build();
+    updateState();
+  }
+
+  private void updateState() {
+    ReplicaState next = computeState();
+    checkState(
+        next == state || state.getSuccessors().contains(next),
+        "%s cannot go from state %s to %s",
+        this,
+        state,
+        next);
+    state = next;
+  }
+
+  private ReplicaState computeState() {
+    if (stored.getRetired()) {
+      return ReplicaState.RETIRED;
+    }
+    if (isRejected) {
+      return ReplicaState.REJECTED;
     }
     if (!isActing) {
-      return RolePhase.ROLE_SUSPENDED;
+      return isFenced() ? ReplicaState.FENCED : ReplicaState.SUSPENDED;
     }
     if (!isActivated) {
-      return RolePhase.ROLE_JOINING;
+      return ReplicaState.JOINING;
     }
-    if (state.hasSuccessors()) {
-      return RolePhase.ROLE_SEALED;
+    if (stored.hasSuccessors()) {
+      return ReplicaState.SEALED;
     }
-    return isInherited ? RolePhase.ROLE_ELECTING : RolePhase.ROLE_ACTIVE;
+    return isInherited ? ReplicaState.ELECTING : ReplicaState.ACTIVE;
   }
 
   /** Returns whether this node votes on the successors of this configuration. */
   public boolean mayElect() {
-    return holdsState() && !state.hasSuccessors();
+    return holdsState() && !stored.hasSuccessors();
   }
 
   /** Returns whether an owner has resumed, and too few others are active to serve requests (R7). */
   public boolean awaitsElection() {
-    return (getPhase() == RolePhase.ROLE_ELECTING || countCoOwners(RolePhase.ROLE_ELECTING) > 0)
+    return (state == ReplicaState.ELECTING || countCoOwners(RolePhase.ROLE_ELECTING) > 0)
         && (isActive() ? 1 : 0) + countCoOwners(RolePhase.ROLE_ACTIVE) < getQuorumSize();
   }
 
@@ -270,12 +370,12 @@ public final class Role {
 
   /** Returns whether this node serves requests in this configuration. */
   public boolean isActive() {
-    return getPhase() == RolePhase.ROLE_ACTIVE;
+    return state == ReplicaState.ACTIVE;
   }
 
   /** Returns whether this node's rows include the state of this configuration. */
   public boolean holdsState() {
-    return isActing && isActivated && !state.getRetired();
+    return isActing && isActivated && !stored.getRetired();
   }
 
   /** Like {@link #holdsState}, with the old outcomes too. */
@@ -304,7 +404,7 @@ public final class Role {
 
   /** Returns whether an import waits for a handoff that raises the import watermark. */
   public boolean isImportMarkRequested() {
-    return requestedImportMillis > getImportWatermarkMillis();
+    return handoff.getRequestedImportMillis() > getImportWatermarkMillis();
   }
 
   /** Returns whether the decision record of {@code transactionId} is deleted (R10). */
@@ -348,15 +448,15 @@ public final class Role {
 
   /** Returns whether a revival forbids acting. A sealed role may still serve its successors. */
   public boolean isFenced() {
-    return state.getFencesCount() > 0 && !(state.getActivated() && state.hasSuccessors());
+    return stored.getFencesCount() > 0 && !(stored.getActivated() && stored.hasSuccessors());
   }
 
   /** Returns the change that sealed this role, or null. */
   public @Nullable Handoff getSealingHandoff() {
-    return state.hasSuccessors()
+    return stored.hasSuccessors()
         ? Handoff.newBuilder()
             .setPredecessor(getConfiguration())
-            .setSuccessors(state.getSuccessors())
+            .setSuccessors(stored.getSuccessors())
             .build()
         : null;
   }

@@ -35,20 +35,20 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
           StatusReply.Role.newBuilder()
               .setConfiguration(role.getConfiguration())
               .setPhase(role.getPhase())
-              .setActivated(role.state.getActivated())
+              .setActivated(role.getStored().getActivated())
               .setMayHaveDiverged(context.roles().getForks().mayHaveDivergedRows(role))
               .setUnwritable(!context.availability().isWritable())
-              .setLacksOutcomes(role.missingOutcomes != null)
+              .setLacksOutcomes(role.getMissingOutcomes() != null)
               .setReplaceable(isReplaceable(role))
-              .addAllFences(role.state.getFencesList())
+              .addAllFences(role.getStored().getFencesList())
               .setActiveOwnerCount(role.countActivatedOwners());
-      if (role.state.hasOrigin() && !role.state.getActivated()) {
-        description.addAdjacentRoutes(role.state.getOrigin().getPredecessor().getRoute());
+      if (role.getStored().hasOrigin() && !role.getStored().getActivated()) {
+        description.addAdjacentRoutes(role.getStored().getOrigin().getPredecessor().getRoute());
       }
-      for (Configuration successor : role.state.getSuccessors().getConfigurationsList()) {
+      for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
         description.addAdjacentRoutes(successor.getRoute());
       }
-      if (role.isFenced() && !context.roles().getFences().isReplacedByRevival(role.id)) {
+      if (role.isFenced() && !context.roles().getFences().isReplacedByRevival(role.getId())) {
         status.addWarnings(
             "A revival has stopped "
                 + role
@@ -56,7 +56,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + " the shard has no quorum, run it again.");
       }
       addClosureWarning(role, status);
-      if (role.state.getLostRegionsCount() > 0) {
+      if (role.getStored().getLostRegionsCount() > 0) {
         status.addWarnings(
             "Damage to the store has removed rows of "
                 + role
@@ -64,7 +64,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
                 + " owners has supplied them. If an owner is gone for good, or too few can supply them,"
                 + " revive the shard with \"quorate recover --invite FILE\".");
       }
-      HandoffDriver driver = drivers.get(role.id);
+      HandoffDriver driver = drivers.get(role.getId());
       if (driver != null) {
         SplitRule.Size size = driver.estimateSize();
         description
@@ -91,7 +91,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
   }
 
   private void addClosureWarning(Role role, StatusReply.Builder status) {
-    if (context.roles().getForks().isFork(role.state)) {
+    if (context.roles().getForks().isFork(role.getStored())) {
       status.addWarnings(
           "Restored nodes forked "
               + role
@@ -100,7 +100,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
     } else if (context.roles().getConflicts().isStopped(role)) {
       status.addWarnings(
           "This node has branch "
-              + Branches.formatBranch(role.route.wire())
+              + Branches.formatBranch(role.getRoute().wire())
               + " of "
               + role
               + ", which conflicts with another one, so it keeps its records and does not vote. Choose a branch with"
@@ -127,15 +127,15 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + role
               + " until every owner answers. Start the missing owners. If they are gone, revive the"
               + " shard with \"quorate recover --invite FILE\".");
-    } else if (role.getConfiguration().getAwaitsOwners() && !role.state.hasSuccessors()) {
+    } else if (role.getConfiguration().getAwaitsOwners() && !role.getStored().hasSuccessors()) {
       status.addWarnings(
           "This network serves no request until it has three owners. " + describeMissingOwners());
-    } else if (role.getConfiguration().hasPendingRevival() && !role.state.hasSuccessors()) {
+    } else if (role.getConfiguration().hasPendingRevival() && !role.getStored().hasSuccessors()) {
       status.addWarnings(
           "The revival of "
               + role
               + " has not finished, so the shard is closed. Unless \"quorate recover --invite FILE\" is running, run it again.");
-    } else if (role.getConfiguration().getAwaitsImport() && !role.state.hasSuccessors()) {
+    } else if (role.getConfiguration().getAwaitsImport() && !role.getStored().hasSuccessors()) {
       status.addWarnings(
           "After a restore or a revival with no copy, "
               + role
@@ -155,23 +155,23 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
   }
 
   private boolean awaitsEveryOwner(Role role) {
-    return !role.isActing
+    return !role.isActing()
         && !role.isFenced()
         && context.lineage().isTrusted(role.getNamedIncarnation())
         && context.lineage().needsEveryOwner(role.getNamedIncarnation())
         && role.countActivatedOwners() < role.getQuorumSize()
-        && Iterables.any(role.views, Role.OwnerView::isFailed);
+        && Iterables.any(role.getViews(), Role.OwnerView::isFailed);
   }
 
   private boolean isReplaceable(Role role) {
-    HandoffDriver driver = drivers.get(role.id);
+    HandoffDriver driver = drivers.get(role.getId());
     if (driver != null
         && context.availability().isQuitting()
         && context.availability().getDrainingMillis() >= QUIT_NOTICE_MILLIS
         && driver.canSpareQuittingOwner()) {
       return false;
     }
-    return (role.state.hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())
+    return (role.getStored().hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())
         && Iterables.any(
             context
                 .directory()

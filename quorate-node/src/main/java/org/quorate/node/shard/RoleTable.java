@@ -127,7 +127,7 @@ public final class RoleTable {
   public void recordLostRegions(List<Region> lostRegions) {
     for (Role role : roles) {
       Region shard = Region.coverShard(role.getShard());
-      RoleState.Builder state = role.state.toBuilder();
+      RoleState.Builder state = role.getStored().toBuilder();
       lostRegions.stream()
           .filter(shard::overlaps)
           .map(Region::encode)
@@ -135,7 +135,7 @@ public final class RoleTable {
       if (state.getLostRegionsCount() > MAX_LOST_REGION_COUNT) {
         state.clearLostRegions().addLostRegions(shard.encode());
       }
-      if (role.state.getActivated() && state.getLostRegionsCount() > 0) {
+      if (role.getStored().getActivated() && state.getLostRegionsCount() > 0) {
         updateState(role, state);
       }
     }
@@ -170,7 +170,8 @@ public final class RoleTable {
   /** Returns the states of the roles and of the forwarding pointers. */
   public List<RoleState> listStates() {
     return ImmutableList.copyOf(
-        Iterables.concat(Iterables.transform(roles, role -> role.state), pointersByShard.values()));
+        Iterables.concat(
+            Iterables.transform(roles, role -> role.getStored()), pointersByShard.values()));
   }
 
   /** Returns the roles that are not retired. */
@@ -206,7 +207,7 @@ public final class RoleTable {
    */
   public @Nullable Role findWritableRole(long position) {
     Role role = findLatestRole(position);
-    return role == null || (!role.state.getActivated() && forks.isDiscarded(role.getShard()))
+    return role == null || (!role.getStored().getActivated() && forks.isDiscarded(role.getShard()))
         ? null
         : role;
   }
@@ -214,9 +215,9 @@ public final class RoleTable {
   /** Returns the role {@code id} unless it is absent or retired. */
   public @Nullable Role findRole(RoleId id) {
     for (Role role : roles) {
-      if (role.id.getShard() == id.getShard()
-          && role.id.getEpoch() == id.getEpoch()
-          && role.id.getBranch() == id.getBranch()) {
+      if (role.getId().getShard() == id.getShard()
+          && role.getId().getEpoch() == id.getEpoch()
+          && role.getId().getBranch() == id.getBranch()) {
         return role;
       }
     }
@@ -320,8 +321,8 @@ public final class RoleTable {
       return role.getSealingHandoff();
     }
     for (Role successor : roles) {
-      Handoff origin = successor.state.getOrigin();
-      if (successor.id.getEpoch() == id.getEpoch() + 1
+      Handoff origin = successor.getStored().getOrigin();
+      if (successor.getId().getEpoch() == id.getEpoch() + 1
           && Configurations.getRoleId(origin.getPredecessor()).equals(id)) {
         return origin;
       }
@@ -354,8 +355,9 @@ public final class RoleTable {
     }
     addRoutes(predecessor, handoff.getSuccessors());
     List<Role> changed = new ArrayList<>();
-    if (sealed != null && !sealed.state.hasSuccessors()) {
-      updateState(sealed, sealed.state.toBuilder().setSuccessors(handoff.getSuccessors()));
+    if (sealed != null && !sealed.getStored().hasSuccessors()) {
+      sealed.seal(handoff.getSuccessors());
+      writeRole(sealed);
       changed.add(sealed);
     }
     for (Configuration successor : handoff.getSuccessors().getConfigurationsList()) {
@@ -375,16 +377,12 @@ public final class RoleTable {
 
   /** Makes a joining role active, once what it has merged is durable. */
   public void activateRole(Role role, @Nullable Region deferredOutcomes, long deferredBytes) {
-    RoleState.Builder state =
-        role.state.toBuilder().setActivated(true).setDeferredOutcomeBytes(deferredBytes);
-    role.missingOutcomes = deferredOutcomes;
-    updateState(
-        role,
-        deferredOutcomes == null ? state : state.setDeferredOutcomes(deferredOutcomes.encode()));
+    role.startActivation(deferredOutcomes, deferredBytes);
+    writeRole(role);
     store.sync(
         () -> {
-          role.isActivated = true;
-          if (!role.state.getRetired()) {
+          role.finishActivation();
+          if (!role.getStored().getRetired()) {
             context.countEvent("roles_activated");
             LOGGER.info(
                 "Active in {} with {} owners{}",
@@ -398,36 +396,51 @@ public final class RoleTable {
 
   /** Lets {@code role} vote on its deferred outcomes, once their copy is durable. */
   public void finishBackfill(Role role) {
-    updateState(role, role.state.toBuilder().clearDeferredOutcomes());
+    updateState(role, role.getStored().toBuilder().clearDeferredOutcomes());
     store.sync(
         () -> {
-          role.missingOutcomes = null;
+          role.finishBackfill();
           context.countEvent("outcome_backfills");
           LOGGER.info("Copied the old outcomes of {}", role);
         });
   }
 
-  public void setActing(Role role, boolean isActing) {
-    role.isActing = isActing;
-    role.isRejected &= !isActing;
+  public void suspendRole(Role role) {
+    role.suspend();
+    notifyListeners(role);
+  }
+
+  public void applyFences(Role role) {
+    role.applyFences();
+    notifyListeners(role);
+  }
+
+  public void rejectRole(Role role) {
+    role.reject();
+    notifyListeners(role);
+  }
+
+  public void resumeRole(Role role) {
+    role.resume();
     notifyListeners(role);
   }
 
   /** Gives up a role whose state no successor needs any more. */
   public void retireRole(Role role) {
-    if (role.state.getRetired()) {
+    if (role.getStored().getRetired()) {
       return;
     }
     context.countEvent("roles_retired");
     forks.handleRetirement(role);
     removeRole(role);
     RoleState pointer = pointersByShard.get(role.getShard());
-    boolean isLatest = !isRetired(role.id);
-    updateState(role, role.state.toBuilder().setRetired(true).clearOrigin().clearAccepted());
+    boolean isLatest = !isRetired(role.getId());
+    role.retire();
+    writeRole(role);
     if (isLatest) {
-      pointersByShard.put(role.getShard(), role.state);
+      pointersByShard.put(role.getShard(), role.getStored());
     }
-    RoleState obsolete = isLatest ? pointer : role.state;
+    RoleState obsolete = isLatest ? pointer : role.getStored();
     if (obsolete != null) {
       store.delete(
           createKey(NodeStore.Table.ROLES, Configurations.getRoleId(obsolete.getConfiguration())));
@@ -444,27 +457,31 @@ public final class RoleTable {
       pointersByShard.remove(id.getShard());
     } else {
       removeRole(role);
-      role.state = state.toBuilder().setRetired(true).build();
+      role.setStored(state.toBuilder().setRetired(true));
       notifyListeners(role);
     }
   }
 
   private void removeRole(Role role) {
     roles = ImmutableList.copyOf(Iterables.filter(roles, other -> other != role));
-    store.delete(createKey(NodeStore.Table.WITNESSES, role.id));
+    store.delete(createKey(NodeStore.Table.WITNESSES, role.getId()));
   }
 
   public void updateState(Role role, RoleState.Builder state) {
-    role.state = state.build();
-    writeState(store, role.state);
+    role.setStored(state);
+    writeRole(role);
+  }
+
+  private void writeRole(Role role) {
+    writeState(store, role.getStored());
   }
 
   /** Records how far an owner's writes have come. It becomes durable with no sync of its own. */
   public void recordWitnessedMark(Role role, int ownerIndex, WriteMark mark) {
-    WriteMark known = role.witnessed.getMarks(ownerIndex);
+    WriteMark known = role.getWitnessed().getMarks(ownerIndex);
     if (mark.getSequence() >= known.getSequence() && !mark.equals(known)) {
-      role.witnessed = role.witnessed.toBuilder().setMarks(ownerIndex, mark).build();
-      store.putMessage(createKey(NodeStore.Table.WITNESSES, role.id), role.witnessed);
+      role.setWitnessedMark(ownerIndex, mark);
+      store.putMessage(createKey(NodeStore.Table.WITNESSES, role.getId()), role.getWitnessed());
     }
   }
 
@@ -487,7 +504,7 @@ public final class RoleTable {
       return null;
     }
     Role role = addRole(state.build());
-    writeState(store, role.state);
+    writeRole(role);
     return role;
   }
 
@@ -513,7 +530,7 @@ public final class RoleTable {
 
     roles =
         ImmutableList.sortedCopyOf(
-            Comparator.comparingLong((Role other) -> -other.id.getEpoch()),
+            Comparator.comparingLong((Role other) -> -other.getId().getEpoch()),
             Iterables.concat(roles, ImmutableList.of(role)));
     return role;
   }

@@ -197,14 +197,14 @@ public final class ShardManager {
   }
 
   private void handleRoleChange(Role role) {
-    ActiveRole previous = role.mayElect() ? null : activeRoles.remove(role.id);
+    ActiveRole previous = role.mayElect() ? null : activeRoles.remove(role.getId());
     if (previous != null) {
       previous.driver().close();
       previous.reconciler().close();
     }
     if (role.mayElect()) {
       activeRoles.computeIfAbsent(
-          role.id,
+          role.getId(),
           id ->
               new ActiveRole(
                   role,

@@ -103,7 +103,7 @@ public final class CopyManager {
     RoleId source = Configurations.getRoleId(request.getSource());
     Role own = context.roles().findRole(source);
     if (own != null && !context.isSelf(sender)) {
-      own.stagedMillis = context.getMonotonicMillis();
+      own.getHandoff().recordOtherStaging(context.getMonotonicMillis());
     }
     StageReply.Builder reply =
         StageReply.newBuilder()
@@ -155,7 +155,7 @@ public final class CopyManager {
     closeForkedCopies();
     return !Iterables.any(
         context.roles().findOverlappingRoles(source.getShard()),
-        role -> role.id.getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
+        role -> role.getId().getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
   }
 
   /**
@@ -195,7 +195,7 @@ public final class CopyManager {
     return !Iterables.any(copies.keySet(), id -> id.source().equals(source))
         && (Iterables.any(
                 context.roles().findOverlappingRoles(source.getShard()),
-                role -> role.isActive() && role.id.getEpoch() > source.getEpoch())
+                role -> role.isActive() && role.getId().getEpoch() > source.getEpoch())
             || context.rows().isEmpty(source.getShard()));
   }
 
@@ -224,11 +224,11 @@ public final class CopyManager {
   /** Starts the final merge if {@code role} has begun to join. */
   private void startJoinIfDue(Role role) {
     if (role.getPhase() != RolePhase.ROLE_JOINING
-        || role.state.getActivated()
+        || role.getStored().getActivated()
         || forks.isDiscarded(role.getShard())) {
       return;
     }
-    Configuration source = role.state.getOrigin().getPredecessor();
+    Configuration source = role.getStored().getOrigin().getPredecessor();
     ShardCopy copy =
         startCopy(
             new CopyId(source.getRoute(), role.getShard()),
@@ -283,7 +283,8 @@ public final class CopyManager {
     List<Role> roles = context.roles().findOverlappingRoles(shard);
     if (Iterables.any(
             roles,
-            role -> context.roles().getFences().includesGeneration(role.state, generation, shard))
+            role ->
+                context.roles().getFences().includesGeneration(role.getStored(), generation, shard))
         || Iterables.any(
             copies.keySet(),
             id ->
@@ -292,7 +293,7 @@ public final class CopyManager {
       return true;
     }
     for (Role role : roles) {
-      if (context.roles().getFences().isReplacedByRevival(role.id)) {
+      if (context.roles().getFences().isReplacedByRevival(role.getId())) {
         context.roles().retireRole(role);
       }
     }
@@ -319,7 +320,7 @@ public final class CopyManager {
             role ->
                 Shards.containsShard(role.getShard(), shard)
                     && (!context.lineage().isAdopted(role.getNamedIncarnation())
-                        || Iterables.any(role.state.getFencesList(), Fence::getMerged)));
+                        || Iterables.any(role.getStored().getFencesList(), Fence::getMerged)));
     if (wereRowsMerged || !adoptedRows.overlapsShard(shard)) {
       return true;
     }

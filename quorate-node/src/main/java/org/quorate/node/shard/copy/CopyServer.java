@@ -139,7 +139,7 @@ public final class CopyServer {
             && Shards.containsPosition(request.getShard(), request.getStart()),
         "invalid delta request for %s",
         role);
-    if (request.getIsRecovery() && !role.isActing) {
+    if (request.getIsRecovery() && !role.isActing()) {
       context.readMarks().restoreMarks();
     }
     DeltaReply.Builder reply =
@@ -193,12 +193,14 @@ public final class CopyServer {
   }
 
   private static @Nullable Region findMissingRows(Role role) {
-    return role.state.getActivated() ? role.missingOutcomes : Region.coverShard(role.getShard());
+    return role.getStored().getActivated()
+        ? role.getMissingOutcomes()
+        : Region.coverShard(role.getShard());
   }
 
   /** Returns the state of {@code role}, with all rows that it may lack as its lost regions. */
   private RoleState.Builder describeState(Role role, RoleId requested) {
-    RoleState.Builder state = role.state.toBuilder();
+    RoleState.Builder state = role.getStored().toBuilder();
     if (state.hasDeferredOutcomes()) {
       state.addLostRegions(state.getDeferredOutcomes());
     }
@@ -206,7 +208,7 @@ public final class CopyServer {
     if (!state.getActivated()
         || isWithheld(role, requested)
         || !context.lineage().isTrusted(incarnation)
-        || (!role.isActing && context.lineage().needsEveryOwner(incarnation))) {
+        || (!role.isActing() && context.lineage().needsEveryOwner(incarnation))) {
       state.addLostRegions(Region.coverShard(role.getShard()).encode());
     }
     return state;

@@ -64,7 +64,7 @@ final class DeltaPull implements Timer {
     long epoch = handoff.getPredecessor().getRoute().getEpoch();
     return Iterables.any(
             context.roles().getRoles(),
-            role -> role.isInherited && role.state.getOrigin().equals(handoff))
+            role -> role.isInherited() && role.getStored().getOrigin().equals(handoff))
         || handoff.getSuccessors().getConfigurationsList().stream()
             .flatMap(successor -> successor.getRoute().getResumptionsList().stream())
             .anyMatch(resumption -> resumption.getEpoch() == epoch);

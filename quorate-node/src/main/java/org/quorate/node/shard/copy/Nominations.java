@@ -67,7 +67,7 @@ final class Nominations {
   void handleRoleChange(Role role) {
     for (Map.Entry<Long, Route> entry : ImmutableList.copyOf(sourcesByShard.entrySet())) {
       if (Shards.overlaps(entry.getKey(), role.getShard())
-          && entry.getValue().getEpoch() < role.id.getEpoch()) {
+          && entry.getValue().getEpoch() < role.getId().getEpoch()) {
         removeNomination(entry.getKey(), entry.getValue());
       }
     }

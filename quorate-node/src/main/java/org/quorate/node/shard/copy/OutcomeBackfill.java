@@ -82,7 +82,8 @@ public final class OutcomeBackfill {
   void handleTick() {
     long nowMillis = context.getMonotonicMillis();
     List<Role> due = new ArrayList<>(context.roles().getRoles());
-    due.removeIf(role -> role.state.getActivated() && !role.state.hasDeferredOutcomes());
+    due.removeIf(
+        role -> role.getStored().getActivated() && !role.getStored().hasDeferredOutcomes());
     startMillisByShard.keySet().retainAll(Lists.transform(due, Role::getShard));
     due.forEach(role -> startMillisByShard.putIfAbsent(role.getShard(), nowMillis));
     due.removeIf(role -> !role.holdsState() || canWait(role));
@@ -102,14 +103,15 @@ public final class OutcomeBackfill {
   /** Returns whether the delay still runs, and a quorum of 7 owners serves the old outcomes. */
   private boolean canWait(Role role) {
     long nowMillis = context.getMonotonicMillis();
-    boolean isRoleNew = nowMillis - role.createdMillis < ACTIVATION_TIMEOUT_MILLIS;
+    boolean isRoleNew = nowMillis - role.getCreatedMillis() < ACTIVATION_TIMEOUT_MILLIS;
     int servingCount = 0;
-    for (int index = 0; index < role.views.size(); index++) {
-      if (index != role.getOwnerIndex() && servesOldOutcomes(role.views.get(index), isRoleNew)) {
+    for (int index = 0; index < role.getViews().size(); index++) {
+      if (index != role.getOwnerIndex()
+          && servesOldOutcomes(role.getViews().get(index), isRoleNew)) {
         servingCount++;
       }
     }
-    long missingBytes = role.state.getDeferredOutcomeBytes();
+    long missingBytes = role.getStored().getDeferredOutcomeBytes();
     boolean isSmallCopy =
         servingCount == Shards.OWNER_COUNT - 1
             && missingBytes > 0

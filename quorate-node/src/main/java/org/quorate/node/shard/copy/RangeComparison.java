@@ -60,7 +60,7 @@ final class RangeComparison {
   static void compareRegions(
       RecordTable table, Role role, RangeRequest request, RangeReply.Builder reply) {
     int expiringPeriod = role.getExpiringPeriod();
-    Region missing = request.getIsRecovery() ? null : role.missingOutcomes;
+    Region missing = request.getIsRecovery() ? null : role.getMissingOutcomes();
     int firstPeriod = Math.max(expiringPeriod, missing == null ? 0 : missing.endPeriod());
     long scannedBytes = 0;
     for (RangeRequest.Probe probe : request.getProbesList()) {

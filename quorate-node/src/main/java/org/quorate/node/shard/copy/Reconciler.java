@@ -71,9 +71,9 @@ public final class Reconciler {
         new RangePull(
             context,
             source,
-            RangeRequest.newBuilder().setRole(role.id),
+            RangeRequest.newBuilder().setRole(role.getId()),
             new PendingRanges(
-                OutcomeBackfill.listRegions(context, role.getShard(), role.missingOutcomes)),
+                OutcomeBackfill.listRegions(context, role.getShard(), role.getMissingOutcomes())),
             new Semaphore(0));
     timer = pull::close;
     pull.start(
@@ -84,13 +84,13 @@ public final class Reconciler {
   }
 
   private boolean isAnswering(Peer owner) {
-    return !role.views.get(role.getOwners().indexOf(owner)).health.isDoubted();
+    return !role.getViews().get(role.getOwners().indexOf(owner)).health.isDoubted();
   }
 
   /** Counts a turn, and returns whether it is skipped because no co-owner has written for long. */
   private boolean pollIdleRound() {
     long sum = 0;
-    for (Role.OwnerView view : role.views) {
+    for (Role.OwnerView view : role.getViews()) {
       sum += view.health.getWriteSequence();
     }
     idleRoundCount = sum == sequenceSum ? idleRoundCount + 1 : 0;

@@ -62,7 +62,7 @@ public final class RecoveryPull {
     PendingRanges ranges =
         new PendingRanges(
             OutcomeBackfill.listRegions(
-                context, role.getShard(), own == null ? null : own.missingOutcomes));
+                context, role.getShard(), own == null ? null : own.getMissingOutcomes()));
     RangePull pull =
         new RangePull(
             context,

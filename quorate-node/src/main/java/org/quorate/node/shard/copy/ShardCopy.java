@@ -112,9 +112,9 @@ final class ShardCopy {
     ShardCopy copy =
         new ShardCopy(
             context,
-            role.state.getOrigin().getPredecessor(),
+            role.getStored().getOrigin().getPredecessor(),
             role.getShard(),
-            Region.decode(role.state.getDeferredOutcomes()),
+            Region.decode(role.getStored().getDeferredOutcomes()),
             pagePermits);
     copy.start();
     copy.startJoin(role);
@@ -210,7 +210,7 @@ final class ShardCopy {
   /** Starts the final merge for {@code role}, whose origin has this copy's source. */
   void startJoin(Role role) {
     joiningRole = role;
-    handoff = role.state.getOrigin();
+    handoff = role.getStored().getOrigin();
     joinMillis = context.getMonotonicMillis();
     sources.forEach(SourceCopy::wakeUp);
     handleProgress();
@@ -246,11 +246,11 @@ final class ShardCopy {
         || (Iterables.any(sources, SourceCopy::isComparing) && isFirstCopy())) {
       return;
     }
-    for (int index = 0; index < role.views.size(); index++) {
-      Role.OwnerView view = role.views.get(index);
+    for (int index = 0; index < role.getViews().size(); index++) {
+      Role.OwnerView view = role.getViews().get(index);
       if (view.isActivated() && !view.isFailed() && !fallbacksByOwnerIndex.containsKey(index)) {
         SourceCopy fallback =
-            new SourceCopy(context, this, role.getOwners().get(index), role.id, shard);
+            new SourceCopy(context, this, role.getOwners().get(index), role.getId(), shard);
         fallbacksByOwnerIndex.put(index, fallback);
         fallback.start();
         return;
@@ -277,7 +277,7 @@ final class ShardCopy {
       return;
     }
     // This node counts as a source, so its own role is sealed even if it was created late.
-    context.roles().learnHandoff(joiningRole.state.getOrigin());
+    context.roles().learnHandoff(joiningRole.getStored().getOrigin());
     boolean isWhole = !defersOutcomes && isMerged(/* needsOutcomes= */ true);
     boolean mayLackOutcomes =
         defersOutcomes
@@ -314,7 +314,9 @@ final class ShardCopy {
     int endPeriod =
         Math.max(
             oldOutcomes.endPeriod(),
-            own == null || own.missingOutcomes == null ? 0 : own.missingOutcomes.endPeriod());
+            own == null || own.getMissingOutcomes() == null
+                ? 0
+                : own.getMissingOutcomes().endPeriod());
     for (SourceCopy source : Iterables.concat(sources, fallbacksByOwnerIndex.values())) {
       endPeriod = Math.max(endPeriod, source.getMissingEndPeriod());
     }

@@ -117,7 +117,7 @@ public final class Capacity {
   private Set<Long> listOwnedShards() {
     Set<Long> shards = new HashSet<>();
     for (Role role : context.roles().getRoles()) {
-      if (!role.state.hasSuccessors() && getCountedFraction(role.getShard()) > 0) {
+      if (!role.getStored().hasSuccessors() && getCountedFraction(role.getShard()) > 0) {
         shards.add(role.getShard());
       }
     }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.shard.Configurations;
+import org.quorate.node.shard.HandoffProgress;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.health.FailureDetector;
@@ -58,11 +59,11 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   private final ShardContext context;
   private final Role role;
+  private final HandoffProgress handoff;
   private final HandoffPlanner planner;
   private final RetentionSweep sweep;
   private final RetentionClock retention;
 
-  private boolean isRunning;
   private boolean isRefreshing;
   private boolean hasCancelledRepair;
   private boolean isClosed;
@@ -88,6 +89,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     this.retention = retention;
     this.context = context;
     this.role = role;
+    this.handoff = role.getHandoff();
     this.planner = planner;
     this.sweep = new RetentionSweep(context, role);
     long nowMillis = context.getMonotonicMillis();
@@ -97,7 +99,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   public boolean isRunning() {
-    return isRunning;
+    return handoff.getState() != HandoffProgress.State.IDLE;
   }
 
   public boolean canSpareQuittingOwner() {
@@ -119,7 +121,7 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   public void close() {
     isClosed = true;
-    role.nominatedKeys.clear();
+    handoff.endAttempt();
     stopStaging();
     stopElection.run();
     sweep.close();
@@ -140,7 +142,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     }
     cancelNeedlessRepair();
     hedgeSlowRepair();
-    if (isRunning || nowMillis < nextPlanMillis) {
+    if (isRunning() || nowMillis < nextPlanMillis) {
       return;
     }
     int rank = computeRank();
@@ -176,7 +178,6 @@ public final class HandoffDriver implements StagingRound.Listener {
                 && (draft.isRepair() ? mayRepair : mayMove)
                 && planner.isFeasible(draft);
     if (isDue && !isRefreshing && canElect()) {
-      isRunning = true;
       nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
       reportFailedOwners();
       if (draft != null && draft.isRepair() && nowMillis < candidatesExpiryMillis) {
@@ -184,6 +185,7 @@ public final class HandoffDriver implements StagingRound.Listener {
         startStaging(draft);
         return;
       }
+      handoff.startLookup();
       context
           .directory()
           .findClosestEligiblePeers(
@@ -200,11 +202,10 @@ public final class HandoffDriver implements StagingRound.Listener {
     }
     long nowMillis = context.getMonotonicMillis();
     neededSinceMillis = Math.min(neededSinceMillis, nowMillis);
-    if (!isRunning
+    if (!isRunning()
         && nowMillis >= nextPlanMillis
         && nowMillis - neededSinceMillis >= computeRank() * RANK_DELAY_MILLIS
         && canElect()) {
-      isRunning = true;
       startElection(planner::createRenamingPlan);
     }
   }
@@ -300,8 +301,9 @@ public final class HandoffDriver implements StagingRound.Listener {
     boolean isPostponed =
         !draft.isRepair()
             && !role.isImportMarkRequested()
-            && Iterables.any(role.views, view -> view.health.isOverloaded());
-    boolean isOtherStaging = context.getMonotonicMillis() - role.stagedMillis < RANK_DELAY_MILLIS;
+            && Iterables.any(role.getViews(), view -> view.health.isOverloaded());
+    boolean isOtherStaging =
+        context.getMonotonicMillis() - handoff.getOtherStagingMillis() < RANK_DELAY_MILLIS;
     return rank * (isOtherStaging ? STAGING_DELAY_MILLIS : RANK_DELAY_MILLIS)
         + (isPostponed ? OVERLOAD_DELAY_MILLIS : 0);
   }
@@ -322,7 +324,7 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   private void startStaging(HandoffPlanner.Plan confirmed) {
     stagingStartMillis = context.getMonotonicMillis();
-    role.nominatedKeys.addAll(confirmed.mustCopy());
+    handoff.startStaging(confirmed.mustCopy());
     StagingRound staging = new StagingRound(context, role, confirmed, this);
     rounds.add(staging);
     staging.start();
@@ -360,6 +362,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private void startElection(Supplier<HandoffPlanner.Plan> plan) {
+    handoff.startElection();
     SuccessorElection election =
         new SuccessorElection(
             context, role, elapsed -> createProposal(plan.get(), elapsed), this::retryLater);
@@ -383,7 +386,7 @@ public final class HandoffDriver implements StagingRound.Listener {
           successor.clearClockHistory().addAllClockHistory(history.intervals()));
     }
     Configuration.Builder first = successors.getConfigurations(0).toBuilder();
-    first.setRoute(first.getRoute().toBuilder().setEpoch(role.id.getEpoch()));
+    first.setRoute(first.getRoute().toBuilder().setEpoch(role.getId().getEpoch()));
     first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
     boolean isUnchanged =
         first.clearRecentRepairs().build().equals(current.toBuilder().clearRecentRepairs().build());
@@ -394,8 +397,8 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   /** The fence of an abandoned revival suspends an owner without changing its incarnation. */
   private boolean rejoinsSuspendedOwner(HandoffPlanner.Plan plan) {
-    for (int index = 0; index < role.views.size(); index++) {
-      if (role.views.get(index).phase == RolePhase.ROLE_SUSPENDED
+    for (int index = 0; index < role.getViews().size(); index++) {
+      if (role.getViews().get(index).phase == RolePhase.ROLE_SUSPENDED
           && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
         return true;
       }
@@ -408,7 +411,8 @@ public final class HandoffDriver implements StagingRound.Listener {
    * get no answer in this epoch, and only another election tells the owners.
    */
   private boolean mayLackAnnouncement() {
-    return role.state.hasAccepted() && Iterables.any(role.views, Role.OwnerView::isFailed);
+    return role.getStored().hasAccepted()
+        && Iterables.any(role.getViews(), Role.OwnerView::isFailed);
   }
 
   private boolean isWatermarkDue() {
@@ -433,8 +437,7 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   private void retryLater() {
     stopStaging();
-    isRunning = false;
-    role.nominatedKeys.clear();
+    handoff.endAttempt();
     nextPlanMillis =
         context.getMonotonicMillis()
             + RETRY_MILLIS / 2
@@ -442,8 +445,8 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private void reportFailedOwners() {
-    for (int index = 0; index < role.views.size(); index++) {
-      if (role.views.get(index).isFailed()) {
+    for (int index = 0; index < role.getViews().size(); index++) {
+      if (role.getViews().get(index).isFailed()) {
         context.directory().reportFailure(role.getOwners().get(index));
       }
     }
@@ -452,7 +455,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   /** Returns how many earlier owners could drive a handoff. */
   private int computeRank() {
     int rank = 0;
-    for (Role.OwnerView view : role.views.subList(0, role.getOwnerIndex())) {
+    for (Role.OwnerView view : role.getViews().subList(0, role.getOwnerIndex())) {
       rank += view.isActivated() && !view.health.isDoubted() && !view.health.isDraining() ? 1 : 0;
     }
     return rank;

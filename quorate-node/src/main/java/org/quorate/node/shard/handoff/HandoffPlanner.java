@@ -162,10 +162,11 @@ public final class HandoffPlanner {
             && (isSame
                 || (selected.size() == owners.size()
                     && countInShard(owners) >= role.getQuorumSize()));
-    role.splitDueMillis =
-        maySplit && isSplitDue(candidates)
-            ? Math.min(role.splitDueMillis, context.getMonotonicMillis())
-            : Long.MAX_VALUE;
+    role.getHandoff()
+        .setSplitDueMillis(
+            maySplit && isSplitDue(candidates)
+                ? Math.min(role.getHandoff().getSplitDueMillis(), context.getMonotonicMillis())
+                : Long.MAX_VALUE);
     if (hasSplitDelayElapsed()) {
       return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
     }
@@ -175,7 +176,7 @@ public final class HandoffPlanner {
   }
 
   private boolean keepsOwners(List<Candidate> selected) {
-    return selected.size() == role.views.size() && Iterables.all(selected, Candidate::isOwner);
+    return selected.size() == role.getViews().size() && Iterables.all(selected, Candidate::isOwner);
   }
 
   /**
@@ -187,7 +188,7 @@ public final class HandoffPlanner {
         describeOwners(
             index ->
                 index != role.getOwnerIndex()
-                    && role.views.get(index).phase == RolePhase.ROLE_ABSENT),
+                    && role.getViews().get(index).phase == RolePhase.ROLE_ABSENT),
         /* isRepair= */ true,
         role.getShard());
   }
@@ -203,7 +204,8 @@ public final class HandoffPlanner {
     return plan != null
             && plan.isRepair()
             && !plan.mustCopy().isEmpty()
-            && plan.successors().getConfigurations(0).getIncarnationsCount() == role.views.size()
+            && plan.successors().getConfigurations(0).getIncarnationsCount()
+                == role.getViews().size()
         ? plan
         : null;
   }
@@ -217,18 +219,19 @@ public final class HandoffPlanner {
       quorumLostMillis = context.getMonotonicMillis();
       return false;
     }
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
         return false;
       }
     }
-    boolean isSplitPostponed = role.splitDueMillis != Long.MAX_VALUE && !hasSplitDelayElapsed();
+    boolean isSplitPostponed =
+        role.getHandoff().getSplitDueMillis() != Long.MAX_VALUE && !hasSplitDelayElapsed();
     return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
   }
 
   /** Returns what a shard that is not at its target waits for. */
   String describeWait() {
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       String owner = "owner " + role.getOwners().get(index).formatAddress();
       if (classifyOwner(index) == Health.FAILED) {
         return owner + " has a failing disk, or its co-owners cannot reach it";
@@ -255,8 +258,8 @@ public final class HandoffPlanner {
   }
 
   private boolean isHandoffRequested() {
-    return role.isOpenRequested
-        || role.nextVersionFloor > 0
+    return role.getHandoff().isOpenRequested()
+        || role.getHandoff().getNextVersionFloor() > 0
         || role.isImportMarkRequested()
         || markCheck.isMarkAbsent()
         || !context.roles().getConflicts().listRejectableRoutes(role).isEmpty();
@@ -268,7 +271,7 @@ public final class HandoffPlanner {
     hash = 31 * hash + splits.countChangedSamples();
     excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
     hash = 31 * hash + excludedUntilMillis.size();
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       hash = 2 * hash + (isSurplus(index) ? 1 : 0);
     }
     return hash;
@@ -276,8 +279,8 @@ public final class HandoffPlanner {
 
   /** Returns whether every owner that {@code plan} relies on is answering this node. */
   boolean isFeasible(Plan plan) {
-    for (int index = 0; index < role.views.size(); index++) {
-      if (role.views.get(index).health.isDoubted()
+    for (int index = 0; index < role.getViews().size(); index++) {
+      if (role.getViews().get(index).health.isDoubted()
           && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
         return false;
       }
@@ -302,15 +305,17 @@ public final class HandoffPlanner {
   boolean canSpareQuittingOwner() {
     boolean isAnyQuitting =
         context.availability().isQuitting()
-            || Iterables.any(role.views, view -> view.health.isQuitting());
+            || Iterables.any(role.getViews(), view -> view.health.isQuitting());
     return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
   }
 
   private int countReliableOwners() {
     int count = 0;
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       count +=
-          classifyOwner(index) == Health.LIVE && !role.views.get(index).health.isDoubted() ? 1 : 0;
+          classifyOwner(index) == Health.LIVE && !role.getViews().get(index).health.isDoubted()
+              ? 1
+              : 0;
     }
     return count;
   }
@@ -320,8 +325,8 @@ public final class HandoffPlanner {
   }
 
   private boolean hasSplitDelayElapsed() {
-    return role.splitDueMillis
-        <= context.getMonotonicMillis() - EpochProber.getSplitDelayMillis(role.route.wire());
+    return role.getHandoff().getSplitDueMillis()
+        <= context.getMonotonicMillis() - EpochProber.getSplitDelayMillis(role.getRoute().wire());
   }
 
   private boolean isSplitDue(List<Candidate> candidates) {
@@ -337,7 +342,8 @@ public final class HandoffPlanner {
       if (owners.get(index).health() == Health.FAILED && index != role.getOwnerIndex()) {
         failedMillis =
             Math.max(
-                failedMillis, role.views.get(index).health.getUselessMillis(detector.getTick()));
+                failedMillis,
+                role.getViews().get(index).health.getUselessMillis(detector.getTick()));
       }
     }
     return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
@@ -379,7 +385,7 @@ public final class HandoffPlanner {
     for (PeerInfo info : closest) {
       Located located = locatePeer(info.getPeer());
       int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), located.peer());
-      if (ownerIndex >= 0 && role.views.get(ownerIndex).isFailed()) {
+      if (ownerIndex >= 0 && role.getViews().get(ownerIndex).isFailed()) {
         // An owner that moved and lost its store knows no co-owner to tell its new address.
         context.addresses().recordAddress(role.getOwners().get(ownerIndex), located.peer());
       } else if (ownerIndex < 0 && !isExcluded(located.peer())) {
@@ -406,8 +412,8 @@ public final class HandoffPlanner {
 
   private List<Candidate> describeOwners(IntPredicate lacksCopy) {
     List<Candidate> owners = new ArrayList<>();
-    for (int index = 0; index < role.views.size(); index++) {
-      Role.OwnerView view = role.views.get(index);
+    for (int index = 0; index < role.getViews().size(); index++) {
+      Role.OwnerView view = role.getViews().get(index);
       Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
       Health health = classifyOwner(index);
       // A silent owner keeps its name: the last process heard may have been a copy of it.
@@ -430,7 +436,7 @@ public final class HandoffPlanner {
 
   private Health classifyOwner(int index) {
     boolean isSelf = index == role.getOwnerIndex();
-    PeerHealth health = role.views.get(index).health;
+    PeerHealth health = role.getViews().get(index).health;
     if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
       return Health.LEAVING;
     }
@@ -450,13 +456,13 @@ public final class HandoffPlanner {
   private boolean isSurplus(int index) {
     return index == role.getOwnerIndex()
         ? capacity.getSurplusShard() == role.getShard()
-        : role.views.get(index).isSurplus;
+        : role.getViews().get(index).isSurplus;
   }
 
   private long getIncarnation(int index) {
     return index == role.getOwnerIndex()
         ? context.lineage().getIncarnation()
-        : role.views.get(index).incarnation;
+        : role.getViews().get(index).incarnation;
   }
 
   /** A draining owner rejoins too, because it stays an owner while no peer can replace it. */
@@ -468,7 +474,7 @@ public final class HandoffPlanner {
 
   /** Returns whether an answering owner is suspended, or has a new incarnation or address. */
   private boolean isRenamed(int index) {
-    Role.OwnerView view = role.views.get(index);
+    Role.OwnerView view = role.getViews().get(index);
     Peer named = role.getOwners().get(index);
     return !view.isFailed()
         && (getIncarnation(index) != role.getConfiguration().getIncarnations(index)
@@ -483,21 +489,22 @@ public final class HandoffPlanner {
                 Iterables.filter(owners, owner -> !owner.isOwner()), Candidate::peer));
     // Such a plan may drop a running owner or raise the quorum, so no other owner may be dead.
     boolean needsAll =
-        owners.size() != role.views.size()
+        owners.size() != role.getViews().size()
             || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
-        role.route.wire().toBuilder().clearOwners().setEpoch(role.id.getEpoch() + 1);
+        role.getRoute().wire().toBuilder().clearOwners().setEpoch(role.getId().getEpoch() + 1);
     for (Route rival : context.roles().getConflicts().listRejectableRoutes(role)) {
       Branches.addRejection(route, rival);
     }
     if (role.isImportMarkRequested()) {
-      route.setImportWatermarkMillis(role.requestedImportMillis);
+      route.setImportWatermarkMillis(role.getHandoff().getRequestedImportMillis());
     } else if (markCheck.isMarkAbsent()) {
       route.setImportWatermarkMillis(0);
     }
     Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
-    configuration.setAwaitsImport(configuration.getAwaitsImport() && !role.isOpenRequested);
-    if (role.nextVersionFloor > 0) {
+    configuration.setAwaitsImport(
+        configuration.getAwaitsImport() && !role.getHandoff().isOpenRequested());
+    if (role.getHandoff().getNextVersionFloor() > 0) {
       RevivalCompletion.advanceSuccessor(role, route, configuration);
     }
     Set<ByteString> mustCopy = new HashSet<>();

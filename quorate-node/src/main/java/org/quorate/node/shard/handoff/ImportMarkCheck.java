@@ -28,7 +28,7 @@ final class ImportMarkCheck {
   }
 
   void startReadIfDue() {
-    if (role.route.wire().hasImportWatermarkMillis()
+    if (role.getRoute().wire().hasImportWatermarkMillis()
         || role.getConfiguration().getAwaitsImport()
         || context.getMonotonicMillis() < nextReadMillis) {
       return;

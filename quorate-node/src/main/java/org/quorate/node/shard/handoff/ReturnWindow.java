@@ -55,6 +55,7 @@ record ReturnWindow(ShardContext context, Role role) {
   }
 
   private long getRemainingMillis() {
-    return getRepairs().getWindowMillis() - (context.getMonotonicMillis() - role.createdMillis);
+    return getRepairs().getWindowMillis()
+        - (context.getMonotonicMillis() - role.getCreatedMillis());
   }
 }

@@ -75,7 +75,7 @@ public final class SplitRule {
    * conflicting chain cannot have caused that.
    */
   void inheritSplitDelay() {
-    Configuration origin = role.state.getOrigin().getPredecessor();
+    Configuration origin = role.getStored().getOrigin().getPredecessor();
     if (!origin.getIncarnationsList().equals(role.getConfiguration().getIncarnationsList())) {
       return;
     }
@@ -83,7 +83,7 @@ public final class SplitRule {
     if (predecessor != null
         && (predecessor.getShard() == role.getShard()
             || sumRecords().getByteCount() > context.genesis().getSplitBytes())) {
-      role.splitDueMillis = predecessor.splitDueMillis;
+      role.getHandoff().setSplitDueMillis(predecessor.getHandoff().getSplitDueMillis());
     }
   }
 

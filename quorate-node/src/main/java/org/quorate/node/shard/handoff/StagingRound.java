@@ -114,8 +114,8 @@ final class StagingRound {
    * budget.
    */
   private boolean isUrgent() {
-    int unreliableCount = role.views.size() - role.countActivatedOwners();
-    for (Role.OwnerView view : role.views) {
+    int unreliableCount = role.getViews().size() - role.countActivatedOwners();
+    for (Role.OwnerView view : role.getViews()) {
       unreliableCount +=
           view.isActivated()
                   && !view.isFailed()
@@ -136,7 +136,7 @@ final class StagingRound {
 
   private boolean isDoubted(Peer peer) {
     int index = Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index >= 0 && role.views.get(index).health.isDoubted();
+    return index >= 0 && role.getViews().get(index).health.isDoubted();
   }
 
   /**
@@ -157,7 +157,8 @@ final class StagingRound {
 
   private boolean isActivated(Peer peer) {
     int index = Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index == role.getOwnerIndex() || (index >= 0 && role.views.get(index).isActivated());
+    return index == role.getOwnerIndex()
+        || (index >= 0 && role.getViews().get(index).isActivated());
   }
 
   private int countCopies(Configuration successor, Predicate<Copy> predicate) {

@@ -29,7 +29,7 @@ public final class SuccessorAcceptor {
     boolean hasEnded =
         role == null
             ? context.roles().getPhase(request.getRole()) == RolePhase.ROLE_RETIRED
-            : role.state.hasSuccessors();
+            : role.getStored().hasSuccessors();
     if (request.getIsWithdrawal() && !hasEnded) {
       SuccessorReply.Builder reply =
           SuccessorReply.newBuilder()
@@ -46,12 +46,12 @@ public final class SuccessorAcceptor {
       return;
     }
     // A later epoch lets predecessors delete their copies, so a whole majority has to choose it.
-    if (role.missingOutcomes != null || context.store().isBacklogged()) {
+    if (role.getMissingOutcomes() != null || context.store().isBacklogged()) {
       return;
     }
-    boolean isGranted = request.getBallot() >= role.state.getPromisedBallot();
+    boolean isGranted = request.getBallot() >= role.getStored().getPromisedBallot();
     if (isGranted) {
-      RoleState.Builder state = role.state.toBuilder().setPromisedBallot(request.getBallot());
+      RoleState.Builder state = role.getStored().toBuilder().setPromisedBallot(request.getBallot());
       if (request.hasSuccessors()) {
         Configurations.checkSuccessors(role.getConfiguration(), request.getSuccessors());
         state.setAcceptedBallot(request.getBallot()).setAccepted(request.getSuccessors());
@@ -60,19 +60,19 @@ public final class SuccessorAcceptor {
     }
     SuccessorReply.Builder reply =
         SuccessorReply.newBuilder()
-            .setRole(role.id)
+            .setRole(role.getId())
             .setBallot(request.getBallot())
             .setOwnerIndex(role.getOwnerIndex())
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
-            .setIsResumed(role.isInherited)
+            .setIsResumed(role.isInherited())
             .setIsAdopted(context.lineage().isAdopted(role.getNamedIncarnation()))
             .setTerm(role.getVoter().getTerm())
-            .setPromisedBallot(role.state.getPromisedBallot())
-            .setAcceptedBallot(role.state.getAcceptedBallot())
+            .setPromisedBallot(role.getStored().getPromisedBallot())
+            .setAcceptedBallot(role.getStored().getAcceptedBallot())
             .setElapsed(retention.measureElapsed(role));
-    if (role.state.hasAccepted() && !request.hasSuccessors()) {
-      reply.setAccepted(role.state.getAccepted());
+    if (role.getStored().hasAccepted() && !request.hasSuccessors()) {
+      reply.setAccepted(role.getStored().getAccepted());
     }
     context
         .store()
@@ -85,9 +85,9 @@ public final class SuccessorAcceptor {
 
   /** Returns whether a successor that this node plans or has accepted names {@code peer}. */
   private static boolean mayAppoint(Role role, Peer peer) {
-    return role.nominatedKeys.contains(peer.publicKey())
+    return role.getHandoff().isNominated(peer.publicKey())
         || Iterables.any(
-            role.state.getAccepted().getConfigurationsList(),
+            role.getStored().getAccepted().getConfigurationsList(),
             successor ->
                 Configurations.findOwnerIndex(Configurations.decodeOwners(successor), peer) >= 0);
   }

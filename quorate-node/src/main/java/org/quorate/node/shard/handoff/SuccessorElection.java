@@ -57,7 +57,8 @@ final class SuccessorElection {
     this.onFailure = onFailure;
     this.ballot =
         Ballots.createBallotAbove(
-            Math.max(role.state.getPromisedBallot(), role.highestRejectedBallot),
+            Math.max(
+                role.getStored().getPromisedBallot(), role.getHandoff().getHighestRejectedBallot()),
             context.peer().environment().random());
   }
 
@@ -75,7 +76,7 @@ final class SuccessorElection {
     grants.clear();
     failureCount = 0;
     SuccessorRequest.Builder request =
-        SuccessorRequest.newBuilder().setRole(role.id).setBallot(ballot);
+        SuccessorRequest.newBuilder().setRole(role.getId()).setBallot(ballot);
     if (successors != null) {
       request.setSuccessors(successors);
     }
@@ -92,8 +93,7 @@ final class SuccessorElection {
   private void handleReply(@Nullable Message message, @Nullable Successors proposed) {
     if (message == null || !message.getSuccessorReply().getGranted()) {
       if (message != null) {
-        role.highestRejectedBallot =
-            Math.max(role.highestRejectedBallot, message.getSuccessorReply().getPromisedBallot());
+        role.getHandoff().recordRejection(message.getSuccessorReply().getPromisedBallot());
       }
       if (++failureCount == role.getQuorumSize()) {
         fail();
@@ -133,7 +133,7 @@ final class SuccessorElection {
     Resumption resumption =
         Iterables.any(grants, SuccessorReply::getIsResumed)
             ? Resumption.newBuilder()
-                .setEpoch(role.id.getEpoch())
+                .setEpoch(role.getId().getEpoch())
                 .setId(Branches.computeResumptionId(context.lineage().getIncarnation()))
                 .setClockMillis(isAdoption ? context.peer().clock().getMillis() : 0)
                 .setIsAdoption(isAdoption)

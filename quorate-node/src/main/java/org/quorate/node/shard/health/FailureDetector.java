@@ -68,7 +68,7 @@ public final class FailureDetector {
       // A second failure ends the grace period of the first, so the likely proposers look for one.
       boolean probesAll =
           role.getOwnerIndex() < PROBING_OWNER_COUNT && !isOverloaded && hasRecentDoubt(role);
-      for (Role.OwnerView view : role.views) {
+      for (Role.OwnerView view : role.getViews()) {
         view.health.sharedTick = tick;
         // An owner that lost its store reports a role as absent only in reply to a probe.
         if (probesAll
@@ -101,7 +101,7 @@ public final class FailureDetector {
 
   /** Returns whether this node doubts an owner of {@code role} whose grace period has not ended. */
   public boolean hasRecentDoubt(Role role) {
-    for (Role.OwnerView view : role.views) {
+    for (Role.OwnerView view : role.getViews()) {
       if (view.health.isDoubted() && view.health.getUselessMillis(tick) <= GRACE_MILLIS) {
         return true;
       }
@@ -129,9 +129,9 @@ public final class FailureDetector {
       reporter.health.requestProbe();
       return;
     }
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       if (hasOwner(entry.getDoubtedOwners(), index)) {
-        role.views.get(index).health.requestProbe();
+        role.getViews().get(index).health.requestProbe();
       }
     }
   }
@@ -140,10 +140,10 @@ public final class FailureDetector {
     if (ownerIndex == role.getOwnerIndex()) {
       return context.availability().isDiskFailing();
     }
-    PeerHealth health = role.views.get(ownerIndex).health;
+    PeerHealth health = role.getViews().get(ownerIndex).health;
     boolean isSuspected = health.isSuspected();
     int doubtCount = health.isDoubted() ? 1 : 0;
-    for (Role.OwnerView view : role.views) {
+    for (Role.OwnerView view : role.getViews()) {
       if (hasOwner(view.doubtedOwners, ownerIndex) && !view.isFailed()) {
         doubtCount++;
         isSuspected |= hasOwner(view.suspectedOwners, ownerIndex);
@@ -155,16 +155,16 @@ public final class FailureDetector {
   /** Returns how many owners this node finds to be of use, beyond those that a quorum needs. */
   public static int countSpareOwners(Role role) {
     int usefulCount = 0;
-    for (Role.OwnerView view : role.views) {
+    for (Role.OwnerView view : role.getViews()) {
       usefulCount += view.isFailed() || view.health.isDiskFailing() ? 0 : 1;
     }
     return usefulCount - role.getQuorumSize();
   }
 
   private void attachRole(Role role) {
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       if (index != role.getOwnerIndex()) {
-        role.views.get(index).health =
+        role.getViews().get(index).health =
             healthByOwner.computeIfAbsent(role.getOwners().get(index), key -> new PeerHealth(tick));
       }
     }
@@ -172,8 +172,8 @@ public final class FailureDetector {
 
   private static int computeMask(Role role, Predicate<PeerHealth> predicate) {
     int mask = 0;
-    for (int index = 0; index < role.views.size(); index++) {
-      mask |= predicate.test(role.views.get(index).health) ? 1 << index : 0;
+    for (int index = 0; index < role.getViews().size(); index++) {
+      mask |= predicate.test(role.getViews().get(index).health) ? 1 << index : 0;
     }
     return mask;
   }

@@ -100,7 +100,7 @@ public final class HeartbeatService {
         probed);
     for (Role role : roles.getRoles()) {
       retireIfObsolete(role);
-      if (tick % LOOKUP_TICKS == 0 && !role.state.getRetired()) {
+      if (tick % LOOKUP_TICKS == 0 && !role.getStored().getRetired()) {
         lookUpLostOwners(role);
       }
     }
@@ -124,12 +124,12 @@ public final class HeartbeatService {
       if (heartbeat.getReplyRequested()) {
         Heartbeat.Entry.Builder answer = createEntry(entry.getRole(), reply);
         if (role != null && index >= 0) {
-          answer.setWitnessed(role.witnessed.getMarks(index));
+          answer.setWitnessed(role.getWitnessed().getMarks(index));
         }
         reply.addEntries(answer);
       }
       if (role != null && index >= 0 && acceptSender(role, index, sender, heartbeat)) {
-        heard.add(role.views.get(index).health);
+        heard.add(role.getViews().get(index).health);
         updateView(role, index, heartbeat, entry);
       }
       sendMissedHandoff(sender, heartbeat, entry, role);
@@ -155,22 +155,22 @@ public final class HeartbeatService {
   private void sendHeartbeats(boolean isBroadcast, List<PeerHealth> probed) {
     Map<Peer, Heartbeat.Builder> heartbeats = new LinkedHashMap<>();
     for (Role role : roles.getRoles()) {
-      for (int index = 0; index < role.views.size(); index++) {
-        PeerHealth health = role.views.get(index).health;
+      for (int index = 0; index < role.getViews().size(); index++) {
+        PeerHealth health = role.getViews().get(index).health;
         boolean isProbe = probed.contains(health);
         if (index != role.getOwnerIndex()
             && (isProbe || isBroadcast || health.heartbeatDueTick <= detector.getTick())) {
-          addEntry(heartbeats, role.getOwners().get(index), role.id, isProbe);
+          addEntry(heartbeats, role.getOwners().get(index), role.getId(), isProbe);
         }
-        if (isProbe && !role.isActing) {
+        if (isProbe && !role.isActing()) {
           for (Peer moved : role.listAcceptedAddresses(index)) {
-            addEntry(heartbeats, moved, role.id, isProbe);
+            addEntry(heartbeats, moved, role.getId(), isProbe);
           }
         }
       }
       // Successors that this node is not part of are asked until a majority is active.
-      if (role.state.hasSuccessors()) {
-        for (Configuration successor : role.state.getSuccessors().getConfigurationsList()) {
+      if (role.getStored().hasSuccessors()) {
+        for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
           RoleId id = Configurations.getRoleId(successor);
           if (roles.findRole(id) == null) {
             for (Peer owner : Configurations.decodeOwners(successor)) {
@@ -248,7 +248,7 @@ public final class HeartbeatService {
           role,
           entry
               .setTerm(role.getVoter().getTerm())
-              .setLacksOutcomes(role.missingOutcomes != null)
+              .setLacksOutcomes(role.getMissingOutcomes() != null)
               .setSurplus(capacity.getSurplusShard() == id.getShard()));
     }
     return entry;
@@ -270,7 +270,7 @@ public final class HeartbeatService {
 
   /** Records the address of {@code sender}, unless another process with its key is answering. */
   private boolean acceptSender(Role role, int index, Peer sender, Heartbeat heartbeat) {
-    Role.OwnerView view = role.views.get(index);
+    Role.OwnerView view = role.getViews().get(index);
     Peer current = context.addresses().resolveAddress(role.getOwners().get(index));
     Peer claimed =
         heartbeat.getMovedTo().isEmpty()
@@ -289,7 +289,7 @@ public final class HeartbeatService {
   }
 
   private void updateView(Role role, int index, Heartbeat heartbeat, Heartbeat.Entry entry) {
-    Role.OwnerView view = role.views.get(index);
+    Role.OwnerView view = role.getViews().get(index);
     long incarnation = heartbeat.getMark().getIncarnation();
     // Phases only advance within an incarnation, so an earlier one comes from a delayed datagram.
     if (incarnation != view.incarnation || entry.getPhaseValue() > view.phase.getNumber()) {
@@ -318,8 +318,8 @@ public final class HeartbeatService {
       Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry, @Nullable Role role) {
     Handoff handoff = null;
     if (entry.getPhase() == RolePhase.ROLE_ABSENT) {
-      if (heartbeat.getIsReply() && role != null && role.state.hasOrigin()) {
-        handoff = role.state.getOrigin();
+      if (heartbeat.getIsReply() && role != null && role.getStored().hasOrigin()) {
+        handoff = role.getStored().getOrigin();
       }
     } else if (entry.getPhase() != RolePhase.ROLE_SEALED
         && entry.getPhase() != RolePhase.ROLE_RETIRED) {
@@ -332,7 +332,7 @@ public final class HeartbeatService {
 
   private void recordSuccessorPhase(Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry) {
     for (Role sealed : roles.getRoles()) {
-      for (Configuration successor : sealed.state.getSuccessors().getConfigurationsList()) {
+      for (Configuration successor : sealed.getStored().getSuccessors().getConfigurationsList()) {
         if (!Configurations.getRoleId(successor).equals(entry.getRole())) {
           continue;
         }
@@ -358,12 +358,12 @@ public final class HeartbeatService {
   }
 
   private void retireIfObsolete(Role role) {
-    List<Configuration> successors = role.state.getSuccessors().getConfigurationsList();
-    if (isOutlived(role.id)
+    List<Configuration> successors = role.getStored().getSuccessors().getConfigurationsList();
+    if (isOutlived(role.getId())
         || (!successors.isEmpty() && Iterables.all(successors, this::isActiveAtMajority))) {
       retireUnlessHeld(role);
     }
-    if (role.state.getRetired()) {
+    if (role.getStored().getRetired()) {
       successors.forEach(
           successor -> activeSuccessorOwners.remove(Configurations.getRoleId(successor)));
     }
@@ -406,14 +406,14 @@ public final class HeartbeatService {
         new long[] {Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()) - 1}) {
       context.directory().resolveRoute(position, roles.getKnownEpoch(position), () -> {});
     }
-    for (int index = 0; index < role.views.size(); index++) {
+    for (int index = 0; index < role.getViews().size(); index++) {
       // A moved owner can be healthy through another shard, and silent at this one's address.
-      Role.OwnerView view = role.views.get(index);
+      Role.OwnerView view = role.getViews().get(index);
       if (view.isFailed() || !view.isActivated()) {
         context.lookUpAddress(role.getOwners().get(index));
       }
     }
-    for (Configuration successor : role.state.getSuccessors().getConfigurationsList()) {
+    for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
       // A successor that moved before it heard of the handoff has no reason to make contact.
       if (!isActiveAtMajority(successor)) {
         Configurations.decodeOwners(successor).forEach(context::lookUpAddress);

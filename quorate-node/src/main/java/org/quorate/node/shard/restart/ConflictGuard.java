@@ -50,7 +50,8 @@ public final class ConflictGuard {
 
   /** Returns whether a rival forbids {@code role} to vote. A sealed role only serves copies. */
   public boolean isStopped(Role role) {
-    return !role.state.hasSuccessors() && !listRivalRoutes(role, /* prevails= */ false).isEmpty();
+    return !role.getStored().hasSuccessors()
+        && !listRivalRoutes(role, /* prevails= */ false).isEmpty();
   }
 
   /** Returns the routes that the successors of {@code role} have to reject. */
@@ -61,7 +62,7 @@ public final class ConflictGuard {
   private List<Route> listRivalRoutes(Role role, boolean prevails) {
     List<Route> routes = new ArrayList<>(0);
     for (Configuration rival : rivals) {
-      if (Branches.isConflict(role.route.wire(), rival.getRoute())
+      if (Branches.isConflict(role.getRoute().wire(), rival.getRoute())
           && Participants.prevailsOver(role.getConfiguration(), rival) == prevails) {
         routes.add(rival.getRoute());
       }
@@ -71,13 +72,13 @@ public final class ConflictGuard {
 
   /** Suspends {@code role} if it {@linkplain #isStopped is stopped}. */
   public void stopRoleIfInConflict(Role role) {
-    if (role.isActing && !role.state.getRetired() && isStopped(role)) {
+    if (role.isActing() && !role.getStored().getRetired() && isStopped(role)) {
       context.countEvent("conflict_stops");
       LOGGER.warn(
           "Stopping {}, because its branch {} conflicts with another one",
           role,
-          Branches.formatBranch(role.route.wire()));
-      roles.setActing(role, false);
+          Branches.formatBranch(role.getRoute().wire()));
+      roles.suspendRole(role);
     }
   }
 

@@ -59,7 +59,7 @@ public final class EpochProber {
     probedInterval = interval;
     for (Role role : roles.getRoles()) {
       ShardRoute replacing = roles.getForks().findReplacingRoute(role);
-      if (replacing != null && (!role.isActing || role.isInherited)) {
+      if (replacing != null && (!role.isActing() || role.isInherited())) {
         sendProbes(role, replacing.owners());
       } else if (role.getConfiguration().getFormerOwnersCount() > 0 && isProber(role, interval)) {
         // This includes current owners, because idle heartbeats are too rare for their wait.
@@ -129,7 +129,7 @@ public final class EpochProber {
         createProbe(id)
             .setIsReply(true)
             .setNamedIncarnation(role.getConfiguration().getIncarnations(index))
-            .setWitnessed(role.witnessed.getMarks(index));
+            .setWitnessed(role.getWitnessed().getMarks(index));
     context.peer().send(sender, Message.newBuilder().setEpochProbe(reply));
   }
 
@@ -156,17 +156,17 @@ public final class EpochProber {
   }
 
   private boolean hasIntactCopy(Role role) {
-    return role.state.getActivated()
-        && role.state.getLostRegionsCount() == 0
+    return role.getStored().getActivated()
+        && role.getStored().getLostRegionsCount() == 0
         && !role.isFenced()
         && context.lineage().isTrusted(role.getNamedIncarnation())
-        && !roles.getForks().isFork(role.state);
+        && !roles.getForks().isFork(role.getStored());
   }
 
   private void sendProbes(Role role, List<Peer> peers) {
     for (Peer peer : peers) {
       if (!context.isSelf(peer)) {
-        context.peer().send(peer, Message.newBuilder().setEpochProbe(createProbe(role.id)));
+        context.peer().send(peer, Message.newBuilder().setEpochProbe(createProbe(role.getId())));
       }
     }
   }
@@ -181,8 +181,8 @@ public final class EpochProber {
 
   /** The owners that have not failed probe in rotation. */
   private static boolean isProber(Role role, long interval) {
-    Role.OwnerView own = role.views.get(role.getOwnerIndex());
-    List<Role.OwnerView> liveViews = new ArrayList<>(role.views);
+    Role.OwnerView own = role.getViews().get(role.getOwnerIndex());
+    List<Role.OwnerView> liveViews = new ArrayList<>(role.getViews());
     liveViews.removeIf(view -> view != own && view.isFailed());
     return liveViews.get(LongMath.mod(interval, liveViews.size())) == own;
   }

@@ -80,9 +80,10 @@ public final class ForkGuard {
         new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1, Shards.computePoint(shard)}) {
       ShardRoute route = context.routes().findRoute(position);
       if (route != null
-          && !route.equals(role.route)
-          && (isFork(role.state)
-              || (!role.state.hasSuccessors() && route.getEpoch() > role.id.getEpoch()))) {
+          && !route.equals(role.getRoute())
+          && (isFork(role.getStored())
+              || (!role.getStored().hasSuccessors()
+                  && route.getEpoch() > role.getId().getEpoch()))) {
         return route;
       }
     }
@@ -123,14 +124,14 @@ public final class ForkGuard {
    * out.
    */
   public boolean mayHaveDiverged(Role role, Route later) {
-    List<Resumption> resumptions = role.route.wire().getResumptionsList();
-    return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.id.getEpoch())
-        && ((role.state.getServedAfterResumption() && !isPreviousStartNamed(role))
+    List<Resumption> resumptions = role.getRoute().wire().getResumptionsList();
+    return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.getId().getEpoch())
+        && ((role.getStored().getServedAfterResumption() && !isPreviousStartNamed(role))
             // Its co-owners may have resumed from older copies, and reused its versions.
             || lineage.isAdoptedBeforeUpgrade(role.getNamedIncarnation())
             || (!resumptions.isEmpty()
                 && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
-        && !hasChosenRoleAfter(role.getShard(), role.id.getEpoch());
+        && !hasChosenRoleAfter(role.getShard(), role.getId().getEpoch());
   }
 
   /**
@@ -138,21 +139,21 @@ public final class ForkGuard {
    * the rows of a fork.
    */
   public boolean mayHaveDivergedRows(Role role) {
-    if (!role.state.getActivated() && isDiscarded(role.getShard())) {
+    if (!role.getStored().getActivated() && isDiscarded(role.getShard())) {
       return true;
     }
     ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
     return route != null
-        && route.getEpoch() > role.id.getEpoch()
+        && route.getEpoch() > role.getId().getEpoch()
         && mayHaveDiverged(role, route.wire());
   }
 
   /** Discards the rows of {@code role}, which is about to retire, if they may have diverged. */
   public void handleRetirement(Role role) {
     ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
-    if (isFork(role.state)) {
-      discardRows(role.route.wire());
-    } else if (mayHaveDiverged(role, (route == null ? role.route : route).wire())) {
+    if (isFork(role.getStored())) {
+      discardRows(role.getRoute().wire());
+    } else if (mayHaveDiverged(role, (route == null ? role.getRoute() : route).wire())) {
       LOGGER.warn(
           "The network has replaced {} after it resumed here, so its records are set aside", role);
       addDiscardedShard(role.getShard());
@@ -190,7 +191,7 @@ public final class ForkGuard {
   /** An older start proves nothing, because a later one may have served in a fork. */
   private boolean isPreviousStartNamed(Role role) {
     return Iterables.any(
-        role.state.getSuccessors().getConfigurationsList(),
+        role.getStored().getSuccessors().getConfigurationsList(),
         successor -> Iterables.any(successor.getIncarnationsList(), lineage::isPreviousStart));
   }
 
@@ -198,9 +199,9 @@ public final class ForkGuard {
     return Iterables.any(
         roles.findOverlappingRoles(shard),
         role ->
-            role.id.getEpoch() > epoch
-                && (role.isActing || role.state.getActivated())
-                && !isFork(role.state));
+            role.getId().getEpoch() > epoch
+                && (role.isActing() || role.getStored().getActivated())
+                && !isFork(role.getStored()));
   }
 
   /** Has the rows of {@code shard} set aside, except those of an activated role. */

@@ -42,7 +42,7 @@ final class ResumptionMerge {
           new RecoveryPull(
               context,
               role.getOwners().get(ownerIndex),
-              role.id,
+              role.getId(),
               state -> finishPull(ownerIndex, state));
       pullsByOwnerIndex.put(ownerIndex, pull);
       pull.start();
@@ -62,7 +62,7 @@ final class ResumptionMerge {
     if (context.lineage().needsEveryOwner(role.getNamedIncarnation()) && !hasMergedAllOwners()) {
       return false;
     }
-    for (RowRegion encoded : role.state.getLostRegionsList()) {
+    for (RowRegion encoded : role.getStored().getLostRegionsList()) {
       Region lost = Region.decode(encoded);
       long intactCount =
           mergedStates.stream()
@@ -88,7 +88,7 @@ final class ResumptionMerge {
   }
 
   private boolean hasMergedAllOwners() {
-    return IntStream.range(0, role.views.size())
+    return IntStream.range(0, role.getViews().size())
         .allMatch(
             index ->
                 index == role.getOwnerIndex() || mergedOwners.get(index) || isRoleAbsent(index));
@@ -96,7 +96,7 @@ final class ResumptionMerge {
 
   /** Returns whether a later incarnation of the owner answers, and its store lacks the role. */
   private boolean isRoleAbsent(int ownerIndex) {
-    Role.OwnerView view = role.views.get(ownerIndex);
+    Role.OwnerView view = role.getViews().get(ownerIndex);
     return view.phase == RolePhase.ROLE_ABSENT
         && view.incarnation != role.getConfiguration().getIncarnations(ownerIndex);
   }
@@ -107,14 +107,15 @@ final class ResumptionMerge {
 
   private void finishPull(int ownerIndex, @Nullable RoleState source) {
     pullsByOwnerIndex.remove(ownerIndex);
-    if (source == null || role.state.getRetired()) {
+    if (source == null || role.getStored().getRetired()) {
       return;
     }
     RoleState.Builder merged =
-        role.state.toBuilder()
-            .setReportedEpoch(Math.max(role.state.getReportedEpoch(), source.getReportedEpoch()))
+        role.getStored().toBuilder()
+            .setReportedEpoch(
+                Math.max(role.getStored().getReportedEpoch(), source.getReportedEpoch()))
             .setPromisedBallot(
-                Math.max(role.state.getPromisedBallot(), source.getPromisedBallot()));
+                Math.max(role.getStored().getPromisedBallot(), source.getPromisedBallot()));
     if (source.hasAccepted() && source.getAcceptedBallot() > merged.getAcceptedBallot()) {
       merged.setAcceptedBallot(source.getAcceptedBallot()).setAccepted(source.getAccepted());
     }

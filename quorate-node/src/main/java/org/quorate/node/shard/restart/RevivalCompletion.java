@@ -42,7 +42,7 @@ public final class RevivalCompletion {
         .setVersionFloors(
             position -> {
               Role role = context.roles().findLatestRole(position);
-              return role == null ? 0 : role.route.wire().getVersionFloor();
+              return role == null ? 0 : role.getRoute().wire().getVersionFloor();
             });
   }
 
@@ -52,7 +52,7 @@ public final class RevivalCompletion {
     PendingRevival pending = configuration.getPendingRevival();
     if (pending.getTakesLostWrites()) {
       configuration.setPendingRevival(pending.toBuilder().setTakesLostWrites(false));
-      VersionFloors.replaceFloor(route, role.nextVersionFloor);
+      VersionFloors.replaceFloor(route, role.getHandoff().getNextVersionFloor());
     } else {
       configuration.clearPendingRevival();
       route.clearLostEpoch();
@@ -63,8 +63,9 @@ public final class RevivalCompletion {
   Result pollCompletion(Route revived) {
     Role role = context.roles().findLatestRole(Shards.getStart(revived.getShard()));
     if (role == null
-        || !role.isActing
-        || Epochs.getGeneration(role.id.getEpoch()) != Epochs.getGeneration(revived.getEpoch())) {
+        || !role.isActing()
+        || Epochs.getGeneration(role.getId().getEpoch())
+            != Epochs.getGeneration(revived.getEpoch())) {
       return Result.FAILED;
     }
     if (!role.isActive()) {
@@ -91,17 +92,18 @@ public final class RevivalCompletion {
               }
             },
             () ->
-                role.nextVersionFloor =
-                    VersionFloors.computeRevivalFloor(
-                        pending,
-                        highestVersion.get(),
-                        latestTimestamp.get(),
-                        context.peer().clock().getTimestamp()))
+                role.getHandoff()
+                    .requestVersionFloor(
+                        VersionFloors.computeRevivalFloor(
+                            pending,
+                            highestVersion.get(),
+                            latestTimestamp.get(),
+                            context.peer().clock().getTimestamp())))
         .start();
   }
 
   private void handleRoleChange(Role role) {
-    long floor = role.route.wire().getVersionFloor();
+    long floor = role.getRoute().wire().getVersionFloor();
     if (floor > 0 && role == context.roles().findLatestRole(Shards.getStart(role.getShard()))) {
       raiseLocks(role);
     }
@@ -115,7 +117,7 @@ public final class RevivalCompletion {
               context,
               role.getShard(),
               record -> raiseRecord(role, record),
-              () -> role.nextVersionFloor = floor)
+              () -> role.getHandoff().requestVersionFloor(floor))
           .start();
     }
   }
@@ -128,13 +130,13 @@ public final class RevivalCompletion {
     RowStore rows = context.rows();
     for (LiveRow row :
         rows.getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
-      rows.getLockTable().raiseVersions(row, role.route.wire());
+      rows.getLockTable().raiseVersions(row, role.getRoute().wire());
     }
   }
 
   private void raiseRecord(Role role, Record record) {
     if (role.isActive()) {
-      long version = VersionFloors.raiseVersion(record.getVersion(), role.route.wire());
+      long version = VersionFloors.raiseVersion(record.getVersion(), role.getRoute().wire());
       context.rows().mergeRecord(record.toBuilder().setVersion(version).build());
     }
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.ReplicaState;
 import org.quorate.node.shard.Role;
 import org.quorate.node.shard.RoleTable;
 import org.quorate.protocol.Epochs;
@@ -49,10 +50,10 @@ public final class RevivalFences {
       return own.holdsState() || isRecovery ? own : null;
     }
     for (Role role : roles.getRoles()) {
-      for (Fence fence : role.state.getFencesList()) {
+      for (Fence fence : role.getStored().getFencesList()) {
         if (fence.getRoute().getShard() == id.getShard()
             && fence.getRoute().getEpoch() == id.getEpoch()) {
-          role.fencedMillis = context.getMonotonicMillis();
+          role.renewFence(context.getMonotonicMillis());
           return role;
         }
       }
@@ -64,7 +65,8 @@ public final class RevivalFences {
   public boolean hasRevivedRole(RoleId id) {
     return Iterables.any(
         roles.findOverlappingRoles(id.getShard()),
-        role -> Epochs.getGeneration(role.id.getEpoch()) > Epochs.getGeneration(id.getEpoch()));
+        role ->
+            Epochs.getGeneration(role.getId().getEpoch()) > Epochs.getGeneration(id.getEpoch()));
   }
 
   /** Returns the known routes of later generations at the two ends of the shard of {@code id}. */
@@ -96,19 +98,20 @@ public final class RevivalFences {
    * elects a successor, which conflicts with them.
    */
   public boolean isContestingRevival(Role role) {
-    List<Route> revived = findRevivedRoutes(role.id);
+    List<Route> revived = findRevivedRoutes(role.getId());
     return !revived.isEmpty()
         && Iterables.all(revived, Route::hasLostEpoch)
-        && role.state.getFencesCount() == 0
-        && !role.isRejected
-        && !role.route.wire().hasLostEpoch();
+        && role.getStored().getFencesCount() == 0
+        && role.getState() != ReplicaState.REJECTED
+        && !role.getRoute().wire().hasLostEpoch();
   }
 
   /** Like {@link #isContestingRevival}, but false if a revival knew a later epoch of the chain. */
   boolean isContestingInLostEpoch(Role role) {
     return isContestingRevival(role)
         && Iterables.all(
-            findRevivedRoutes(role.id), route -> role.id.getEpoch() >= route.getLostEpoch());
+            findRevivedRoutes(role.getId()),
+            route -> role.getId().getEpoch() >= route.getLostEpoch());
   }
 
   /**
@@ -129,13 +132,13 @@ public final class RevivalFences {
   /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
   void fenceRole(Role role, Fence fence) {
     storeFence(role, fence);
-    role.fencedMillis = context.getMonotonicMillis();
-    roles.setActing(role, role.isActing && !role.isFenced());
+    role.renewFence(context.getMonotonicMillis());
+    roles.applyFences(role);
   }
 
   private void storeFence(Role role, Fence fence) {
-    RoleState.Builder state = role.state.toBuilder().clearFences().addFences(fence);
-    for (Fence other : role.state.getFencesList()) {
+    RoleState.Builder state = role.getStored().toBuilder().clearFences().addFences(fence);
+    for (Fence other : role.getStored().getFencesList()) {
       if (!Shards.overlaps(other.getRoute().getShard(), fence.getRoute().getShard())) {
         state.addFences(other);
       }
@@ -149,7 +152,7 @@ public final class RevivalFences {
    */
   public void invalidateFences(long shard, long sourceEpoch) {
     for (Role role : roles.findOverlappingRoles(shard)) {
-      for (Fence fence : role.state.getFencesList()) {
+      for (Fence fence : role.getStored().getFencesList()) {
         if (!fence.getMerged()
             && !fence.getInvalidated()
             && sourceEpoch < fence.getRoute().getEpoch()
@@ -163,7 +166,7 @@ public final class RevivalFences {
   /** Returns whether {@code role} has a fence for {@code revived} that is not invalidated. */
   static boolean hasValidFence(Role role, Route revived) {
     return Iterables.any(
-        role.state.getFencesList(),
+        role.getStored().getFencesList(),
         fence -> fence.getRoute().equals(revived) && !fence.getInvalidated());
   }
 
@@ -193,14 +196,14 @@ public final class RevivalFences {
    * another has replaced it, or if the lost chain has continued.
    */
   public boolean isHeldForRevival(Role role, boolean isDraining) {
-    for (Fence fence : role.state.getFencesList()) {
+    for (Fence fence : role.getStored().getFencesList()) {
       Route revived = fence.getRoute();
       long position = Shards.getStart(revived.getShard());
       if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : HELD_EPOCH_COUNT)
               || (!isDraining && hasSoleOwner(position, revived)))
           && !hasLostChainContinued(fence)
           && !context.routes().isOutsideChain(revived)) {
-        return context.getMonotonicMillis() - role.fencedMillis < FENCE_HOLD_MILLIS
+        return context.getMonotonicMillis() - role.getFencedMillis() < FENCE_HOLD_MILLIS
             || isAwaitingFloor(position, revived);
       }
     }

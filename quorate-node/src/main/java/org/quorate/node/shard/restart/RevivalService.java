@@ -108,7 +108,9 @@ public final class RevivalService {
     if (role == null) {
       return Result.FAILED;
     }
-    role.isOpenRequested = role.getConfiguration().getAwaitsImport();
+    if (role.getConfiguration().getAwaitsImport()) {
+      role.getHandoff().requestOpening();
+    }
     return Result.PENDING;
   }
 
@@ -122,7 +124,7 @@ public final class RevivalService {
     context.peer().clock().raiseIdFloor(exportMillis);
     // A watermark never falls, so one client's clock must not put it into the future.
     if (watermarkMillis <= context.peer().clock().getIdMillis()) {
-      role.requestedImportMillis = Math.max(role.requestedImportMillis, watermarkMillis);
+      role.getHandoff().requestImportWatermark(watermarkMillis);
     }
     return role.getImportWatermarkMillis() >= watermarkMillis ? Result.DONE : Result.PENDING;
   }
@@ -161,7 +163,7 @@ public final class RevivalService {
       if (role.mayElect() && role.countActivatedOwners() >= role.getQuorumSize()) {
         return Result.HAS_QUORUM;
       }
-      for (Fence fence : role.state.getFencesList()) {
+      for (Fence fence : role.getStored().getFencesList()) {
         Route other = fence.getRoute();
         if (Shards.overlaps(other.getShard(), route.getShard())
             && other.getEpoch() >= route.getEpoch()
@@ -208,9 +210,9 @@ public final class RevivalService {
   private Result stopForks(Route chosen) {
     context.peer().routes().addRoute(chosen);
     for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
-      if (roles.getForks().isFork(role.state) || Branches.isConflict(role.route.wire(), chosen)) {
-        role.isRejected = true;
-        roles.setActing(role, false);
+      if (roles.getForks().isFork(role.getStored())
+          || Branches.isConflict(role.getRoute().wire(), chosen)) {
+        roles.rejectRole(role);
       }
     }
     return Result.DONE;

@@ -41,7 +41,20 @@ public final class RoleResumer {
   /** The resumption of a role that has been needed since {@code startMillis}. */
   private record Attempt(long startMillis, ResumptionMerge merge) {}
 
+  /** What outlasts the attempts of one role. */
+  private static final class History {
+    /** True once a lookup for a later route has ended. */
+    boolean isRouteChecked;
+
+    /** When the latest such lookup started; negative infinity if none has. */
+    long routeLookupMillis = Long.MIN_VALUE / 2;
+
+    /** When the wait began after which the role resumed; infinity if it has not. */
+    long waitStartMillis = Long.MAX_VALUE;
+  }
+
   private final ShardContext context;
+  private final Map<RoleId, History> histories = new HashMap<>();
   private final Map<RoleId, Attempt> attempts = new HashMap<>();
 
   /** The roles whose deferral by a report has been logged. */
@@ -56,9 +69,10 @@ public final class RoleResumer {
         .roles()
         .addListener(
             role -> {
-              if (role.state.getRetired()) {
-                deferredRoles.remove(role.id);
-                endAttempt(role.id);
+              if (role.getStored().getRetired()) {
+                deferredRoles.remove(role.getId());
+                histories.remove(role.getId());
+                endAttempt(role.getId());
               }
             });
   }
@@ -72,7 +86,7 @@ public final class RoleResumer {
   public void handleWitness(Role role, WriteMark witnessed) {
     long named = role.getNamedIncarnation();
     StartLineage lineage = context.lineage();
-    if (!role.isInherited
+    if (!role.isInherited()
         || !lineage.isTrusted(named)
         || !lineage.isContradicted(named, witnessed)) {
       return;
@@ -82,8 +96,8 @@ public final class RoleResumer {
     lineage.distrustStartsBeforeRollback(witnessed);
     context.store().sync(() -> {});
     for (Role other : context.roles().getRoles()) {
-      if (other.isActing && !lineage.isTrusted(other.getNamedIncarnation())) {
-        context.roles().setActing(other, false);
+      if (other.isActing() && !lineage.isTrusted(other.getNamedIncarnation())) {
+        context.roles().suspendRole(other);
       }
     }
   }
@@ -92,12 +106,12 @@ public final class RoleResumer {
   public void recordReportedEpoch(RouteRequest.Target target) {
     long epoch = target.getKnownEpoch();
     for (Role role : context.roles().getRoles()) {
-      if (!role.isActing
-          && epoch > Math.max(role.id.getEpoch(), role.state.getReportedEpoch())
-          && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.id.getEpoch())
-          && !Branches.hasDivergedBefore(target.getKnownChain(), role.route.wire())
+      if (!role.isActing()
+          && epoch > Math.max(role.getId().getEpoch(), role.getStored().getReportedEpoch())
+          && Epochs.getGeneration(epoch) == Epochs.getGeneration(role.getId().getEpoch())
+          && !Branches.hasDivergedBefore(target.getKnownChain(), role.getRoute().wire())
           && Shards.containsPosition(role.getShard(), target.getPosition())) {
-        context.roles().updateState(role, role.state.toBuilder().setReportedEpoch(epoch));
+        context.roles().updateState(role, role.getStored().toBuilder().setReportedEpoch(epoch));
         context.store().sync(() -> {});
       }
     }
@@ -105,16 +119,16 @@ public final class RoleResumer {
 
   /** Returns whether {@code role} is needed but only an operator can make it resume. */
   public boolean requiresAdoption(Role role) {
-    return !role.isActing
+    return !role.isActing()
         && !role.isFenced()
         && !context.lineage().isTrusted(role.getNamedIncarnation())
         && role.countActivatedOwners() < role.getQuorumSize()
-        && context.getMonotonicMillis() - role.createdMillis > GRACE_MILLIS;
+        && context.getMonotonicMillis() - role.getCreatedMillis() > GRACE_MILLIS;
   }
 
   /** Returns whether a report of a later epoch has kept {@code role} from resuming. */
   public boolean isDeferredByReport(Role role) {
-    return deferredRoles.contains(role.id) && isReportedOutlived(role);
+    return deferredRoles.contains(role.getId()) && isReportedOutlived(role);
   }
 
   /** Notes that a co-owner hears a second process with this identity. */
@@ -136,8 +150,8 @@ public final class RoleResumer {
     }
     int silentCount = 0;
     int movedCount = 0;
-    for (int index = 0; index < role.views.size(); index++) {
-      if (index != role.getOwnerIndex() && !hasReplied(role.views.get(index))) {
+    for (int index = 0; index < role.getViews().size(); index++) {
+      if (index != role.getOwnerIndex() && !hasReplied(role.getViews().get(index))) {
         silentCount++;
       } else if (hasMoved(role.getOwners().get(index))) {
         movedCount++;
@@ -152,8 +166,8 @@ public final class RoleResumer {
    */
   private boolean mayBeClone(Role role) {
     long named = role.getNamedIncarnation();
-    return !role.isActing
-        && !role.state.hasSuccessors()
+    return !role.isActing()
+        && !role.getStored().hasSuccessors()
         && context.lineage().isRelocatedSince(named)
         && !context.lineage().isAdopted(named)
         && hasMoved(role.getOwners().get(role.getOwnerIndex()));
@@ -165,25 +179,25 @@ public final class RoleResumer {
 
   /** Stops a role of a fork, and a resumed role whose configuration had already ended. */
   private void suspendIfReplaced(Role role) {
-    if (role.isActing
-        && (context.roles().getForks().isFork(role.state)
-            || (role.isInherited && (isOutlived(role) || lacksChosenSuccessor(role))))) {
+    if (role.isActing()
+        && (context.roles().getForks().isFork(role.getStored())
+            || (role.isInherited() && (isOutlived(role) || lacksChosenSuccessor(role))))) {
       context.peer().countEvent("forks_stopped");
       LOGGER.warn("Stopping {}, because the network has replaced it", role);
-      context.roles().setActing(role, false);
+      context.roles().suspendRole(role);
     }
   }
 
   private void resumeIfNeeded(Role role) {
     if (!isNeeded(role)) {
-      endAttempt(role.id);
+      endAttempt(role.getId());
       return;
     }
-    Attempt attempt = attempts.computeIfAbsent(role.id, id -> startAttempt(role));
+    Attempt attempt = attempts.computeIfAbsent(role.getId(), id -> startAttempt(role));
     lookUpLaterRoute(role);
     boolean isMerged = true;
-    for (int index = 0; index < role.views.size(); index++) {
-      Role.OwnerView view = role.views.get(index);
+    for (int index = 0; index < role.getViews().size(); index++) {
+      Role.OwnerView view = role.getViews().get(index);
       if (hasReplied(view) && view.phase != RolePhase.ROLE_ABSENT) {
         isMerged &= attempt.merge().pollOwner(index);
       }
@@ -202,34 +216,34 @@ public final class RoleResumer {
     }
     if (isReportedOutlived(role) || lacksChosenSuccessor(role)) {
       context.peer().countEvent("resumptions_deferred");
-      if (deferredRoles.add(role.id)) {
+      if (deferredRoles.add(role.getId())) {
         LOGGER.warn("Not resuming {}, because a client or node reports a later epoch", role);
       }
       // A co-owner may have accepted the successor since the merge.
-      endAttempt(role.id);
+      endAttempt(role.getId());
       return;
     }
     context.peer().countEvent("roles_resumed");
     LOGGER.info("Resuming {}, which has too few running owners", role);
-    endAttempt(role.id);
-    role.resumptionWaitStartMillis = waitStartMillis;
+    endAttempt(role.getId());
+    getHistory(role).waitStartMillis = waitStartMillis;
     context.lineage().recordResumption();
     role.startTerm(context.peer().clock().getMillis());
     context.readMarks().restoreMarks();
-    context.roles().updateState(role, role.state.toBuilder().clearLostRegions());
-    context.roles().setActing(role, true);
+    context.roles().updateState(role, role.getStored().toBuilder().clearLostRegions());
+    context.roles().resumeRole(role);
   }
 
   /**
    * Returns whether {@code role} may resume, and a majority has answered but cannot run a handoff.
    */
   private boolean isNeeded(Role role) {
-    return !role.isActing
+    return !role.isActing()
         && !role.isFenced()
-        && (!context.roles().getFences().isReplacedByRevival(role.id)
+        && (!context.roles().getFences().isReplacedByRevival(role.getId())
             || context.roles().getFences().isContestingInLostEpoch(role))
         && context.lineage().isTrusted(role.getNamedIncarnation())
-        && !context.roles().getForks().isFork(role.state)
+        && !context.roles().getForks().isFork(role.getStored())
         && !context.roles().getConflicts().isStopped(role)
         && !context.roles().getForks().isDiscarded(role.getShard())
         && !isOutlived(role)
@@ -244,8 +258,8 @@ public final class RoleResumer {
   private long computeWaitMillis(Role role) {
     boolean isComplete = hasAllReplies(role);
     boolean needsProbe =
-        FormerOwners.isSmall(role.route.wire())
-            && !role.state.hasSuccessors()
+        FormerOwners.isSmall(role.getRoute().wire())
+            && !role.getStored().hasSuccessors()
             && !context.lineage().isAdopted(role.getNamedIncarnation());
     if ((needsProbe && !isComplete)
         || context.roles().getForks().findReplacingRoute(role) != null) {
@@ -257,7 +271,9 @@ public final class RoleResumer {
       return 2 * GRACE_MILLIS;
     }
     // A sealed role serves only copies.
-    return isComplete && role.isRouteChecked && role.state.hasSuccessors() ? 0 : GRACE_MILLIS;
+    return isComplete && getHistory(role).isRouteChecked && role.getStored().hasSuccessors()
+        ? 0
+        : GRACE_MILLIS;
   }
 
   /**
@@ -267,12 +283,14 @@ public final class RoleResumer {
    */
   private long findInheritedWaitStart(Role role) {
     Role predecessor =
-        context.roles().findRole(Configurations.getRoleId(role.state.getOrigin().getPredecessor()));
+        context
+            .roles()
+            .findRole(Configurations.getRoleId(role.getStored().getOrigin().getPredecessor()));
     if (predecessor == null) {
       return Long.MAX_VALUE;
     }
-    for (int index = 0; index < role.views.size(); index++) {
-      Role.OwnerView view = role.views.get(index);
+    for (int index = 0; index < role.getViews().size(); index++) {
+      Role.OwnerView view = role.getViews().get(index);
       if (index != role.getOwnerIndex()
           && !hasReplied(view)
           && !((view.isFailed() || view.lacksRole)
@@ -280,13 +298,17 @@ public final class RoleResumer {
         return Long.MAX_VALUE;
       }
     }
-    return predecessor.resumptionWaitStartMillis;
+    return getHistory(predecessor).waitStartMillis;
   }
 
   private static boolean hasProbed(Role role, Peer peer) {
     int index = Configurations.findOwnerIndex(role.getOwners(), peer);
     return role.getOwners().contains(peer)
         || (index >= 0 && role.listAcceptedAddresses(index).contains(peer));
+  }
+
+  private History getHistory(Role role) {
+    return histories.computeIfAbsent(role.getId(), id -> new History());
   }
 
   private Attempt startAttempt(Role role) {
@@ -305,11 +327,11 @@ public final class RoleResumer {
 
   private int countReplies(Role role, Predicate<Role.OwnerView> predicate) {
     return Iterables.size(
-        Iterables.filter(role.views, view -> hasReplied(view) && predicate.test(view)));
+        Iterables.filter(role.getViews(), view -> hasReplied(view) && predicate.test(view)));
   }
 
   private boolean hasAllReplies(Role role) {
-    return 1 + countReplies(role, view -> true) == role.views.size();
+    return 1 + countReplies(role, view -> true) == role.getViews().size();
   }
 
   private boolean hasReplied(Role.OwnerView view) {
@@ -325,7 +347,7 @@ public final class RoleResumer {
   /** One later epoch is not enough: every node that knew its handoff may have failed. */
   private boolean isOutlived(Role role) {
     ShardRoute replacing = findUncontestedRoute(role);
-    return replacing != null && replacing.getEpoch() >= role.id.getEpoch() + 2;
+    return replacing != null && replacing.getEpoch() >= role.getId().getEpoch() + 2;
   }
 
   /**
@@ -336,7 +358,7 @@ public final class RoleResumer {
     ShardRoute replacing = findUncontestedRoute(role);
     return replacing != null
         && !Iterables.any(
-            role.state.getAccepted().getConfigurationsList(),
+            role.getStored().getAccepted().getConfigurationsList(),
             accepted ->
                 Configurations.getRoleId(accepted).equals(Branches.getRoleId(replacing.wire())));
   }
@@ -345,8 +367,9 @@ public final class RoleResumer {
    * A sealed role only serves copies, and an adopted store is expected to be behind its clients.
    */
   private boolean isReportedOutlived(Role role) {
-    return role.state.getReportedEpoch() > role.id.getEpoch() + (role.state.hasAccepted() ? 1 : 0)
-        && !role.state.hasSuccessors()
+    return role.getStored().getReportedEpoch()
+            > role.getId().getEpoch() + (role.getStored().hasAccepted() ? 1 : 0)
+        && !role.getStored().hasSuccessors()
         && !context.lineage().isAdopted(role.getNamedIncarnation());
   }
 
@@ -355,16 +378,17 @@ public final class RoleResumer {
    * lookup repeats, because a node that has just started has few contacts.
    */
   private void lookUpLaterRoute(Role role) {
+    History history = getHistory(role);
     long nowMillis = context.getMonotonicMillis();
     if (context.directory().countRoutingEntries() == 0
-        || nowMillis - role.routeLookupMillis < EpochProber.INTERVAL_MILLIS) {
+        || nowMillis - history.routeLookupMillis < EpochProber.INTERVAL_MILLIS) {
       return;
     }
-    role.routeLookupMillis = nowMillis;
+    history.routeLookupMillis = nowMillis;
     long position = Shards.computePoint(role.getShard());
     context
         .directory()
         .resolveRoute(
-            position, context.roles().getKnownEpoch(position), () -> role.isRouteChecked = true);
+            position, context.roles().getKnownEpoch(position), () -> history.isRouteChecked = true);
   }
 }

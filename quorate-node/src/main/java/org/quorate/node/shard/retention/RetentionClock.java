@@ -41,17 +41,17 @@ public final class RetentionClock {
         clock.raiseHorizon(clock.getMillis());
       }
       ClockInterval elapsed = measureElapsed(role);
-      if (elapsed.getDurationMillis() - role.state.getElapsed().getDurationMillis()
+      if (elapsed.getDurationMillis() - role.getStored().getElapsed().getDurationMillis()
           >= Math.min(retentionMillis / 16, MAX_UNSTORED_MILLIS)) {
-        context.roles().updateState(role, role.state.toBuilder().setElapsed(elapsed));
+        context.roles().updateState(role, role.getStored().toBuilder().setElapsed(elapsed));
       }
     }
   }
 
   /** Returns the time that this node has seen elapse in the epoch of {@code role}. */
   public ClockInterval measureElapsed(Role role) {
-    Measurement last = measurements.get(role.id);
-    ClockInterval earlier = last == null ? role.state.getElapsed() : last.elapsed();
+    Measurement last = measurements.get(role.getId());
+    ClockInterval earlier = last == null ? role.getStored().getElapsed() : last.elapsed();
     if (!clock.isSynchronized()) {
       return earlier;
     }
@@ -59,11 +59,11 @@ public final class RetentionClock {
     ClockInterval latest =
         ClockInterval.newBuilder()
             .setDurationMillis(
-                nowMillis - (last == null ? role.createdMillis : last.monotonicMillis()))
+                nowMillis - (last == null ? role.getCreatedMillis() : last.monotonicMillis()))
             .setEndMillis(clock.getIdMillis())
             .build();
     ClockInterval elapsed = ClockHistory.joinIntervals(earlier, latest);
-    measurements.put(role.id, new Measurement(elapsed, nowMillis));
+    measurements.put(role.getId(), new Measurement(elapsed, nowMillis));
     return elapsed;
   }
 }

@@ -419,7 +419,7 @@ public final class RowCollector {
         Iterables.filter(
             context.roles().getRoles(),
             role ->
-                role.state.getActivated()
+                role.getStored().getActivated()
                     || !context.roles().getForks().isDiscarded(role.getShard()));
     return Iterables.concat(
         Iterables.transform(roles, Role::getShard), copiedShards.get(), keptShards);

@@ -195,7 +195,8 @@ final class UnverifiedRows {
   private boolean hasActivatedRole(long position) {
     return Iterables.any(
         context.roles().getRoles(),
-        role -> role.state.getActivated() && Shards.containsPosition(role.getShard(), position));
+        role ->
+            role.getStored().getActivated() && Shards.containsPosition(role.getShard(), position));
   }
 
   private boolean hasRows(long shard) {
