@@ -48,6 +48,27 @@ dropped started the call's first round, with its retransmissions and lookups, so
 **Not fixed:** the first 10 s at 5 times the capacity of those slow nodes, and their goodput at 20 times. Nodes that are three times as fast commit little for 6 s at 20 times, and then 70% of their capacity. Rejecting each new client's first round once takes all of the nodes' CPU, even with no retransmission in the
 first 1.2 s. A client asks for admission first only after it has been rejected. Asking always would cost every call a round trip, and was not built.
 
+Later experiments, none kept, with seed 1 and one run each. Most also had earlier [route lookups](overload-hides-stale-route.md), which alone cost about 10 points at 5 times.
+
+| Change | Goodput at 5 times | Its seconds 2 to 7 | At 20 times |
+|---|---|---|---|
+| None | 40% | 6% | 2% |
+| The inbound queue serves the newest source once the oldest has waited 400 ms | 22% | 0% | 2% |
+| The same from 200 ms, with the served datagram's wait as the signal | 8% | 3% | 3% |
+| Each rejected first round warns 8 clients of the last 15 s; most of these clients were idle for longer | 25% | 7% | 1% |
+| Every call starts with a query | 39% | 5% | 35% |
+
+Asking always thus ends the collapse at 20 times, but not that of the first seconds, which must have a further cause.
+
+**Late refusals.** With members on 7 nodes and a slowdown of 10, 11 to 13% of the refusals take over 2 s, and at least 94% of those are of calls from the step's first 10 s.
+The mean limit is still high then, so calls wait, and later calls with lower ranks pass them.
+
+| Not kept | Refusals above 2 s | Why not |
+|---|---|---|
+| The median limit of 3 s instead of the mean | 958 against 1,191, at 5 times | It would refuse calls after a backlog of 1.5 s |
+| Also a horizon of 1 s instead of 5 s for new calls | 713 | A closed loop of 256 had 3,613 refusals instead of none |
+| The mean limit is at most the rank at which the offers reach the capacity | 2,872 against 6,223, at 20 times | The calls that queue during a pause would count as such a step; not measured |
+
 **Test.** `CpuOverloadScenarioTest` has the regression tests, among them
 `verySlowNodesSettleEveryIdOfFloodAndServeAgain`. `LoadStepScenarioTest.keepsCommittingAfterStepFromManyClients`
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.

@@ -7,10 +7,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Role;
 import org.quorate.node.state.PartitionScan;
 import org.quorate.node.state.Region;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.PageRequest;
@@ -33,7 +35,27 @@ final class ListService {
   /** Allows 4 pages, each of which may ask one owner for both its digest and its values. */
   private static final int MAX_MEMBER_REQUEST_COUNT = 8;
 
+  private static final int MAX_RECENT_REQUEST_COUNT = 1_024;
+
+  /** The transport retransmits a larger reply itself, and discards a second copy meanwhile. */
+  private static final int MAX_SMALL_REPLY_BYTES = 16 * 1024;
+
+  private static final long LARGE_REPLY_REPEAT_MILLIS = 4_000;
+
+  private record RequestKey(Peer sender, long requestId, long epoch) {
+    RequestKey(Peer sender, Message message) {
+      this(sender, message.getRequestId(), message.getListRequest().getEpoch());
+    }
+  }
+
   private final OwnerContext context;
+
+  /**
+   * R11: a retransmission that has arrived before this monotonic time starts no scan, because the
+   * first copy is still waiting or its reply is in transfer.
+   */
+  private final Map<RequestKey, Long> repeatTimesByRequest =
+      new BoundedMap<>(MAX_RECENT_REQUEST_COUNT);
 
   /** The subject of each request that waits for the disk. */
   private final Multiset<String> waitingSubjects = HashMultiset.create();
@@ -45,7 +67,7 @@ final class ListService {
   void handleRequest(Peer sender, Message message) {
     ListRequest request = message.getListRequest();
     if (request.getLimit() == 0) {
-      sendReply(sender, message, ListReply.newBuilder());
+      sendReply(sender, message, ListReply.getDefaultInstance());
       return;
     }
     context.rows().getLayout().checkListable();
@@ -55,6 +77,13 @@ final class ListService {
         timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
     Role role = context.gate().admitRequest(sender, message, start, request.getEpoch());
     if (role == null) {
+      return;
+    }
+    RequestKey key = new RequestKey(sender, message);
+    long arrivalMillis =
+        context.peer().getMonotonicMillis()
+            - context.peer().environment().network().getQueueDelayMillis();
+    if (arrivalMillis < repeatTimesByRequest.getOrDefault(key, Long.MIN_VALUE)) {
       return;
     }
     String subject = sender.principal().subject();
@@ -68,6 +97,7 @@ final class ListService {
       return;
     }
     waitingSubjects.add(subject);
+    repeatTimesByRequest.put(key, Long.MAX_VALUE);
     Runnable preload =
         () ->
             context
@@ -80,6 +110,7 @@ final class ListService {
                         request.getLimit() * LargeValues.MAX_INLINE_BYTES),
                     () -> {
                       waitingSubjects.remove(subject);
+                      repeatTimesByRequest.remove(key);
                       answerRequest(sender, message, start);
                     });
     context.readMarks().reserveMark(timestamp);
@@ -117,7 +148,12 @@ final class ListService {
         page.setNetworkTimeMillis(context.peer().clock().getMillis());
       }
     }
-    sendReply(sender, message, page.setVoter(role.getVoter()));
+    ListReply reply = page.setVoter(role.getVoter()).build();
+    repeatTimesByRequest.put(
+        new RequestKey(sender, message),
+        context.peer().getMonotonicMillis()
+            + (reply.getSerializedSize() > MAX_SMALL_REPLY_BYTES ? LARGE_REPLY_REPEAT_MILLIS : 0));
+    sendReply(sender, message, reply);
   }
 
   /** Returns the records from {@code start} to the end of the partition or the shard. */
@@ -129,7 +165,7 @@ final class ListService {
     return new Region(Region.RECORD_PERIOD, Region.RECORD_PERIOD + 1, start, end);
   }
 
-  private void sendReply(Peer sender, Message message, ListReply.Builder reply) {
+  private void sendReply(Peer sender, Message message, ListReply reply) {
     context.peer().sendReply(sender, message, Message.newBuilder().setListReply(reply));
   }
 }

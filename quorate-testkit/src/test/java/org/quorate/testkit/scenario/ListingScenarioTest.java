@@ -37,6 +37,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** A page of a partition is one snapshot, and a listing has each lasting key once. */
 class ListingScenarioTest extends Scenario {
@@ -349,6 +350,24 @@ class ListingScenarioTest extends Scenario {
 
     assertThat(pages).allMatch(page -> page.awaitResult().isPresent());
     assertThat(cluster.sumCounters()).containsKey("member_quotas_exceeded");
+  }
+
+  @Test
+  void ownerScansOnceForRetransmittedDownload() {
+    startCluster(3);
+    writeItems(40, "x".repeat(1_000));
+    SimulatedClient reader = addClient();
+    Predicate<Envelope> isPage = sent -> sent.message().getListReply().getRecordsCount() > 0;
+    MessageRule pages = holdMessages(isPage);
+    List<Envelope> downloads = watchMessages(DOWNLOAD);
+
+    var page = reader.startPageRead(FIRST_PAGE);
+    runSeconds(3);
+    pages.release();
+
+    assertThat(page.awaitResult().orElseThrow().records()).hasSize(40);
+    assertThat(downloads).hasSizeGreaterThan(3);
+    assertThat(cluster.getNodes()).allMatch(node -> NodeState.getCount(node, "list_pages") <= 1);
   }
 
   private void startPartition() {

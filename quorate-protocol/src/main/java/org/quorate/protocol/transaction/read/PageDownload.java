@@ -101,13 +101,20 @@ final class PageDownload {
     ListRequest.Builder values =
         request.encode().setDetail(ListRequest.Detail.VALUES).setEpoch(epoch);
     long delayMillis = Math.max(4 * context.getSlowRoundTripMillis(), MIN_HEDGE_DELAY_MILLIS);
-    hedgeTimer = context.schedule(delayMillis << callsBySource.size(), this::askNextSource);
+    hedgeTimer = context.schedule(delayMillis << callsBySource.size(), this::hedgeRequest);
     int rank =
         isAdmitted && callsBySource.isEmpty() ? SheddingRanks.EXEMPT : SheddingRanks.MAX_RANK;
     callsBySource.put(
         source,
         new ProbedCall(context, source, probe, reply -> handleReply(source, epoch, reply))
             .start(Message.newBuilder().setListRequest(values).setSheddingRank(rank)));
+  }
+
+  /** Under overload every source is slow, and a second one would only scan the page again. */
+  private void hedgeRequest() {
+    if (!context.requester().hasRecentOverload()) {
+      askNextSource();
+    }
   }
 
   private long getEpoch() {
