@@ -55,18 +55,11 @@ final class BatchCodec {
     return batch.putInt(computeChecksum(batch, 0, HEADER_CHECKSUM_OFFSET)).array();
   }
 
-  /** Returns the length of the entries of batch {@code sequence} at {@code offset}, or -1. */
-  static int verifyBatch(ByteBuffer log, int offset, long sequence) {
-    if (!hasHeader(log, offset, sequence, sequence)) {
-      return -1;
-    }
-    int length = log.getInt(offset);
-    boolean isIntact =
-        length >= 0
-            && length <= log.capacity() - offset - HEADER_BYTES
-            && log.getInt(offset + CHECKSUM_OFFSET)
-                == computeChecksum(log, offset + HEADER_BYTES, length);
-    return isIntact ? length : -1;
+  /** Returns whether all of {@code batch} is the intact batch {@code sequence}. */
+  static boolean isIntact(ByteBuffer batch, long sequence) {
+    return hasHeader(batch, 0, sequence, sequence)
+        && batch.getInt(CHECKSUM_OFFSET)
+            == computeChecksum(batch, HEADER_BYTES, batch.capacity() - HEADER_BYTES);
   }
 
   /** Returns whether a header at {@code offset} has a sequence number in the closed range. */

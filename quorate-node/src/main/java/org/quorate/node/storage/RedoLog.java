@@ -1,11 +1,8 @@
 package org.quorate.node.storage;
 
-import com.google.common.primitives.Longs;
-import com.google.protobuf.CodedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -18,7 +15,6 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.files.DurableFiles;
 
 /**
  * The writes since the last checkpoint, as consecutively numbered batches. Each checkpoint starts a
@@ -36,11 +32,6 @@ final class RedoLog implements Closeable {
 
   private static final Pattern FILE_NAME = Pattern.compile("redo-(\\d{1,18})\\.log");
 
-  /** A file grows by zeros in steps between these sizes, so that most syncs write no metadata. */
-  private static final long MIN_GROWTH_BYTES = 16 * 1024;
-
-  private static final long MAX_GROWTH_BYTES = 256 * 1024;
-
   private final Path directory;
   private final Syncer syncer;
 
@@ -48,22 +39,7 @@ final class RedoLog implements Closeable {
   private long lastSequence;
 
   /** Null until the first append, so that opening a damaged log erases no evidence. */
-  private @Nullable OpenFile current;
-
-  private static final class OpenFile {
-    final RandomAccessFile access;
-    final OpenFileGuard guard;
-
-    /** A file starts with the sequence number of its first batch. */
-    long writtenBytes = Long.BYTES;
-
-    long allocatedBytes = Long.BYTES;
-
-    OpenFile(Path file) throws IOException {
-      guard = new OpenFileGuard(file);
-      access = new RandomAccessFile(file.toFile(), "rw");
-    }
-  }
+  private @Nullable RedoFile current;
 
   RedoLog(Path directory, Syncer syncer) {
     this.directory = directory;
@@ -71,10 +47,8 @@ final class RedoLog implements Closeable {
   }
 
   /** Durably creates an empty file for the batches from {@code firstSequence} on. */
-  static Path createFile(Path directory, long firstSequence) throws IOException {
-    Path file = directory.resolve("redo-" + firstSequence + ".log");
-    DurableFiles.replaceFile(file, Longs.toByteArray(firstSequence));
-    return file;
+  static void createFile(Path directory, long firstSequence) throws IOException {
+    new RedoFile(getFilePath(directory, firstSequence), firstSequence, Syncer.FDATASYNC).close();
   }
 
   long getLastSequence() {
@@ -101,31 +75,13 @@ final class RedoLog implements Closeable {
     return isComplete;
   }
 
-  /** Appends batch {@code sequence} with one sync, unless it is durable. Safe to retry. */
+  /** Appends batch {@code sequence} and syncs it, unless it is durable. Safe to retry. */
   void appendBatch(long sequence, List<Entry> entries) throws IOException {
     if (sequence <= lastSequence) {
       return;
     }
-    OpenFile file = current == null ? startFile() : current;
-    byte[] batch = BatchCodec.encodeBatch(sequence, entries);
-    long end = file.writtenBytes + batch.length;
-    long allocatedBytes = file.allocatedBytes;
-    file.access.seek(file.writtenBytes);
-    file.access.write(batch);
-    if (end > allocatedBytes) {
-      long growthBytes = Longs.constrainToRange(end, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
-      // One large write would make Linux cache large folios, which each later sync dirties whole.
-      byte[] zeros = new byte[PageTable.DISK_PAGE_BYTES];
-      for (allocatedBytes = end;
-          allocatedBytes < end + growthBytes;
-          allocatedBytes += zeros.length) {
-        file.access.write(zeros);
-      }
-    }
-    syncer.syncData(file.access.getChannel());
-    file.guard.verifyFile(allocatedBytes);
-    file.allocatedBytes = allocatedBytes;
-    file.writtenBytes = end;
+    RedoFile file = current == null ? startFile() : current;
+    file.appendBatch(BatchCodec.encodeBatch(sequence, entries));
     lastSequence = sequence;
   }
 
@@ -143,48 +99,41 @@ final class RedoLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    OpenFile file = current;
+    RedoFile file = current;
     current = null;
     if (file != null) {
-      file.access.close();
+      file.close();
     }
   }
 
-  private OpenFile startFile() throws IOException {
+  private RedoFile startFile() throws IOException {
     close();
     // Files beyond a lost batch must not be replayed once the numbers reach them again.
     for (Path file : listFiles().tailMap(lastSequence + 2).values()) {
       Files.delete(file);
     }
-    OpenFile file = new OpenFile(createFile(directory, lastSequence + 1));
+    RedoFile file =
+        new RedoFile(getFilePath(directory, lastSequence + 1), lastSequence + 1, syncer);
     current = file;
     return file;
   }
 
   private boolean replayFile(Path file, long endSequence, EntrySink sink) throws IOException {
     Database.rewriteFile(file);
-    ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (log.capacity() < Long.BYTES || log.getLong(0) != lastSequence + 1) {
-      return false;
-    }
-    int offset = Long.BYTES;
-    while (lastSequence + 1 < endSequence) {
-      int length = BatchCodec.verifyBatch(log, offset, lastSequence + 1);
-      if (length < 0) {
-        break;
-      }
-      offset += BatchCodec.HEADER_BYTES;
-      BatchCodec.decodeEntries(CodedInputStream.newInstance(log.array(), offset, length), sink);
-      offset += length;
-      lastSequence++;
-    }
-    // A power loss can tear only the last batch, because the next is written after its sync.
-    for (; offset < log.capacity(); offset++) {
-      if (BatchCodec.hasHeader(log, offset, lastSequence + 2, lastSequence + log.capacity())) {
+    try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "r")) {
+      RedoFileReader reader = new RedoFileReader(access);
+      if (reader.getFirstSequence() != lastSequence + 1) {
         return false;
       }
+      while (lastSequence + 1 < endSequence && reader.replayBatch(lastSequence + 1, sink)) {
+        lastSequence++;
+      }
+      return !reader.hasLostBatch(lastSequence + 1);
     }
-    return true;
+  }
+
+  private static Path getFilePath(Path directory, long firstSequence) {
+    return directory.resolve("redo-" + firstSequence + ".log");
   }
 
   private NavigableMap<Long, Path> listFiles() throws IOException {

@@ -90,10 +90,11 @@ class SqliteStorageTest extends SqliteStorageContract {
   }
 
   @Test
-  void readsProceedWhileCommitIsBlockedAndWaitingSyncsShareOneCommit() {
+  void readsProceedWhileCommitIsBlockedAndWaitingSyncsShareOneCommit() throws IOException {
     writeAndWait(storage -> writeRandomEntries(random, 1000, storage, model));
     crashAndReopen();
     writeAndWait(storage -> writeRandomEntries(random, 1, storage, model));
+    long previousSequence = readLastSequence();
     Semaphore commitPermits = new Semaphore(0);
     engine.logCommitPermits = commitPermits;
     int[] syncedCount = {0};
@@ -110,8 +111,7 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     assertThat(entriesDuringCommit).isEqualTo(model);
     assertThat(syncedCountDuringCommit).isZero();
-    // Each of the two commits syncs the log and the sequence file.
-    assertThat(commitPermits.availablePermits()).isEqualTo(96);
+    assertThat(readLastSequence()).isEqualTo(previousSequence + 2);
   }
 
   @Test
@@ -270,6 +270,12 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     assertThat(getStorage().isBacklogged()).isTrue();
     assertThat(getStorage().isBacklogFull()).isTrue();
+  }
+
+  private long readLastSequence() throws IOException {
+    try (SequenceFile file = new SequenceFile(directory, engine)) {
+      return file.readSequence();
+    }
   }
 
   private void waitForTimedCheckpoint() {

@@ -1,0 +1,102 @@
+package org.quorate.node.storage;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log alone, without the sequence file, tells a damaged last batch from a torn one. */
+class RedoLogTest {
+  private static final int SECTOR_BYTES = 512;
+  private static final String LOG_NAME = "redo-1.log";
+
+  /** The content of the log at each sync. */
+  private final List<byte[]> syncedContents = new ArrayList<>();
+
+  @TempDir private Path directory;
+
+  private record Replay(boolean isComplete, long lastSequence) {}
+
+  /** The first sizes put each word of the last batch's header at the start of a sector. */
+  @ParameterizedTest
+  @ValueSource(ints = {437, 445, 453, 461})
+  void acceptsEverySubsetOfWrittenSectors(int firstValueSize) throws IOException {
+    writeBatches(firstValueSize, /* lastValueSize= */ 1_000);
+    assertThat(syncedContents).hasSize(2);
+
+    for (int sectorMask = 0; sectorMask < 1 << 4; sectorMask++) {
+      byte[] torn = syncedContents.get(0).clone();
+      for (int sector = 0; sector < 4; sector++) {
+        if ((sectorMask >> sector & 1) != 0) {
+          int offset = sector * SECTOR_BYTES;
+          System.arraycopy(syncedContents.get(1), offset, torn, offset, SECTOR_BYTES);
+        }
+      }
+
+      Replay replay = replayContent(torn);
+      assertThat(replay.isComplete()).as("sector mask %s", sectorMask).isTrue();
+      assertThat(replay.lastSequence()).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "zeroed", "truncated"})
+  void reportsDamageAtEveryOffset(String damage) throws IOException {
+    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 30);
+    int reportCount = 0;
+
+    for (int offset = 0; offset < 140; offset++) {
+      byte[] content = syncedContents.get(1).clone();
+      switch (damage) {
+        case "flipped" -> content[offset] ^= (byte) 0x80;
+        case "zeroed" -> Arrays.fill(content, offset, content.length, (byte) 0);
+        default -> content = Arrays.copyOf(content, offset);
+      }
+
+      Replay replay = replayContent(content);
+      assertThat(replay.isComplete() && replay.lastSequence() < 2)
+          .as("offset %s", offset)
+          .isFalse();
+      reportCount += replay.isComplete() ? 0 : 1;
+    }
+    assertThat(reportCount).isGreaterThan(100);
+  }
+
+  /** A file system may persist the new size of a file before its content. */
+  @Test
+  void acceptsZerosFromInterruptedGrowth() throws IOException {
+    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 10_000);
+    byte[] torn = syncedContents.get(1);
+    Arrays.fill(torn, syncedContents.get(0).length, torn.length, (byte) 0);
+
+    assertThat(replayContent(torn)).isEqualTo(new Replay(true, 1));
+  }
+
+  private void writeBatches(int firstValueSize, int lastValueSize) throws IOException {
+    try (RedoLog log =
+        new RedoLog(
+            directory,
+            channel -> syncedContents.add(Files.readAllBytes(directory.resolve(LOG_NAME))))) {
+      ByteString key = copyFromUtf8("key");
+      log.appendBatch(1, List.of(new Entry(key, copyFromUtf8("a".repeat(firstValueSize)))));
+      log.appendBatch(2, List.of(new Entry(key, copyFromUtf8("b".repeat(lastValueSize)))));
+    }
+  }
+
+  private Replay replayContent(byte[] content) throws IOException {
+    Files.write(directory.resolve(LOG_NAME), content);
+    try (RedoLog log = new RedoLog(directory, RedoLog.Syncer.FDATASYNC)) {
+      return new Replay(log.replayEntries(0, entry -> {}), log.getLastSequence());
+    }
+  }
+}
