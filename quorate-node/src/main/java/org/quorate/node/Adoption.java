@@ -93,7 +93,7 @@ public final class Adoption {
           dataDirectory,
           next);
       if (!generation.isPresent()) {
-        List<RoleState> roles =
+        List<RoleState> replicas =
             runtime.callOnLoop(
                 () ->
                     tables.loadTable(NodeStore.Table.ROLES, RoleState.parser()).stream()
@@ -101,9 +101,9 @@ public final class Adoption {
                         .collect(toImmutableList()));
 
         checkGeneration(
-            !roles.isEmpty()
+            !replicas.isEmpty()
                 && Iterables.all(
-                    roles, state -> state.getConfiguration().getRoute().getOwnersCount() == 1),
+                    replicas, state -> state.getConfiguration().getRoute().getOwnersCount() == 1),
             dataDirectory,
             "belongs to a network of several nodes",
             next);

@@ -108,7 +108,7 @@ final class NodeIncarnation {
               }
               NodeStateMachine machine =
                   new NodeStateMachine(environment, store.getStorage(), settings);
-              // One task, so the store becomes authentic in the batch that distrusts its roles.
+              // One task, so the store becomes authentic in the batch that distrusts its replicas.
               cloneGuard.startUnlessCloned(
                   machine, () -> runtime.openClientEndpoint(config, invite));
               store.recordIdentity();

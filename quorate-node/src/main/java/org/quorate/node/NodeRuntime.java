@@ -92,7 +92,7 @@ final class NodeRuntime implements Closeable {
   /**
    * Stores the identity of the endpoint, which is new if the directory had none.
    *
-   * @throws IOException if {@code store} has a role of another identity
+   * @throws IOException if {@code store} has a replica of another identity
    */
   void confirmIdentity(OpenedStore store) throws IOException {
     Identity own = requireNonNull(identity, "the endpoint is not open");

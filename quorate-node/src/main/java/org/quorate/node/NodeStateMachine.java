@@ -28,7 +28,7 @@ import org.quorate.node.shard.Availability;
 import org.quorate.node.shard.BackgroundBudget;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.DrainMode;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.ShardManager;
 import org.quorate.node.shard.copy.AdoptedRows;
@@ -66,7 +66,7 @@ public final class NodeStateMachine implements MessageHandler {
   private final Environment environment;
   private final AddressBook addresses;
   private final NodeStore store;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final RowStore rows;
   private final RouteCache routes;
   private final Dht dht;
@@ -92,7 +92,7 @@ public final class NodeStateMachine implements MessageHandler {
     Environment forwarding =
         new Environment(
             environment.scheduler(),
-            new OutcomeOriginNetwork(addresses, this::getRoles),
+            new OutcomeOriginNetwork(addresses, this::getReplicas),
             environment.random(),
             environment.counters(),
             environment.load());
@@ -115,8 +115,8 @@ public final class NodeStateMachine implements MessageHandler {
             clock,
             this::ownsPosition);
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
-    roles = new RoleTable(peer, store, lineage, settings.self(), settings.idScope());
-    roles.recordLostRegions(damage.lostRegions());
+    replicas = new ReplicaTable(peer, store, lineage, settings.self(), settings.idScope());
+    replicas.recordLostRegions(damage.lostRegions());
     rows = new RowStore(environment, store, routes.getLayout());
     ReadMarks readMarks = new ReadMarks(store);
     TimestampFilter timestamps =
@@ -133,7 +133,7 @@ public final class NodeStateMachine implements MessageHandler {
     dht.setAddressListener(
         (self, hasLapsed) -> {
           addresses.setSelf(self);
-          roles.setSelf(self);
+          replicas.setSelf(self);
           availability.setUnreachable(hasLapsed);
         });
     shards =
@@ -143,7 +143,7 @@ public final class NodeStateMachine implements MessageHandler {
                 store,
                 rows,
                 readMarks,
-                roles,
+                replicas,
                 lineage,
                 dht,
                 settings.genesis(),
@@ -155,12 +155,13 @@ public final class NodeStateMachine implements MessageHandler {
       shards.markOrphanedRows();
     }
     OwnerContext ownerContext =
-        new OwnerContext(peer, store, rows, readMarks, roles, new RequestGate(peer, roles, this));
+        new OwnerContext(
+            peer, store, rows, readMarks, replicas, new RequestGate(peer, replicas, this));
     owner = new RecordOwner(ownerContext);
     access =
         new AccessPolicy(peer, rows, settings.idScope(), settings.genesis().getRetentionMillis());
     dispatcher = new MessageDispatcher(timestamps, shedder, requester);
-    dispatcher.addHandlers(new AdmissionService(peer, roles, shedder).getHandlers());
+    dispatcher.addHandlers(new AdmissionService(peer, replicas, shedder).getHandlers());
     dispatcher.addHandlers(owner.getHandlers());
     dispatcher.addHandlers(
         ImmutableMap.of(
@@ -182,7 +183,7 @@ public final class NodeStateMachine implements MessageHandler {
 
   /** Writes a new network's first configuration, with {@code self} as its owner. Does not sync. */
   public static void createNetwork(Storage storage, Peer self, Genesis genesis, Random random) {
-    createFirstRole(
+    createFirstReplica(
         storage, self, genesis, random, /* awaitsImport= */ false, /* versionFloor= */ 0);
   }
 
@@ -194,11 +195,11 @@ public final class NodeStateMachine implements MessageHandler {
       Random random,
       long versionFloor,
       Set<Revocation> authenticRevocations) {
-    createFirstRole(storage, self, genesis, random, /* awaitsImport= */ true, versionFloor);
+    createFirstReplica(storage, self, genesis, random, /* awaitsImport= */ true, versionFloor);
     RevocationTable.storeRevocations(storage, authenticRevocations);
   }
 
-  private static void createFirstRole(
+  private static void createFirstReplica(
       Storage storage,
       Peer self,
       Genesis genesis,
@@ -207,16 +208,16 @@ public final class NodeStateMachine implements MessageHandler {
       long versionFloor) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage lineage = new StartLineage(store, random.nextLong() | 1, /* isAuthentic= */ true);
-    RoleTable.createFirstRole(
+    ReplicaTable.createFirstReplica(
         store, self, lineage.getIncarnation(), genesis, awaitsImport, versionFloor);
   }
 
-  /** Lets a moved or restored store resume its roles, on an operator's word. Does not sync. */
+  /** Lets a moved or restored store resume its replicas, on an operator's word. Does not sync. */
   public static void adoptStore(Storage storage) {
     NodeStore store = new NodeStore(storage, () -> 0);
     StartLineage.adoptStarts(store);
     AdoptedRows.markAllRows(store);
-    RoleTable.acceptLostRegions(store);
+    ReplicaTable.acceptLostRegions(store);
   }
 
   /** Starts the node. It sends and answers nothing until the start itself is durable (R7). */
@@ -243,7 +244,7 @@ public final class NodeStateMachine implements MessageHandler {
 
   /** Returns this node's key and the address that it advertises now. */
   public Peer getSelf() {
-    return roles.getSelf();
+    return replicas.getSelf();
   }
 
   /** Returns this node's view of itself. */
@@ -265,15 +266,15 @@ public final class NodeStateMachine implements MessageHandler {
             .addAllWarnings(dht.getWarnings())
             .addAllWarnings(credentialGate.getWarnings());
     dht.describeNodes(status);
-    shards.describeRoles(status);
+    shards.describeReplicas(status);
     return status.build();
   }
 
   /**
    * Handles one message.
    *
-   * @throws IllegalArgumentException if it is malformed and has changed no row or role; the caller
-   *     counts and drops it
+   * @throws IllegalArgumentException if it is malformed and has changed no row or replica; the
+   *     caller counts and drops it
    */
   @Override
   public void handleMessage(Peer sender, Message message) {
@@ -291,20 +292,20 @@ public final class NodeStateMachine implements MessageHandler {
     }
   }
 
-  private RoleTable getRoles() {
-    return roles;
+  private ReplicaTable getReplicas() {
+    return replicas;
   }
 
   /** An owner that ignores an outcome in error asks for it once the lock is overdue. */
   private boolean isOutcomeOfFork(Message message) {
     return message.hasOutcomeOrigin()
         && Iterables.any(
-            roles.getRoles(),
-            role ->
-                role.isActing()
-                    && !role.getStored().hasSuccessors()
+            replicas.getReplicas(),
+            replica ->
+                replica.isActing()
+                    && !replica.getStored().hasSuccessors()
                     && QuorumOrigins.lacksState(
-                        role.getRoute().wire(), message.getOutcomeOrigin()));
+                        replica.getRoute().wire(), message.getOutcomeOrigin()));
   }
 
   private void routeMessage(Peer sender, Message message) {
@@ -349,22 +350,24 @@ public final class NodeStateMachine implements MessageHandler {
 
   /**
    * Returns whether other owners have replaced what this node lost: it is an active owner, waits
-   * for no role of an earlier start, and has every role that a known route gives it. A revived
-   * shard, or one with a single owner, proves nothing.
+   * for no replica of an earlier start, and has every replica that a known route gives it. A
+   * revived shard, or one with a single owner, proves nothing.
    */
   public boolean isRepaired() {
-    return !roles.getRoles().isEmpty()
-        && roles.getRoles().stream()
-            .allMatch(role -> role.holdsState() && role.getOwners().size() > 1)
+    return !replicas.getReplicas().isEmpty()
+        && replicas.getReplicas().stream()
+            .allMatch(replica -> replica.holdsState() && replica.getOwners().size() > 1)
         && routes.getRoutes().stream()
             .allMatch(route -> Epochs.getGeneration(route.getEpoch()) == 0)
-        && !checkLostRoles();
+        && !checkLostReplicas();
   }
 
-  /** Returns whether this node lacks a role, and looks up each such route, which may be stale. */
-  private boolean checkLostRoles() {
+  /**
+   * Returns whether this node lacks a replica, and looks up each such route, which may be stale.
+   */
+  private boolean checkLostReplicas() {
     List<ShardRoute> lostRoutes = routes.getRoutes();
-    lostRoutes.removeIf(route -> !lacksRole(route));
+    lostRoutes.removeIf(route -> !lacksReplica(route));
     for (ShardRoute route : lostRoutes) {
       long start = Shards.getStart(route.getShard());
       long position =
@@ -375,11 +378,12 @@ public final class NodeStateMachine implements MessageHandler {
   }
 
   /**
-   * Returns whether {@code route} is the latest of some position, and this node has lost its role.
+   * Returns whether {@code route} is the latest of some position, and this node has lost its
+   * replica.
    */
-  private boolean lacksRole(ShardRoute route) {
+  private boolean lacksReplica(ShardRoute route) {
     return Configurations.findOwnerIndex(route.owners(), getSelf()) >= 0
-        && roles.findRole(Branches.getRoleId(route.wire())) == null
+        && replicas.findReplica(Branches.getRoleId(route.wire())) == null
         && (route.equals(routes.findRoute(Shards.getStart(route.getShard())))
             || route.equals(routes.findRoute(Shards.getEnd(route.getShard()) - 1)));
   }
@@ -404,6 +408,6 @@ public final class NodeStateMachine implements MessageHandler {
   }
 
   private boolean ownsPosition(long position) {
-    return roles.findActiveRole(position) != null;
+    return replicas.findActiveReplica(position) != null;
   }
 }

@@ -236,7 +236,7 @@ public final class QuorateNode implements AutoCloseable {
 
   /**
    * Vouches for the store of a stopped node, after its whole network was moved or restored. At its
-   * next start the node resumes the roles that the store holds.
+   * next start the node resumes the replicas that the store holds.
    *
    * <p>Every transaction that committed after the store was copied may be lost. The adopted network
    * cannot reach the original, and its clients need the invite from {@link #getInvite}.
@@ -281,8 +281,8 @@ public final class QuorateNode implements AutoCloseable {
   }
 
   /**
-   * Returns the node's roles, counters and warnings. While the node is restarting, and after {@link
-   * #close}, the result has no roles and a warning says so.
+   * Returns the node's replicas, counters and warnings. While the node is restarting, and after
+   * {@link #close}, the result has no replicas and a warning says so.
    */
   public StatusReply getStatus() {
     return supervisor.getStatus();

@@ -120,13 +120,14 @@ final class ReceiptBarrier {
               .getTally()
               .hasQuorum(reply -> true)
           && isStalled()) {
-        fail("has no quorum");
+        failBarrier("has no quorum");
       } else if (getElapsedMillis() > SHARD_TIMEOUT_MILLIS) {
-        fail("has not settled its transactions within " + SHARD_TIMEOUT_MILLIS / 1_000 + " s");
+        failBarrier(
+            "has not settled its transactions within " + SHARD_TIMEOUT_MILLIS / 1_000 + " s");
       }
     }
 
-    private void fail(String problem) {
+    private void failBarrier(String problem) {
       runningQueries.forEach(Query::close);
       callback.accept(RevivalReport.formatShard(shard) + " " + problem);
     }

@@ -65,7 +65,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       Uninterruptibles.sleepUninterruptibly(
           Math.min(backoffMillis, executionDeadline.getRemainingMillis()), TimeUnit.MILLISECONDS);
       if (executionDeadline.isExpired()) {
-        runStep(() -> refuseOutOfTime(""));
+        runStep(() -> refuseAfterDeadline(""));
       }
     }
     reads = ImmutableMap.of();
@@ -117,7 +117,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       conflictCount += snapshot.entrySet().containsAll(reads.entrySet()) ? 0 : 1;
       reads = snapshot;
     } catch (UnavailableException exception) {
-      refuseOutOfTime(String.valueOf(exception.getMessage()));
+      refuseAfterDeadline(String.valueOf(exception.getMessage()));
     } catch (ForbiddenException exception) {
       if (exception.getKey() == null) {
         throw exception;
@@ -148,7 +148,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     }
   }
 
-  private void refuseOutOfTime(String readProblem) {
+  private void refuseAfterDeadline(String readProblem) {
     refuseCall(
         conflictCount > 0
             ? new TransactionResult.Refused(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -73,10 +73,10 @@ public final class DecisionOwner {
 
   /** Notes that {@code request} holds the receipt's lock. */
   public void handleReceiptLock(
-      Peer sender, LockRequest request, Role role, ByteString receiptKey) {
+      Peer sender, LockRequest request, Replica replica, ByteString receiptKey) {
     if (!Keys.isReceiptOf(receiptKey, request.getTransactionId())) {
       // A delegate has locked a member's receipt. Its register is in its own decision record.
-      receiptTimers.ensureTimer(role, receiptKey);
+      receiptTimers.ensureTimer(replica, receiptKey);
       return;
     }
     if (!request.getMemberTransactionId().isEmpty()) {
@@ -84,11 +84,11 @@ public final class DecisionOwner {
     }
     // A resolver that can send but not receive must not postpone the next one.
     if (!request.getAbortsTransaction()) {
-      receiptTimers.restartTimer(role, receiptKey);
+      receiptTimers.restartTimer(replica, receiptKey);
     } else if (isTracking(request.getAttemptId())) {
       return;
     } else {
-      receiptTimers.ensureTimer(role, receiptKey);
+      receiptTimers.ensureTimer(replica, receiptKey);
     }
     int delayMillis = (request.getAbortsTransaction() ? 2 : 1) * request.getRecoveryDelayMillis();
     trackAttempt(
@@ -103,25 +103,27 @@ public final class DecisionOwner {
   }
 
   /** Stores a register, from which a restart or a handoff restores the timer (promise 4). */
-  private void openDelegatedId(ByteString transactionId, BiConsumer<Role, ByteString> startTimer) {
+  private void openDelegatedId(
+      ByteString transactionId, BiConsumer<Replica, ByteString> startTimer) {
     ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
-    Role role = context.roles().findWritableRole(context.rows().getPosition(receiptKey));
-    if (role == null
-        || role.isBelowLockWatermark(transactionId)
+    Replica replica =
+        context.replicas().findWritableReplica(context.rows().getPosition(receiptKey));
+    if (replica == null
+        || replica.isBelowLockWatermark(transactionId)
         || context.store().isBacklogged()) {
       return;
     }
     LiveRow row = context.rows().getRow(receiptKey);
     if (row.getRecord().getVersion() == 0) {
       recordDecision(row, PLACEHOLDER_ATTEMPT_ID, Records.ABANDON);
-      startTimer.accept(role, receiptKey);
+      startTimer.accept(replica, receiptKey);
     }
   }
 
   /** Notes that the call of {@code request} still runs, though not by this node's network time. */
-  public void handleLateRequest(LockRequest request, Role role, ByteString key) {
+  public void handleLateRequest(LockRequest request, Replica replica, ByteString key) {
     if (!request.getAbortsTransaction() && Keys.isReceiptOf(key, request.getTransactionId())) {
-      receiptTimers.postponeTimer(role, key);
+      receiptTimers.postponeTimer(replica, key);
     }
   }
 
@@ -137,9 +139,10 @@ public final class DecisionOwner {
       attempt.handleProgress(sender, progress.getRecoveryDelayMillis(), progress.getLearner());
       attempt.publishMinTimestamp(progress.getMinTimestamp());
       ByteString receiptKey = OwnerContext.toReceiptKey(progress.getTransactionId());
-      Role role = context.roles().findActiveRole(context.rows().getPosition(receiptKey));
-      if (role != null) {
-        receiptTimers.postponeTimer(role, receiptKey);
+      Replica replica =
+          context.replicas().findActiveReplica(context.rows().getPosition(receiptKey));
+      if (replica != null) {
+        receiptTimers.postponeTimer(replica, receiptKey);
       }
     }
   }
@@ -209,11 +212,12 @@ public final class DecisionOwner {
     OutcomeRequest request = message.getOutcomeRequest();
     long attemptId = request.getAttemptId();
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
-    Role role = admitRequest(member, message, receiptKey, request.getEpoch());
-    if (role == null) {
+    Replica replica = admitRequest(member, message, receiptKey, request.getEpoch());
+    if (replica == null) {
       return;
     }
-    AttemptOutcome stored = context.findOutcome(role, context.rows().getRow(receiptKey), attemptId);
+    AttemptOutcome stored =
+        context.findOutcome(replica, context.rows().getRow(receiptKey), attemptId);
     Decision decision =
         stored != null && stored.hasDecision()
             ? stored.getDecision()
@@ -233,7 +237,7 @@ public final class DecisionOwner {
     }
   }
 
-  private @Nullable Role admitRequest(
+  private @Nullable Replica admitRequest(
       Peer sender, Message message, ByteString receiptKey, long epoch) {
     return context
         .gate()
@@ -242,14 +246,14 @@ public final class DecisionOwner {
 
   /** Takes charge of a receipt's row after a merge or an activation. */
   public void adoptRow(LiveRow row) {
-    Role role = context.roles().findActiveRole(row.getPosition());
-    if (role != null && role.getConfiguration().hasPendingRevival()) {
+    Replica replica = context.replicas().findActiveReplica(row.getPosition());
+    if (replica != null && replica.getConfiguration().hasPendingRevival()) {
       restoreReceipt(row);
     }
     if (row.getRecord().getVersion() > 0) {
       receiptTimers.cancelTimer(row.getKey());
-    } else if (role != null && row.isPending()) {
-      receiptTimers.ensureTimer(role, row.getKey());
+    } else if (replica != null && row.isPending()) {
+      receiptTimers.ensureTimer(replica, row.getKey());
     }
   }
 
@@ -373,7 +377,7 @@ public final class DecisionOwner {
       ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
       if (context.recentDecisions().containsKey(attemptId)
           || attemptsById.size() >= MAX_OPEN_ATTEMPT_COUNT
-          || context.roles().findLatestRole(context.rows().getPosition(receiptKey)) == null) {
+          || context.replicas().findLatestReplica(context.rows().getPosition(receiptKey)) == null) {
         return;
       }
       attempt = new OpenAttempt(context, this, receiptKey, attemptId);
@@ -386,12 +390,12 @@ public final class DecisionOwner {
   private boolean isOpen(
       Peer sender, Message message, ByteString transactionId, long attemptId, long epoch) {
     ByteString receiptKey = OwnerContext.toReceiptKey(transactionId);
-    Role role = admitRequest(sender, message, receiptKey, epoch);
-    if (role == null) {
+    Replica replica = admitRequest(sender, message, receiptKey, epoch);
+    if (replica == null) {
       return false;
     }
     LiveRow row = context.rows().getRow(receiptKey);
-    AttemptOutcome outcome = context.findOutcome(role, row, attemptId);
+    AttemptOutcome outcome = context.findOutcome(replica, row, attemptId);
     Decision recent = context.recentDecisions().get(attemptId);
     if (outcome == null && recent != null) {
       outcome = Records.createOutcome(transactionId, attemptId, recent);

@@ -20,7 +20,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.Write;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
@@ -153,10 +153,13 @@ public final class DelegationService {
   private void sendTicket(Peer sender, Message message) {
     DelegationRequest request = message.getDelegationRequest();
     long position = Keys.computePosition(OwnerContext.toReceiptKey(request.getTransactionId()));
-    Role decisionRole = context.gate().admitRequest(sender, message, position, request.getEpoch());
-    if (decisionRole != null
-        && Collections2.filter(decisionRole.getViews(), view -> !view.health.isDoubted()).size()
-            >= decisionRole.getQuorumSize()) {
+    Replica decisionReplica =
+        context.gate().admitRequest(sender, message, position, request.getEpoch());
+    if (decisionReplica != null
+        && Collections2.filter(
+                    decisionReplica.getViews(), view -> !view.health.hasMissedHeartbeat())
+                .size()
+            >= decisionReplica.getQuorumSize()) {
       sendReply(
           sender,
           message.getRequestId(),

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.Subscribers;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
@@ -115,7 +115,7 @@ final class OpenAttempt {
   private boolean hasSeenAccept;
 
   /** True once this node has work whose result the other decision owners wait for. */
-  private boolean owesAnnouncement;
+  private boolean isAnnouncementPending;
 
   OpenAttempt(OwnerContext context, DecisionOwner owner, ByteString receiptKey, long attemptId) {
     this.context = context;
@@ -159,9 +159,9 @@ final class OpenAttempt {
     if (!Ballots.isRecovery(request.getBallot())) {
       coordinator = sender;
       updateLearner(request.getProposal().getLearner());
-      owesAnnouncement |= isLearner();
+      isAnnouncementPending |= isLearner();
     }
-    if (owesAnnouncement) {
+    if (isAnnouncementPending) {
       addKnownOwners(request.getProposal());
     }
     boolean hadAccepted = hasAccepted;
@@ -249,7 +249,7 @@ final class OpenAttempt {
     if (coordinator == null && !message.getOutcomeRequest().hasEvidenceCopyCount()) {
       isKnownOnlyByLock = true;
       if (learner == null && message.getOutcomeRequest().getEpoch() == OutcomeQuery.LEARNER_EPOCH) {
-        learner = context.roles().getSelf();
+        learner = context.replicas().getSelf();
       }
     }
     if (message.getOutcomeRequest().getStartsRecovery() && state == State.LIVE) {
@@ -279,7 +279,7 @@ final class OpenAttempt {
           addressOutcome(
               Records.createOutcome(transactionId, attemptId, decision),
               Sets.union(
-                      keysByVoter.getOrDefault(context.roles().getSelf(), ImmutableSet.of()),
+                      keysByVoter.getOrDefault(context.replicas().getSelf(), ImmutableSet.of()),
                       conditionVotes.getKeys())
                   .immutableCopy()));
     } else if (proof.findEmptyQuorumEpoch() != null
@@ -305,21 +305,24 @@ final class OpenAttempt {
 
   /** Updates the register. Once that is durable, it tells {@code onReply} and all who count. */
   private void updateRegister(long ballot, @Nullable Proposal proposal, Consumer<Message> onReply) {
-    Role role = context.roles().findVotingRole(receiptKey, position);
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
     LiveRow row = context.rows().getRow(receiptKey);
-    if (role == null
+    if (replica == null
         || context.store().isBacklogged()
-        || context.findOutcome(role, row, attemptId) != null) {
+        || context.findOutcome(replica, row, attemptId) != null) {
       return;
     }
     RegisterReply reply =
-        owner.getAcceptor().updateRegister(role, row, attemptId, ballot, proposal);
+        owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
     hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
-    context.store().sync(() -> publishReply(role, proposal, reply, onReply));
+    context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
   }
 
   private void publishReply(
-      Role role, @Nullable Proposal proposal, RegisterReply reply, Consumer<Message> onReply) {
+      Replica replica,
+      @Nullable Proposal proposal,
+      RegisterReply reply,
+      Consumer<Message> onReply) {
     Message message = Message.newBuilder().setRegisterReply(reply).build();
     onReply.accept(message);
     if (!OutcomeProof.isEvidence(reply)) {
@@ -332,15 +335,17 @@ final class OpenAttempt {
             ? reply.getBallot() > Ballots.FIRST_RECOVERY
             : Ballots.isRecovery(reply.getBallot());
     if (!isForRecovery) {
-      selectCopyRecipients(role, proposal == null ? ImmutableList.of() : proposal.getBackupsList())
+      selectCopyRecipients(
+              replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList())
           .forEach(recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
     }
   }
 
   /** Returns the learner, the backups, and one owner whose accept can stand in for a backup's. */
-  private Set<Peer> selectCopyRecipients(Role role, List<ByteString> backups) {
+  private Set<Peer> selectCopyRecipients(Replica replica, List<ByteString> backups) {
     Set<Peer> recipients = new LinkedHashSet<>(Lists.transform(backups, Peer::decode));
-    Peer substitute = Iterables.find(role.getOwners(), other -> !recipients.contains(other), null);
+    Peer substitute =
+        Iterables.find(replica.getOwners(), other -> !recipients.contains(other), null);
     if (!backups.isEmpty() && substitute != null) {
       recipients.add(substitute);
     }
@@ -349,7 +354,7 @@ final class OpenAttempt {
     }
     // A member may name any address.
     return Keys.isMemberId(Keys.getTransactionId(receiptKey))
-        ? ImmutableSet.copyOf(Iterables.filter(role.getOwners(), recipients::contains))
+        ? ImmutableSet.copyOf(Iterables.filter(replica.getOwners(), recipients::contains))
         : recipients;
   }
 
@@ -379,14 +384,14 @@ final class OpenAttempt {
   }
 
   private void handleTimeout() {
-    Role role = context.roles().findVotingRole(receiptKey, position);
-    if (role == null) {
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
+    if (replica == null) {
       // The holders of its locks ask the new owners.
       owner.forgetAttempt(attemptId);
       return;
     }
     LiveRow row = context.rows().getRow(receiptKey);
-    AttemptOutcome known = context.findOutcome(role, row, attemptId);
+    AttemptOutcome known = context.findOutcome(replica, row, attemptId);
     if (known != null) {
       owner.applyOutcome(known);
     } else if (state == State.LIVE) {
@@ -404,7 +409,7 @@ final class OpenAttempt {
     if (coordinator != null) {
       peer.environment().load().addOrphan(activeMillis);
     }
-    owesAnnouncement |= isLearner();
+    isAnnouncementPending |= isLearner();
     if (hasAcceptedValue || (isKnownOnlyByLock && coordinator == null)) {
       scheduleTimeout(computeRankDelayMillis());
       return;
@@ -423,7 +428,7 @@ final class OpenAttempt {
   private void startRecovery() {
     checkState(state != State.RECOVERING, "attempt %s is already being recovered", attemptId);
     state = State.RECOVERING;
-    owesAnnouncement = true;
+    isAnnouncementPending = true;
     restartTimer();
     recovery = owner.submitRecovery(receiptKey, this::runRecovery);
     expediteIfAwaited();
@@ -467,11 +472,13 @@ final class OpenAttempt {
 
   /** Staggers the owners, the learner first, so that ballots rarely duel. */
   private long computeRankDelayMillis() {
-    Role role = context.roles().findLatestRole(position);
+    Replica replica = context.replicas().findLatestReplica(position);
     int rank =
-        role == null || isLearner()
+        replica == null || isLearner()
             ? 0
-            : 1 + LongMath.mod((attemptId >>> 8) + role.getOwnerIndex(), role.getOwners().size());
+            : 1
+                + LongMath.mod(
+                    (attemptId >>> 8) + replica.getOwnerIndex(), replica.getOwners().size());
     return rank * Math.min(recoveryDelayMillis * 2L / 5, MAX_RANK_DELAY_MILLIS);
   }
 
@@ -492,13 +499,13 @@ final class OpenAttempt {
   void announceOutcome(AttemptOutcome outcome) {
     AttemptOutcome bare = outcome.toBuilder().clearEntries().build();
     subscribers.publishOutcome(bare);
-    Role role = context.roles().findVotingRole(receiptKey, position);
-    boolean isAnnouncer = owesAnnouncement || !keysByVoter.isEmpty();
-    if (isAnnouncer && role != null) {
-      role.getOwners().forEach(other -> addVoter(other, receiptKey));
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
+    boolean isAnnouncer = isAnnouncementPending || !keysByVoter.isEmpty();
+    if (isAnnouncer && replica != null) {
+      replica.getOwners().forEach(other -> addVoter(other, receiptKey));
     }
     for (Peer voter :
-        Sets.difference(keysByVoter.keySet(), ImmutableSet.of(context.roles().getSelf()))) {
+        Sets.difference(keysByVoter.keySet(), ImmutableSet.of(context.replicas().getSelf()))) {
       peer.send(
           voter,
           Message.newBuilder()
@@ -546,6 +553,6 @@ final class OpenAttempt {
   }
 
   private boolean isLearner() {
-    return learner != null && learner.publicKey().equals(context.roles().getSelf().publicKey());
+    return learner != null && learner.publicKey().equals(context.replicas().getSelf().publicKey());
   }
 }

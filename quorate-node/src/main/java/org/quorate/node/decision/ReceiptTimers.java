@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.runtime.Timer;
@@ -58,9 +58,9 @@ final class ReceiptTimers {
   }
 
   /** Restarts the timer after a lock request. */
-  void restartTimer(Role role, ByteString receiptKey) {
+  void restartTimer(Replica replica, ByteString receiptKey) {
     activityMillisByReceiptKey.put(receiptKey, context.peer().getMonotonicMillis());
-    startTimer(role, receiptKey, QUIET_MILLIS);
+    startTimer(replica, receiptKey, QUIET_MILLIS);
   }
 
   /** Returns whether the call of {@code receiptKey} has not yet been quiet for long enough. */
@@ -71,14 +71,14 @@ final class ReceiptTimers {
   }
 
   /** Restarts the timer, if it runs, after progress or a lock request that got no lock. */
-  void postponeTimer(Role role, ByteString receiptKey) {
+  void postponeTimer(Replica replica, ByteString receiptKey) {
     if (timersByReceiptKey.containsKey(receiptKey)) {
-      restartTimer(role, receiptKey);
+      restartTimer(replica, receiptKey);
     }
   }
 
   /** Starts the timer of an ID whose latest lock request this node has not seen, unless it runs. */
-  void ensureTimer(Role role, ByteString receiptKey) {
+  void ensureTimer(Replica replica, ByteString receiptKey) {
     if (timersByReceiptKey.containsKey(receiptKey)) {
       return;
     }
@@ -86,15 +86,15 @@ final class ReceiptTimers {
         context.peer().clock().getMillis()
             - Keys.getCreationMillis(Keys.getTransactionId(receiptKey));
     startTimer(
-        role,
+        replica,
         receiptKey,
         Longs.constrainToRange(QUIET_MILLIS - ageMillis, MIN_QUIET_MILLIS, QUIET_MILLIS));
   }
 
-  private void startTimer(Role role, ByteString receiptKey, long delayMillis) {
+  private void startTimer(Replica replica, ByteString receiptKey, long delayMillis) {
     prioritiesByReceiptKey.put(
         receiptKey, context.peer().getMonotonicMillis() + delayMillis - QUIET_MILLIS);
-    scheduleAbort(role, receiptKey, delayMillis);
+    scheduleAbort(replica, receiptKey, delayMillis);
   }
 
   /**
@@ -121,12 +121,13 @@ final class ReceiptTimers {
   }
 
   /** Ranks rotate with each abandoned attempt, so that a faulty owner is not always the first. */
-  private void scheduleAbort(Role role, ByteString receiptKey, long delayMillis) {
+  private void scheduleAbort(Replica replica, ByteString receiptKey, long delayMillis) {
     LiveRow row = context.rows().getRow(receiptKey);
     long position = row.getPosition();
     int rank =
         LongMath.mod(
-            position + role.getOwnerIndex() - row.getRegisters().size(), role.getOwners().size());
+            position + replica.getOwnerIndex() - row.getRegisters().size(),
+            replica.getOwners().size());
     replaceTimer(
         receiptKey,
         context
@@ -144,8 +145,8 @@ final class ReceiptTimers {
 
   private Timer startAbort(ByteString receiptKey) {
     LiveRow row = context.rows().getRow(receiptKey);
-    Role role = findResponsibleRole(row);
-    if (role == null || isBlocked(role, row)) {
+    Replica replica = findResponsibleReplica(row);
+    if (replica == null || isBlocked(replica, row)) {
       waitUntilUnblocked(receiptKey);
       return Timer.NONE;
     }
@@ -169,7 +170,7 @@ final class ReceiptTimers {
 
   /** The receipt normally arrives with the outcome; this covers its loss. */
   private void fetchReceipt(ByteString receiptKey) {
-    if (findResponsibleRole(context.rows().getRow(receiptKey)) == null) {
+    if (findResponsibleReplica(context.rows().getRow(receiptKey)) == null) {
       cancelTimer(receiptKey);
       return;
     }
@@ -178,7 +179,7 @@ final class ReceiptTimers {
         receiptKey,
         record -> {
           long position = context.rows().getPosition(receiptKey);
-          if (record != null && context.roles().findActiveRole(position) != null) {
+          if (record != null && context.replicas().findActiveReplica(position) != null) {
             context.rows().mergeRecord(record);
           }
           waitUntilUnblocked(receiptKey);
@@ -187,29 +188,29 @@ final class ReceiptTimers {
 
   private void waitUntilUnblocked(ByteString receiptKey) {
     LiveRow row = context.rows().getRow(receiptKey);
-    Role role = findResponsibleRole(row);
-    if (role == null) {
+    Replica replica = findResponsibleReplica(row);
+    if (replica == null) {
       cancelTimer(receiptKey);
-    } else if (isBlocked(role, row)) {
+    } else if (isBlocked(replica, row)) {
       replaceTimer(
           receiptKey, context.peer().schedule(POLL_MILLIS, () -> waitUntilUnblocked(receiptKey)));
     } else {
-      scheduleAbort(role, receiptKey, 0);
+      scheduleAbort(replica, receiptKey, 0);
     }
   }
 
-  /** Returns the role that still has to write the receipt of {@code row}, or null. */
-  private @Nullable Role findResponsibleRole(LiveRow row) {
-    Role role = context.roles().findLatestRole(row.getPosition());
+  /** Returns the replica that still has to write the receipt of {@code row}, or null. */
+  private @Nullable Replica findResponsibleReplica(LiveRow row) {
+    Replica replica = context.replicas().findLatestReplica(row.getPosition());
     return row.getRecord().getVersion() > 0
-            || role == null
-            || role.isBelowLockWatermark(Keys.getTransactionId(row.getKey()))
+            || replica == null
+            || replica.isBelowLockWatermark(Keys.getTransactionId(row.getKey()))
         ? null
-        : role;
+        : replica;
   }
 
   /** A lock ends by itself, with its attempt's commit or recovery. */
-  private static boolean isBlocked(Role role, LiveRow row) {
-    return !role.isActive() || !row.getLocks().isEmpty();
+  private static boolean isBlocked(Replica replica, LiveRow row) {
+    return !replica.isActive() || !row.getLocks().isEmpty();
   }
 }

@@ -3,7 +3,7 @@ package org.quorate.node.decision;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;
@@ -57,12 +57,12 @@ final class RefusedWriteCheck {
       return;
     }
     state = State.PENDING;
-    Role role = context.roles().findActiveRole(position);
+    Replica replica = context.replicas().findActiveReplica(position);
     RouteRequest.Target.Builder target = RouteRequest.Target.newBuilder().setPosition(position);
-    if (role != null) {
+    if (replica != null) {
       target
-          .setKnownEpoch(role.getId().getEpoch())
-          .setKnownChain(Branches.summarizeChain(role.getRoute().wire()));
+          .setKnownEpoch(replica.getId().getEpoch())
+          .setKnownChain(Branches.summarizeChain(replica.getRoute().wire()));
     }
     lookup =
         context
@@ -72,7 +72,7 @@ final class RefusedWriteCheck {
                 voter,
                 Message.newBuilder().setRouteRequest(RouteRequest.newBuilder().addTargets(target)),
                 TIMEOUT_MILLIS,
-                reply -> handleReply(role, reply));
+                reply -> handleReply(replica, reply));
   }
 
   /** Passes {@code outcome} on: at once, or for a COMMIT with a refused write after the lookup. */
@@ -91,13 +91,13 @@ final class RefusedWriteCheck {
     lookup.cancel();
   }
 
-  private void handleReply(@Nullable Role role, @Nullable Message reply) {
+  private void handleReply(@Nullable Replica replica, @Nullable Message reply) {
     if (reply == null || reply.getRouteUpdate().getRoutesCount() == 0) {
       onUnconfirmed.run();
       return;
     }
     reply.getRouteUpdate().getRoutesList().forEach(context.peer().routes()::addRoute);
-    if (role == null || isReplaced(role)) {
+    if (replica == null || isReplaced(replica)) {
       onUnconfirmed.run();
       return;
     }
@@ -107,8 +107,8 @@ final class RefusedWriteCheck {
     }
   }
 
-  private boolean isReplaced(Role role) {
-    return context.roles().getKnownEpoch(position) > role.getId().getEpoch()
-        || context.roles().getForks().isFork(role.getStored());
+  private boolean isReplaced(Replica replica) {
+    return context.replicas().getKnownEpoch(position) > replica.getId().getEpoch()
+        || context.replicas().getForks().isFork(replica.getStored());
   }
 }

@@ -7,7 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
@@ -34,7 +34,7 @@ public final class RegisterAcceptor {
 
   /** Promises {@code ballot} if {@code proposal} is null, and otherwise accepts at it. */
   RegisterReply updateRegister(
-      Role role, LiveRow row, long attemptId, long ballot, @Nullable Proposal proposal) {
+      Replica replica, LiveRow row, long attemptId, long ballot, @Nullable Proposal proposal) {
     ByteString transactionId = Keys.getTransactionId(row.getKey());
     Register stored = row.getRegister(attemptId);
     checkState(
@@ -46,33 +46,33 @@ public final class RegisterAcceptor {
         RegisterReply.newBuilder()
             .setTransactionId(transactionId)
             .setAttemptId(attemptId)
-            .setVoter(role.getVoter())
+            .setVoter(replica.getVoter())
             .setBallot(ballot);
     boolean isRecovery = Ballots.isRecovery(ballot);
     // Empty promises of a later epoch may have proven ABANDON, whatever older promises reported.
     boolean isOutdated =
         isRecovery
             ? proposal != null && proposal.getPromiseEpoch() < stored.getEmptyEpoch()
-            : role.isBelowLockWatermark(transactionId);
+            : replica.isBelowLockWatermark(transactionId);
     Register.Builder next = stored.toBuilder();
     if (ballot < stored.getPromisedBallot()
         || isOutdated
         || (proposal != null
             && Iterables.any(
                 proposal.getOriginsList(),
-                origin -> context.gate().isQuorumReplaced(role, origin)))) {
+                origin -> context.gate().isQuorumReplaced(replica, origin)))) {
       reply.setKind(RegisterReply.Kind.REJECTED);
     } else if (proposal == null) {
       reply.setKind(RegisterReply.Kind.PROMISED);
       next.setPromisedBallot(ballot);
       if (isRecovery && !stored.hasAccepted()) {
-        next.setEmptyEpoch(role.getId().getEpoch());
+        next.setEmptyEpoch(replica.getId().getEpoch());
       }
     } else {
       reply.setKind(RegisterReply.Kind.ACCEPTED);
       next.setPromisedBallot(ballot)
           .setAcceptedBallot(ballot)
-          .setAcceptedEpoch(role.getId().getEpoch())
+          .setAcceptedEpoch(replica.getId().getEpoch())
           .setAccepted(proposal.getDecision())
           .clearWrites()
           .addAllWrites(proposal.getWritesList());
@@ -87,7 +87,7 @@ public final class RegisterAcceptor {
     }
     if (!next.build().equals(stored)) {
       context.rows().putRegister(row, next.build());
-      receiptTimers.ensureTimer(role, row.getKey());
+      receiptTimers.ensureTimer(replica, row.getKey());
     }
     boolean mayBeAdopted = isRecovery && reply.getKind() == RegisterReply.Kind.PROMISED;
     return reply.setRegister(mayBeAdopted ? next : next.clearWrites()).build();
@@ -95,13 +95,13 @@ public final class RegisterAcceptor {
 
   /** Gives the accepts in a store of 0.1.0, which have no epoch, the latest that they can have. */
   public void migrateRegisters(LiveRow row) {
-    Role role = context.roles().findLatestRole(row.getPosition());
+    Replica replica = context.replicas().findLatestReplica(row.getPosition());
     for (Register register : ImmutableList.copyOf(row.getRegisters())) {
-      if (role != null && register.hasAccepted() && register.getAcceptedEpoch() == 0) {
+      if (replica != null && register.hasAccepted() && register.getAcceptedEpoch() == 0) {
         context
             .rows()
             .putRegister(
-                row, register.toBuilder().setAcceptedEpoch(role.getId().getEpoch()).build());
+                row, register.toBuilder().setAcceptedEpoch(replica.getId().getEpoch()).build());
       }
     }
   }

@@ -66,7 +66,7 @@ public final class Dht implements PeerDirectory {
   private final SharedRouteLookups routeLookups;
   private final RouteService routeService;
   private final Uptime uptime;
-  private final NetworkCensus census;
+  private final NetworkSizeEstimator sizeEstimator;
   private final CoalescedTask capacityAnnouncement;
   private final CoalescedTask horizonRefresh;
   private final CoalescedTask routeRefresh;
@@ -100,7 +100,7 @@ public final class Dht implements PeerDirectory {
     table = new RoutingTable(environment, this.self.position());
     uptime = new Uptime(environment.scheduler(), genesis.getEligibilityMillis());
     queries = new PeerQueries(environment, table, this::getState, this::observeResponse);
-    census = new NetworkCensus(environment, table, queries, this::isSelfEligible);
+    sizeEstimator = new NetworkSizeEstimator(environment, table, queries, this::isSelfEligible);
     probes = new ProbeService(environment, table);
     reachability =
         new Reachability(environment, self, table, probes, queries, this::handleReachabilityChange);
@@ -136,7 +136,13 @@ public final class Dht implements PeerDirectory {
             () -> routeLookups.lookUpRoute(this.self.position(), /* knownEpoch= */ 0, () -> {}));
     routeService =
         new RouteService(
-            environment, clock, clockSampler::hasAgreement, table, routes, routeLookups, census);
+            environment,
+            clock,
+            clockSampler::hasAgreement,
+            table,
+            routes,
+            routeLookups,
+            sizeEstimator);
   }
 
   /** Joins the network and starts the periodic upkeep. Call it once. */
@@ -281,7 +287,7 @@ public final class Dht implements PeerDirectory {
 
   @Override
   public int getNodeCount() {
-    return census.getNodeCount();
+    return sizeEstimator.getNodeCount();
   }
 
   @Override
@@ -405,7 +411,7 @@ public final class Dht implements PeerDirectory {
     FindPeersReply.Builder reply =
         FindPeersReply.newBuilder()
             .setSender(getState())
-            .setSubtreeNodeCount(census.countSubtree(requester))
+            .setSubtreeNodeCount(sizeEstimator.countSubtree(requester))
             .setWallClockMillis(environment.scheduler().getWallClockMillis())
             .setIdFloorMillis(clock.getIdFloorMillis())
             .setTimestampBoundMillis(clock.getTimestampBoundMillis())
@@ -476,7 +482,7 @@ public final class Dht implements PeerDirectory {
     clock.raiseHorizon(reply.getHorizonMillis());
     clock.raiseTimestampBound(reply.getTimestampBoundMillis());
     if (reply.getSubtreeNodeCount() > 0 && reply.getSender().getInfo().getEligible()) {
-      census.recordReport(response.contact(), reply.getSubtreeNodeCount());
+      sizeEstimator.recordReport(response.contact(), reply.getSubtreeNodeCount());
     }
     reachability.recordResponder(peer, reply.getObservedPeer());
     if (request.getSender().getVersion() != eligibility.getState().getVersion()) {
@@ -529,7 +535,7 @@ public final class Dht implements PeerDirectory {
       uptime.skipBackoff();
     }
     eligibility.setUptimeElapsed(uptime.isSufficient());
-    census.handleTick();
+    sizeEstimator.handleTick();
     if (!clock.isSynchronized()) {
       sampleClock();
     }

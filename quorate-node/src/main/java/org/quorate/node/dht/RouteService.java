@@ -46,14 +46,14 @@ final class RouteService {
       RoutingTable table,
       RouteMap routes,
       SharedRouteLookups routeLookups,
-      NetworkCensus census) {
+      NetworkSizeEstimator sizeEstimator) {
     this.environment = environment;
     this.clock = clock;
     this.hasTimeAgreement = hasTimeAgreement;
     this.table = table;
     this.routes = routes;
     this.routeLookups = routeLookups;
-    warmer = new RouteWarmer(environment, table, routes, routeLookups, census);
+    warmer = new RouteWarmer(environment, table, routes, routeLookups, sizeEstimator);
   }
 
   /**

@@ -28,7 +28,7 @@ final class RouteWarmer {
   private final Environment environment;
   private final RoutingTable table;
   private final RouteMap routes;
-  private final NetworkCensus census;
+  private final NetworkSizeEstimator sizeEstimator;
   private final SharedRouteLookups routeLookups;
   private long requestedAtMillis;
   private int lookupBudget;
@@ -40,8 +40,8 @@ final class RouteWarmer {
       RoutingTable table,
       RouteMap routes,
       SharedRouteLookups routeLookups,
-      NetworkCensus census) {
-    this.census = census;
+      NetworkSizeEstimator sizeEstimator) {
+    this.sizeEstimator = sizeEstimator;
     this.table = table;
     this.environment = environment;
     this.routes = routes;
@@ -62,10 +62,12 @@ final class RouteWarmer {
     }
   }
 
-  /** The census lags after a start, and the neighbors' density is noisy, so both have to agree. */
+  /**
+   * The estimate lags after a start, and the neighbors' density is noisy, so both have to agree.
+   */
   private boolean isNetworkSmall() {
     return table.estimateDepth(Shards.OWNER_COUNT) <= MAX_SMALL_DEPTH
-        && census.getNodeCount() <= Shards.OWNER_COUNT << MAX_SMALL_DEPTH;
+        && sizeEstimator.getNodeCount() <= Shards.OWNER_COUNT << MAX_SMALL_DEPTH;
   }
 
   private void runStep() {

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
@@ -41,15 +41,15 @@ public final class AdmissionService {
   private record Report(AdmissionLimit limit, long arrivalMillis) {}
 
   private final PeerContext context;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final LoadShedder shedder;
   private final Map<ByteString, Report> reportsByOwnerKey = new BoundedMap<>(MAX_REPORT_COUNT);
   private boolean isAnnouncing;
 
   /** Creates a service that announces the limits of {@code shedder}. */
-  public AdmissionService(PeerContext context, RoleTable roles, LoadShedder shedder) {
+  public AdmissionService(PeerContext context, ReplicaTable replicas, LoadShedder shedder) {
     this.context = context;
-    this.roles = roles;
+    this.replicas = replicas;
     this.shedder = shedder;
     shedder.setLimitListener(
         () -> {
@@ -79,12 +79,13 @@ public final class AdmissionService {
     for (long position : request.getPositionsList()) {
       checkArgument(
           position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
-      Role role = roles.findActiveRole(position);
+      Replica replica = replicas.findActiveReplica(position);
       // The client has asked one owner at random, so the request stands for one to each.
-      keyCount += role == null ? 0 : role.getOwners().size();
+      keyCount += replica == null ? 0 : replica.getOwners().size();
       limit =
           LoadShedder.selectStricter(
-              limit, role == null ? shedder.findNodeLimit() : findQuorumLimit(role.getOwners()));
+              limit,
+              replica == null ? shedder.findNodeLimit() : findQuorumLimit(replica.getOwners()));
     }
     shedder.addOffer(
         request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()));
@@ -128,8 +129,8 @@ public final class AdmissionService {
       return;
     }
     Set<Peer> owners = new LinkedHashSet<>();
-    for (Role role : Iterables.filter(roles.getRoles(), Role::isActive)) {
-      owners.addAll(role.getOwners());
+    for (Replica replica : Iterables.filter(replicas.getReplicas(), Replica::isActive)) {
+      owners.addAll(replica.getOwners());
     }
     owners.forEach(owner -> sendLimit(owner, limit));
     context.schedule(ANNOUNCEMENT_INTERVAL_MILLIS, this::announceLimit);

@@ -11,7 +11,7 @@ import org.quorate.protocol.wire.Message;
  * A node's dispatch table. The transport has checked a message's wire version and its sender's
  * credential, and {@link AccessPolicy} its rights. This class rejects wrong timestamps, sheds load,
  * and passes the message to the handlers of its kind; any other kind is a reply. An owner's handler
- * validates the request, gets its role from the {@link org.quorate.node.owner.RequestGate}, and
+ * validates the request, gets its replica from the {@link org.quorate.node.owner.RequestGate}, and
  * syncs before it sends a vote (R2).
  */
 public final class MessageDispatcher implements MessageHandler {

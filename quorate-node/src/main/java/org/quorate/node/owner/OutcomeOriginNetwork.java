@@ -1,8 +1,8 @@
 package org.quorate.node.owner;
 
 import java.util.function.Supplier;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.ForwardingNetwork;
@@ -15,11 +15,11 @@ import org.quorate.protocol.wire.Message;
  * owner's outcome is believed, and a fork may abandon an attempt that the chosen chain commits.
  */
 public final class OutcomeOriginNetwork extends ForwardingNetwork {
-  private final Supplier<RoleTable> roles;
+  private final Supplier<ReplicaTable> replicas;
 
-  public OutcomeOriginNetwork(Network delegate, Supplier<RoleTable> roles) {
+  public OutcomeOriginNetwork(Network delegate, Supplier<ReplicaTable> replicas) {
     super(delegate);
-    this.roles = roles;
+    this.replicas = replicas;
   }
 
   @Override
@@ -36,10 +36,10 @@ public final class OutcomeOriginNetwork extends ForwardingNetwork {
 
   private Message addOrigin(Message message, AttemptOutcome outcome) {
     long position = Keys.computePosition(Keys.getReceiptKey(outcome.getTransactionId()));
-    Role active = roles.get().findActiveRole(position);
-    Role role = active != null ? active : roles.get().findLatestRole(position);
-    return role == null
+    Replica active = replicas.get().findActiveReplica(position);
+    Replica replica = active != null ? active : replicas.get().findLatestReplica(position);
+    return replica == null
         ? message
-        : message.toBuilder().setOutcomeOrigin(role.getRoute().getId().toOrigin()).build();
+        : message.toBuilder().setOutcomeOrigin(replica.getRoute().getId().toOrigin()).build();
   }
 }

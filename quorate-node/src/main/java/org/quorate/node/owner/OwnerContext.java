@@ -5,8 +5,8 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.state.ReadMarks;
@@ -28,7 +28,7 @@ public record OwnerContext(
     NodeStore store,
     RowStore rows,
     ReadMarks readMarks,
-    RoleTable roles,
+    ReplicaTable replicas,
     RequestGate gate,
     Map<Long, Decision> recentDecisions) {
 
@@ -48,9 +48,9 @@ public record OwnerContext(
       NodeStore store,
       RowStore rows,
       ReadMarks readMarks,
-      RoleTable roles,
+      ReplicaTable replicas,
       RequestGate gate) {
-    this(peer, store, rows, readMarks, roles, gate, new BoundedMap<>(MAX_RECENT_DECISION_COUNT));
+    this(peer, store, rows, readMarks, replicas, gate, new BoundedMap<>(MAX_RECENT_DECISION_COUNT));
   }
 
   /** Runs {@code task} once the messages that arrive within {@code delayMillis} are handled. */
@@ -74,12 +74,12 @@ public record OwnerContext(
     return Keys.getReceiptKey(transactionId);
   }
 
-  /** Returns the outcome of an attempt if the receipt's {@code row} or {@code role} shows it. */
-  public @Nullable AttemptOutcome findOutcome(Role role, LiveRow row, long attemptId) {
+  /** Returns the outcome of an attempt if the receipt's {@code row} or {@code replica} shows it. */
+  public @Nullable AttemptOutcome findOutcome(Replica replica, LiveRow row, long attemptId) {
     ByteString transactionId = Keys.getTransactionId(row.getKey());
     Record receipt = row.getRecord();
     Register register = row.getRegister(attemptId);
-    boolean isDeleted = role.isBelowDeleteWatermark(transactionId);
+    boolean isDeleted = replica.isBelowDeleteWatermark(transactionId);
     if (receipt.getVersion() == 0 && !register.hasChosen() && !isDeleted) {
       return null;
     }

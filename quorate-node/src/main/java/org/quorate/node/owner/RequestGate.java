@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -32,8 +32,8 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
 
 /**
- * Finds the active role for a request's key. It tells a sender whose route is stale, and keeps a
- * request that arrives during a handoff's pause until the new role is active. It also checks the
+ * Finds the active replica for a request's key. It tells a sender whose route is stale, and keeps a
+ * request that arrives during a handoff's pause until the new replica is active. It also checks the
  * configurations that a request names, so that the services need no rules for forks.
  */
 public final class RequestGate {
@@ -46,7 +46,7 @@ public final class RequestGate {
   private record Deferred(Peer sender, Message message, long arrivalMillis) {}
 
   private final PeerContext context;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final MessageHandler dispatcher;
   private final Deque<Deferred> deferred = new ArrayDeque<>();
   private int deferredBytes;
@@ -54,49 +54,51 @@ public final class RequestGate {
   private final Set<Long> redirectedShards = new HashSet<>();
 
   /** Creates a gate that replays deferred requests through {@code dispatcher}. */
-  public RequestGate(PeerContext context, RoleTable roles, MessageHandler dispatcher) {
+  public RequestGate(PeerContext context, ReplicaTable replicas, MessageHandler dispatcher) {
     this.context = context;
-    this.roles = roles;
+    this.replicas = replicas;
     this.dispatcher = dispatcher;
-    roles.addListener(
-        role -> {
-          if (role.isActive() && !deferred.isEmpty()) {
+    replicas.addListener(
+        replica -> {
+          if (replica.isActive() && !deferred.isEmpty()) {
             context.schedule(0, this::replayRequests);
           }
         });
   }
 
   /** Like the other overload; this node does not answer for an outcome that it has yet to copy. */
-  public @Nullable Role admitRequest(
+  public @Nullable Replica admitRequest(
       Peer sender, Message message, ByteString key, long position, long senderEpoch) {
-    Role role = admitRequest(sender, message, position, senderEpoch);
-    return role == null || role.lacksKey(key) ? null : role;
+    Replica replica = admitRequest(sender, message, position, senderEpoch);
+    return replica == null || replica.lacksKey(key) ? null : replica;
   }
 
-  /** Returns the role in which this node answers for {@code position}, or null if there is none. */
-  public @Nullable Role admitRequest(
+  /**
+   * Returns the replica in which this node answers for {@code position}, or null if there is none.
+   */
+  public @Nullable Replica admitRequest(
       Peer sender, Message message, long position, long senderEpoch) {
-    Role role = roles.findActiveRole(position);
-    if (role != null && isReplaced(role, position, senderEpoch)) {
-      role = null;
+    Replica replica = replicas.findActiveReplica(position);
+    if (replica != null && isReplaced(replica, position, senderEpoch)) {
+      replica = null;
     }
-    if (role != null && !role.getRoute().getId().isAddressedBy(message)) {
+    if (replica != null && !replica.getRoute().getId().isAddressedBy(message)) {
       // The sender's cache decides whether this route succeeds its own, or is a fork.
-      sendRoute(sender, message, role.getConfiguration().getRoute());
+      sendRoute(sender, message, replica.getConfiguration().getRoute());
       return null;
     }
-    if (role != null && isClosed(role, sender, message, position)) {
+    if (replica != null && isClosed(replica, sender, message, position)) {
       return null;
     }
-    if (role != null) {
-      role.countRequest();
-      if (role.getId().getEpoch() > senderEpoch) {
-        sendRoute(sender, message, role.getConfiguration().getRoute());
+    if (replica != null) {
+      replica.countRequest();
+      if (replica.getId().getEpoch() > senderEpoch) {
+        sendRoute(sender, message, replica.getConfiguration().getRoute());
       }
-      return role;
+      return replica;
     }
-    Role latest = roles.findLatestRole(position);
-    // An active role that does not answer may be about to learn of its handoff.
+    Replica latest = replicas.findLatestReplica(position);
+    // An active replica that does not answer may be about to learn of its handoff.
     if (latest != null && (latest.getPhase() == RolePhase.ROLE_JOINING || latest.mayElect())) {
       deferRequest(sender, message);
     }
@@ -112,53 +114,53 @@ public final class RequestGate {
    * co-owner may be in another chain, where the same version has another value (R7).
    */
   public boolean admitRepair(ByteString key, Message message) {
-    Role role = roles.findActiveRole(context.routes().computePosition(key));
-    return role != null && role.getRoute().getId().isAddressedBy(message);
+    Replica replica = replicas.findActiveReplica(context.routes().computePosition(key));
+    return replica != null && replica.getRoute().getId().isAddressedBy(message);
   }
 
-  /** Returns whether {@code role} may lack the state of the quorum of {@code origin} (R7). */
-  public static boolean lacksState(Role role, QuorumOrigin origin) {
-    return QuorumOrigins.lacksState(role.getRoute().wire(), origin);
+  /** Returns whether {@code replica} may lack the state of the quorum of {@code origin} (R7). */
+  public static boolean lacksState(Replica replica, QuorumOrigin origin) {
+    return QuorumOrigins.lacksState(replica.getRoute().wire(), origin);
   }
 
   /**
-   * Returns whether the read lock of {@code entry} may not have reached {@code role} (R7). A write
-   * that an adoption or a revival has separated from its lock is exempt, because other shards may
-   * have applied its COMMIT.
+   * Returns whether the read lock of {@code entry} may not have reached {@code replica} (R7). A
+   * write that an adoption or a revival has separated from its lock is exempt, because other shards
+   * may have applied its COMMIT.
    */
-  public static boolean lacksReadLock(Role role, LockRequest.Entry entry) {
+  public static boolean lacksReadLock(Replica replica, LockRequest.Entry entry) {
     QuorumOrigin origin = entry.getLockOrigin();
-    if (!lacksState(role, origin)) {
+    if (!lacksState(replica, origin)) {
       return false;
     }
     if (entry.getMode() != LockRequest.Mode.WRITE) {
       return true;
     }
-    return Epochs.getGeneration(origin.getEpoch()) < role.getRoute().getId().getGeneration()
-        ? !takesLostWrite(role, entry)
-        : !Branches.continuesBranch(role.getRoute().wire(), origin.getBranch());
+    return Epochs.getGeneration(origin.getEpoch()) < replica.getRoute().getId().getGeneration()
+        ? !takesLostWrite(replica, entry)
+        : !Branches.continuesBranch(replica.getRoute().wire(), origin.getBranch());
   }
 
   /**
-   * Returns whether the revived {@code role} takes a write of the lost chain. A change below the
+   * Returns whether the revived {@code replica} takes a write of the lost chain. A change below the
    * floor belongs to a chain that an earlier revival has replaced.
    */
-  private static boolean takesLostWrite(Role role, LockRequest.Entry entry) {
-    PendingRevival pending = role.getConfiguration().getPendingRevival();
+  private static boolean takesLostWrite(Replica replica, LockRequest.Entry entry) {
+    PendingRevival pending = replica.getConfiguration().getPendingRevival();
     return pending.getTakesLostWrites()
         && entry.getChange().getReplace().getExpectedVersion()
-            >= role.getRoute().wire().getVersionFloor()
+            >= replica.getRoute().wire().getVersionFloor()
         && !(pending.hasKeptRoute()
             && QuorumOrigins.lacksState(pending.getKeptRoute(), entry.getLockOrigin()));
   }
 
   /**
-   * Returns whether {@code role}, or a cached route of another shard, shows that the quorum of
+   * Returns whether {@code replica}, or a cached route of another shard, shows that the quorum of
    * {@code origin} no longer counts (R7). That route may itself be a fork's, so it is looked up.
    */
-  public boolean isQuorumReplaced(Role role, QuorumOrigin origin) {
-    if (Shards.overlaps(role.getShard(), origin.getShard())) {
-      return lacksState(role, origin);
+  public boolean isQuorumReplaced(Replica replica, QuorumOrigin origin) {
+    if (Shards.overlaps(replica.getShard(), origin.getShard())) {
+      return lacksState(replica, origin);
     }
     long position = Shards.getStart(origin.getShard());
     ShardRoute cached = context.routes().findRoute(position);
@@ -171,18 +173,20 @@ public final class RequestGate {
     return true;
   }
 
-  /** Returns whether the sender or this node knows a later epoch than that of {@code role} (R3). */
-  private boolean isReplaced(Role role, long position, long senderEpoch) {
-    long epoch = role.getId().getEpoch();
-    return roles.getKnownEpoch(position) > epoch
+  /**
+   * Returns whether the sender or this node knows a later epoch than that of {@code replica} (R3).
+   */
+  private boolean isReplaced(Replica replica, long position, long senderEpoch) {
+    long epoch = replica.getId().getEpoch();
+    return replicas.getKnownEpoch(position) > epoch
         || (senderEpoch > epoch && senderEpoch != OutcomeQuery.LEARNER_EPOCH);
   }
 
   /**
    * A shard that a revival has closed still serves decision records, so that other shards settle.
    */
-  private boolean isClosed(Role role, Peer sender, Message message, long position) {
-    Configuration configuration = role.getConfiguration();
+  private boolean isClosed(Replica replica, Peer sender, Message message, long position) {
+    Configuration configuration = replica.getConfiguration();
     if (configuration.hasPendingRevival()) {
       return !isWriteDelivery(sender, message) && usesRecords(message, position);
     }
@@ -193,7 +197,7 @@ public final class RequestGate {
     boolean isRepair =
         !message.hasLockRequest()
             && Iterables.any(
-                role.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()));
+                replica.getOwners(), owner -> owner.publicKey().equals(sender.publicKey()));
     return !isRepair
         && !(message.getIsImport() && !sender.principal().isMember())
         && usesRecords(message, position);

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -33,9 +33,9 @@ final class ChangeService {
   void handleRequest(Peer sender, Message message) {
     ChangeRequest request = message.getChangeRequest();
     checkRequest(request);
-    Role role =
+    Replica replica =
         context.gate().admitRequest(sender, message, request.getStart(), request.getEpoch());
-    if (role == null) {
+    if (replica == null) {
       return;
     }
     if (waitingRequestCount >= MAX_WAITING_REQUEST_COUNT || context.store().isBacklogged()) {
@@ -56,7 +56,7 @@ final class ChangeService {
           answerRequest(sender, message, markTimestamp);
         };
     Runnable preload =
-        () -> new ChangeScan(context.rows(), request, role.getShard()).preloadRows(answer);
+        () -> new ChangeScan(context.rows(), request, replica.getShard()).preloadRows(answer);
     if (context.readMarks().isDurable(markTimestamp)) {
       preload.run();
     } else {
@@ -86,20 +86,22 @@ final class ChangeService {
 
   private void answerRequest(Peer sender, Message message, long markTimestamp) {
     ChangeRequest request = message.getChangeRequest();
-    // The role may have ended while the request waited for the disk.
-    Role role =
+    // The replica may have ended while the request waited for the disk.
+    Replica replica =
         context.gate().admitRequest(sender, message, request.getStart(), request.getEpoch());
-    if (role == null) {
+    if (replica == null) {
       return;
     }
     context.peer().countEvent("change_pages");
     ChangeReply.Builder reply =
-        RequestGate.lacksState(role, request.getCursorOrigin())
+        RequestGate.lacksState(replica, request.getCursorOrigin())
             ? ChangeReply.newBuilder().setIsReset(true)
-            : new ChangeScan(context.rows(), request, role.getShard()).readPage(markTimestamp);
+            : new ChangeScan(context.rows(), request, replica.getShard()).readPage(markTimestamp);
     context
         .peer()
         .sendReply(
-            sender, message, Message.newBuilder().setChangeReply(reply.setVoter(role.getVoter())));
+            sender,
+            message,
+            Message.newBuilder().setChangeReply(reply.setVoter(replica.getVoter())));
   }
 }

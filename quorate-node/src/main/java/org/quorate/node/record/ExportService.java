@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.AttemptRange;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.PinnedRows;
@@ -47,7 +47,7 @@ final class ExportService {
 
   /**
    * The latest timestamp at each export's first VALIDATE step. Commits resume then, so it also
-   * answers retransmissions and other ranges. A new role brings rows that it does not cover.
+   * answers retransmissions and other ranges. A new replica brings rows that it does not cover.
    */
   private final Map<Long, Long> validatedTimestamps = new BoundedMap<>(MAX_VALIDATION_COUNT);
 
@@ -55,9 +55,9 @@ final class ExportService {
     this.holders = holders;
     this.context = context;
     this.barriers = barriers;
-    context.roles().addListener(role -> validatedTimestamps.clear());
+    context.replicas().addListener(replica -> validatedTimestamps.clear());
     this.pins = context.rows().getPinnedRows();
-    context.roles().addListener(this::raiseMarksOfShard);
+    context.replicas().addListener(this::raiseMarksOfShard);
   }
 
   void handlePinRequest(Peer sender, Message message) {
@@ -133,10 +133,10 @@ final class ExportService {
   private void runStep(Peer sender, Message message, long leaseMillis) {
     PinRequest request = message.getPinRequest();
     long start = Shards.getStart(request.getRange());
-    Role role = context.gate().admitRequest(sender, message, start, request.getEpoch());
-    if (role == null
-        || role.getId().getEpoch() != request.getEpoch()
-        || !Shards.containsShard(role.getShard(), request.getRange())) {
+    Replica replica = context.gate().admitRequest(sender, message, start, request.getEpoch());
+    if (replica == null
+        || replica.getId().getEpoch() != request.getEpoch()
+        || !Shards.containsShard(replica.getShard(), request.getRange())) {
       return;
     }
     long timestamp = request.getTimestamp();
@@ -212,17 +212,17 @@ final class ExportService {
   private void sendPinReply(Peer sender, Message message, long latestTimestamp) {
     PinReply.Builder reply = PinReply.newBuilder().setLatestTimestamp(latestTimestamp);
     PinRequest request = message.getPinRequest();
-    Role role = context.roles().findLatestRole(Shards.getStart(request.getRange()));
-    if (role != null) {
-      reply.setRestoreId(Branches.getRestoreId(role.getRoute().wire()));
+    Replica replica = context.replicas().findLatestReplica(Shards.getStart(request.getRange()));
+    if (replica != null) {
+      reply.setRestoreId(Branches.getRestoreId(replica.getRoute().wire()));
     }
     context.peer().sendReply(sender, message, Message.newBuilder().setPinReply(reply));
   }
 
   /** Other owners of the next epoch get the reserved mark through the handoff; this one here. */
-  private void raiseMarksOfShard(Role role) {
+  private void raiseMarksOfShard(Replica replica) {
     for (PinnedRows.Pin pin : pins.getPins()) {
-      if (Shards.overlaps(pin.range(), role.getShard())) {
+      if (Shards.overlaps(pin.range(), replica.getShard())) {
         context.readMarks().raiseFloor(pin.timestamp());
       }
     }

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;
@@ -13,16 +13,16 @@ import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Record;
 
 /**
- * Searches the receipts of one role for the outcome of a foreign ID, one page in each task.
+ * Searches the receipts of one replica for the outcome of a foreign ID, one page in each task.
  *
- * <p>Invariant: under an import watermark no foreign ID gets a new lock. If a quorum of such roles
- * finds no outcome, no foreign ID has committed in the shard, and none will.
+ * <p>Invariant: under an import watermark no foreign ID gets a new lock. If a quorum of such
+ * replicas finds no outcome, no foreign ID has committed in the shard, and none will.
  */
 final class ForeignOutcomeScan {
   private static final int PAGE_ROW_COUNT = 4_096;
 
   private final OwnerContext context;
-  private final Role role;
+  private final Replica replica;
   private final ForeignIds foreignIds;
   private final Region receipts;
   private final Deque<Region> unreadRegions = new ArrayDeque<>();
@@ -30,12 +30,12 @@ final class ForeignOutcomeScan {
   private int pageRowCount;
   private ByteString foreignId = ByteString.EMPTY;
 
-  ForeignOutcomeScan(OwnerContext context, Role role, ForeignIds foreignIds) {
+  ForeignOutcomeScan(OwnerContext context, Replica replica, ForeignIds foreignIds) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
     this.foreignIds = foreignIds;
     receipts =
-        Region.coverShard(role.getShard())
+        Region.coverShard(replica.getShard())
             .withPeriods(Region.RECORD_PERIOD + 1, Region.PERIOD_LIMIT);
   }
 
@@ -51,8 +51,8 @@ final class ForeignOutcomeScan {
   /** Without a watermark the scan awaits no lock, because new ones could delay it forever. */
   void startIfPossible() {
     if (!isStarted
-        && role.holdsWholeState()
-        && (role.getImportWatermarkMillis() == 0 || !hasForeignLock())) {
+        && replica.isBackfillComplete()
+        && (replica.getImportWatermarkMillis() == 0 || !hasForeignLock())) {
       isStarted = true;
       unreadRegions.addAll(context.rows().getTable().listPeriods(receipts));
       scanPage();
@@ -70,7 +70,7 @@ final class ForeignOutcomeScan {
 
   private void scanPage() {
     pageRowCount = 0;
-    while (!unreadRegions.isEmpty() && foreignId.isEmpty() && role.isActive()) {
+    while (!unreadRegions.isEmpty() && foreignId.isEmpty() && replica.isActive()) {
       if (isPageFull()) {
         context.scheduleAfterBacklog(1, this::scanPage);
         return;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.HashMap;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
@@ -26,31 +26,31 @@ public final class ImportService {
   public ImportService(OwnerContext context, IdScope idScope) {
     this.context = context;
     this.foreignIds = new ForeignIds(idScope);
-    context.roles().addListener(role -> scans.remove(role.getId()));
+    context.replicas().addListener(replica -> scans.remove(replica.getId()));
   }
 
   /** Starts what an {@link ImportRequest} asks for, and answers whether that is done. */
   public void handleRequest(Peer sender, Message message) {
     ImportRequest request = message.getImportRequest();
     checkArgument(Shards.isValid(request.getShard()), "invalid shard %s", request.getShard());
-    Role role = context.roles().findActiveRole(Shards.getStart(request.getShard()));
-    if (role == null || !Shards.containsShard(role.getShard(), request.getShard())) {
+    Replica replica = context.replicas().findActiveReplica(Shards.getStart(request.getShard()));
+    if (replica == null || !Shards.containsShard(replica.getShard(), request.getShard())) {
       return;
     }
     NetworkClock clock = context.peer().clock();
     clock.raiseIdFloor(request.getExportMillis());
     // A watermark never falls, so one client's clock must not put it into the future.
     if (request.getWatermarkMillis() <= clock.getIdMillis()) {
-      role.getHandoff().requestImportWatermark(request.getWatermarkMillis());
+      replica.getHandoff().requestImportWatermark(request.getWatermarkMillis());
     }
     ImportReply.Builder reply =
         ImportReply.newBuilder()
-            .setVoter(role.getVoter())
-            .setIsReady(role.getImportWatermarkMillis() >= request.getWatermarkMillis());
+            .setVoter(replica.getVoter())
+            .setIsReady(replica.getImportWatermarkMillis() >= request.getWatermarkMillis());
     if (reply.getIsReady() && request.getChecksForeignOutcomes()) {
       ForeignOutcomeScan scan =
           scans.computeIfAbsent(
-              role.getId(), id -> new ForeignOutcomeScan(context, role, foreignIds));
+              replica.getId(), id -> new ForeignOutcomeScan(context, replica, foreignIds));
       scan.startIfPossible();
       reply.setForeignId(scan.getForeignId()).setIsReady(scan.hasFoundNone());
     }

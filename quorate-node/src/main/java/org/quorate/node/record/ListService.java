@@ -9,7 +9,7 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.PartitionScan;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;
@@ -75,8 +75,8 @@ final class ListService {
     long timestamp = request.getTimestamp();
     checkArgument(
         timestamp >= 0 && timestamp < Records.TIMESTAMP_LIMIT, "invalid timestamp %s", timestamp);
-    Role role = context.gate().admitRequest(sender, message, start, request.getEpoch());
-    if (role == null) {
+    Replica replica = context.gate().admitRequest(sender, message, start, request.getEpoch());
+    if (replica == null) {
       return;
     }
     RequestKey key = new RequestKey(sender, message);
@@ -104,7 +104,7 @@ final class ListService {
                 .rows()
                 .getTable()
                 .preloadRegions(
-                    ImmutableList.of(createRegion(role, start)),
+                    ImmutableList.of(createRegion(replica, start)),
                     Math.min(
                         PageRequest.MAX_PAGE_BYTES,
                         request.getLimit() * LargeValues.MAX_INLINE_BYTES),
@@ -123,13 +123,14 @@ final class ListService {
 
   private void answerRequest(Peer sender, Message message, long start) {
     ListRequest request = message.getListRequest();
-    // The role may have ended while the request waited for the disk.
-    Role role = context.gate().admitRequest(sender, message, start, request.getEpoch());
-    if (role == null) {
+    // The replica may have ended while the request waited for the disk.
+    Replica replica = context.gate().admitRequest(sender, message, start, request.getEpoch());
+    if (replica == null) {
       return;
     }
     ListReply.Builder page =
-        PartitionScan.readPage(context.store(), context.rows(), request, createRegion(role, start));
+        PartitionScan.readPage(
+            context.store(), context.rows(), request, createRegion(replica, start));
     // As in ReadService, no reader may stay below an export or a floor round.
     long latest = Math.max(page.getLatestTimestamp(), context.readMarks().getRaisedFloor());
     page.clearLatestTimestamp();
@@ -148,7 +149,7 @@ final class ListService {
         page.setNetworkTimeMillis(context.peer().clock().getMillis());
       }
     }
-    ListReply reply = page.setVoter(role.getVoter()).build();
+    ListReply reply = page.setVoter(replica.getVoter()).build();
     repeatTimesByRequest.put(
         new RequestKey(sender, message),
         context.peer().getMonotonicMillis()
@@ -157,11 +158,11 @@ final class ListService {
   }
 
   /** Returns the records from {@code start} to the end of the partition or the shard. */
-  private static Region createRegion(Role role, long start) {
+  private static Region createRegion(Replica replica, long start) {
     long end =
         Math.min(
             Partitions.getRangeStart(start) + Partitions.POSITION_COUNT,
-            Shards.getEnd(role.getShard()));
+            Shards.getEnd(replica.getShard()));
     return new Region(Region.RECORD_PERIOD, Region.RECORD_PERIOD + 1, start, end);
   }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.Subscribers;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
@@ -245,16 +245,17 @@ final class LockHolders {
    * have committed. The lock therefore stays until it is archived, or an activation watches it.
    */
   private boolean mayBeOfReplacedHistory(ByteString transactionId, ByteString key) {
-    RoleTable roles = context.roles();
+    ReplicaTable replicas = context.replicas();
     long position = context.rows().getPosition(key);
-    Role role = roles.findLatestRole(position);
-    if (role != null && role.isActing()) {
-      return roles.getFences().isReplacedByRevival(role.getId());
+    Replica replica = replicas.findLatestReplica(position);
+    if (replica != null && replica.isActing()) {
+      return replicas.getFences().isReplacedByRevival(replica.getId());
     }
     long receiptPosition = Keys.computePosition(Keys.getReceiptKey(transactionId));
-    long epoch = Math.max(roles.getKnownEpoch(position), roles.getKnownEpoch(receiptPosition));
+    long epoch =
+        Math.max(replicas.getKnownEpoch(position), replicas.getKnownEpoch(receiptPosition));
     return Epochs.getGeneration(epoch) > 0
-        || (role != null && roles.getForks().isFork(role.getStored()));
+        || (replica != null && replicas.getForks().isFork(replica.getStored()));
   }
 
   /** Stops waiting for the decided {@code attemptId} if {@code key} had its last lock here. */
@@ -381,7 +382,7 @@ final class LockHolders {
       RecordLock lock = row.getLock(attemptId);
       return lock != null
           && !lock.isCommitted()
-          && context.roles().findActiveRole(row.getPosition()) != null;
+          && context.replicas().findActiveReplica(row.getPosition()) != null;
     }
 
     private void releaseCharge() {

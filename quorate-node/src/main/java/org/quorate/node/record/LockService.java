@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Keys;
@@ -139,10 +139,10 @@ final class LockService {
     List<Vote> votes = new ArrayList<>(request.getEntriesCount());
     for (LockRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
-      Role role =
+      Replica replica =
           context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
       boolean isWrite = entry.getMode() == LockRequest.Mode.WRITE;
-      if (role == null || (isWrite && context.store().isBacklogged())) {
+      if (replica == null || (isWrite && context.store().isBacklogged())) {
         continue;
       }
       // If the decision shard had no quorum, nobody could end the lock until it returned.
@@ -150,30 +150,31 @@ final class LockService {
           !exceedsSenderLimit
               && request.getTentative()
               && !isWrite
-              && !isDecisionShard(role, request);
+              && !isDecisionShard(replica, request);
       if (isUnlocked
           || (exceedsSenderLimit && !isWrite)
           || !memberLocks.admitLock(sender, request.getAttemptId(), entry)) {
-        votes.add(createVote(role, entry, isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED));
+        votes.add(
+            createVote(replica, entry, isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED));
         continue;
       }
       LiveRow row = context.rows().getRow(entry.getKey());
       KeyRequest keyRequest =
-          new KeyRequest(sender, message, applyVersionFloor(role, entry), budget);
-      if (keyRequest.answerIfDecided(role, row)) {
+          new KeyRequest(sender, message, applyVersionFloor(replica, entry), budget);
+      if (keyRequest.answerIfDecided(replica, row)) {
         return;
       }
       votes.add(
           decisions.isPrematureAbort(request, entry.getKey())
-              ? createVote(role, entry, Vote.Kind.LATE)
-              : keyRequest.answerOrQueue(role, row));
+              ? createVote(replica, entry, Vote.Kind.LATE)
+              : keyRequest.answerOrQueue(replica, row));
     }
     sendVotes(sender, message, votes, budget);
   }
 
   /** A vote on version 0 asks for a key without a row, which has the floor as its version. */
-  private static LockRequest.Entry applyVersionFloor(Role role, LockRequest.Entry entry) {
-    long floor = role.getRoute().wire().getVersionFloor();
+  private static LockRequest.Entry applyVersionFloor(Replica replica, LockRequest.Entry entry) {
+    long floor = replica.getRoute().wire().getVersionFloor();
     Change change = entry.getChange();
     return floor > 0
             && entry.getMode() == LockRequest.Mode.VOTE
@@ -181,18 +182,22 @@ final class LockService {
             && change.getReplace().getExpectedVersion() == 0
             && !Keys.isReceiptKey(entry.getKey())
         ? entry.toBuilder()
-            .setChange(VersionFloors.raiseChange(change, role.getRoute().wire()))
+            .setChange(VersionFloors.raiseChange(change, replica.getRoute().wire()))
             .build()
         : entry;
   }
 
-  private static Vote createVote(Role role, LockRequest.Entry entry, Vote.Kind kind) {
-    return Vote.newBuilder().setKey(entry.getKey()).setVoter(role.getVoter()).setKind(kind).build();
+  private static Vote createVote(Replica replica, LockRequest.Entry entry, Vote.Kind kind) {
+    return Vote.newBuilder()
+        .setKey(entry.getKey())
+        .setVoter(replica.getVoter())
+        .setKind(kind)
+        .build();
   }
 
-  private boolean isDecisionShard(Role role, LockRequest request) {
+  private boolean isDecisionShard(Replica replica, LockRequest request) {
     ByteString receiptKey = Keys.getReceiptKey(request.getTransactionId());
-    return Shards.containsPosition(role.getShard(), context.rows().getPosition(receiptKey));
+    return Shards.containsPosition(replica.getShard(), context.rows().getPosition(receiptKey));
   }
 
   private void sendVotes(
@@ -279,19 +284,19 @@ final class LockService {
       this.claim = Claims.findClaim(entry);
     }
 
-    boolean answerIfDecided(Role role, LiveRow row) {
-      AttemptOutcome outcome = findOutcome(role, row);
+    boolean answerIfDecided(Replica replica, LiveRow row) {
+      AttemptOutcome outcome = findOutcome(replica, row);
       if (outcome != null) {
         context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
       }
       return outcome != null;
     }
 
-    Vote answerOrQueue(Role role, LiveRow row) {
+    Vote answerOrQueue(Replica replica, LiveRow row) {
       RecordLock stored = row.getLock(request.getAttemptId());
       if (LockVoter.isSuperseded(entry, stored)) {
         // The refusal leaves the attempt's current request in the queue.
-        updateVote(role, row);
+        updateVote(replica, row);
         return vote;
       }
       isAdmitted =
@@ -300,7 +305,7 @@ final class LockService {
               && earlier.isAdmitted;
       locks.removeWaiter(row.getKey(), request.getAttemptId());
       boolean replacesReadLock = stored != null && !stored.hasChange() && entry.hasChange();
-      updateVote(role, row);
+      updateVote(replica, row);
       if (replacesReadLock || (hasLock(vote) && request.hasCommitTimestamp())) {
         // Successors need the change, readers the lock's timestamp, and appends its readiness.
         locks.retryWaiters(row);
@@ -309,7 +314,7 @@ final class LockService {
         locks.putWaiter(
             row.getKey(), LockVoter.createTicket(request), message.getSerializedSize(), this);
       }
-      reportWait(role, row);
+      reportWait(replica, row);
       return hasLock(vote) || !Records.isRecordRead(entry)
           ? vote
           : vote.toBuilder().setQueuePosition(countOlderCommits()).build();
@@ -317,20 +322,20 @@ final class LockService {
 
     @Override
     public boolean retry(LiveRow row) {
-      Role role = context.roles().findActiveRole(row.getPosition());
-      if (role == null) {
+      Replica replica = context.replicas().findActiveReplica(row.getPosition());
+      if (replica == null) {
         return false;
       }
-      if (answerIfDecided(role, row)) {
+      if (answerIfDecided(replica, row)) {
         return true;
       }
       if (vote.getFollowsUnreadyAppend() && !Claims.getBlockingAppends(row, request).isEmpty()) {
         return false;
       }
       Vote previous = vote;
-      updateVote(role, row);
+      updateVote(replica, row);
       if (vote.getKind() != previous.getKind()) {
-        reportWait(role, row);
+        reportWait(replica, row);
       }
       int undecidedCount =
           Iterables.size(
@@ -344,7 +349,7 @@ final class LockService {
       return isFinal();
     }
 
-    private void updateVote(Role role, LiveRow row) {
+    private void updateVote(Replica replica, LiveRow row) {
       boolean hadLock = vote.hasVoter() && hasLock(vote);
       LockVoter.QueueState queue =
           new LockVoter.QueueState(
@@ -353,7 +358,7 @@ final class LockService {
                   .filter(other -> other.vote.getKind() == Vote.Kind.ADMITTED)
                   .transform(other -> other.entry.getClaim()),
               isAdmitted);
-      vote = voter.computeVote(role, row, request, entry, queue).build();
+      vote = voter.computeVote(replica, row, request, entry, queue).build();
       isAdmitted |= vote.getKind() == Vote.Kind.ADMITTED;
       if (vote.getKind() == Vote.Kind.LAGGING) {
         // If this owner holds the lock of the missing commit, its outcome is usually on the way.
@@ -364,15 +369,15 @@ final class LockService {
       } else if (hasLock(vote) && !hadLock) {
         holders.addLock(sender, request, row.getKey());
         if (Keys.isReceiptKey(row.getKey())) {
-          decisions.handleReceiptLock(sender, request, role, row.getKey());
+          decisions.handleReceiptLock(sender, request, replica, row.getKey());
         }
       } else if (vote.getKind() == Vote.Kind.LATE) {
-        decisions.handleLateRequest(request, role, row.getKey());
+        decisions.handleLateRequest(request, replica, row.getKey());
       }
     }
 
     /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
-    private void reportWait(Role role, LiveRow row) {
+    private void reportWait(Replica replica, LiveRow row) {
       List<RecordLock> blockers;
       boolean needsOutcomes = vote.getKind() == Vote.Kind.WAITING;
       boolean isOverdue = entry.getOverdue();
@@ -382,14 +387,14 @@ final class LockService {
         isOverdue =
             holders.getHeldMillis(request.getAttemptId()) > 2L * request.getRecoveryDelayMillis();
       } else if (needsOutcomes || vote.getPredecessorsCount() > 0) {
-        blockers = LockVoter.listBlockingLocks(role, row, request.getAttemptId(), entry);
+        blockers = LockVoter.listBlockingLocks(replica, row, request.getAttemptId(), entry);
       } else {
         return;
       }
       WaitNotice.Builder notice =
           WaitNotice.newBuilder()
               .setKey(row.getKey())
-              .setVoter(role.getVoter())
+              .setVoter(replica.getVoter())
               .setWaiterAttemptId(request.getAttemptId())
               .setOverdue(isOverdue);
       for (RecordLock lock : blockers) {
@@ -453,9 +458,9 @@ final class LockService {
       return commitCount;
     }
 
-    private @Nullable AttemptOutcome findOutcome(Role role, LiveRow row) {
+    private @Nullable AttemptOutcome findOutcome(Replica replica, LiveRow row) {
       if (Keys.isReceiptOf(row.getKey(), request.getTransactionId())) {
-        AttemptOutcome outcome = context.findOutcome(role, row, request.getAttemptId());
+        AttemptOutcome outcome = context.findOutcome(replica, row, request.getAttemptId());
         if (outcome != null) {
           return outcome;
         }

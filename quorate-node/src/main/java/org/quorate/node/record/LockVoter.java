@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
@@ -72,11 +72,11 @@ final class LockVoter {
 
   /** Returns the locks of other attempts that keep {@code entry}'s from taking effect. */
   static List<RecordLock> listBlockingLocks(
-      Role role, LiveRow row, long attemptId, LockRequest.Entry entry) {
+      Replica replica, LiveRow row, long attemptId, LockRequest.Entry entry) {
     if (!row.hasOtherLock(attemptId)) {
       return ImmutableList.of();
     }
-    RecordLock own = findGrantedLock(role, row, attemptId);
+    RecordLock own = findGrantedLock(replica, row, attemptId);
     List<RecordLock> locks = new ArrayList<>(row.getLocks());
     if (own != null) {
       locks.removeIf(lock -> !own.hasPredecessor(lock));
@@ -109,20 +109,24 @@ final class LockVoter {
 
   /** Decides the vote, and stores the lock of a grant or an acknowledgement. */
   Vote.Builder computeVote(
-      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
+      Replica replica,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      QueueState queue) {
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
       locks.removeLock(row, request.getAttemptId());
     }
-    Vote.Kind kind = classifyRequest(role, row, request, entry, queue);
+    Vote.Kind kind = classifyRequest(replica, row, request, entry, queue);
     Vote.Builder vote =
-        Vote.newBuilder().setKey(row.getKey()).setVoter(role.getVoter()).setKind(kind);
+        Vote.newBuilder().setKey(row.getKey()).setVoter(replica.getVoter()).setKind(kind);
     if (kind == Vote.Kind.WAITING || kind == Vote.Kind.GRANTED) {
       vote.setBehindOlder(
           (kind == Vote.Kind.WAITING && queue.hasOlderWaiter())
               || Iterables.any(
-                  listBlockingLocks(role, row, request.getAttemptId(), entry),
+                  listBlockingLocks(replica, row, request.getAttemptId(), entry),
                   lock ->
                       !lock.isCommitted()
                           && !lock.isUnconditional()
@@ -132,10 +136,11 @@ final class LockVoter {
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
     } else if (kind == Vote.Kind.GRANTED) {
-      List<RecordLock> predecessors = listBlockingLocks(role, row, request.getAttemptId(), entry);
+      List<RecordLock> predecessors =
+          listBlockingLocks(replica, row, request.getAttemptId(), entry);
       RecordLock lock =
           locks.grantLock(
-              row, request, entry, role.getId().getEpoch(), predecessors, context.readMarks());
+              row, request, entry, replica.getId().getEpoch(), predecessors, context.readMarks());
       if (lock.getGrantTimestamp() > request.getTimestamp()) {
         vote.setMinTimestamp(lock.getGrantTimestamp());
       }
@@ -149,8 +154,12 @@ final class LockVoter {
   }
 
   private Vote.Kind classifyRequest(
-      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    if (RequestGate.lacksReadLock(role, entry)) {
+      Replica replica,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      QueueState queue) {
+    if (RequestGate.lacksReadLock(replica, entry)) {
       return Vote.Kind.LATE;
     }
     if (entry.getMode() == LockRequest.Mode.WRITE) {
@@ -170,7 +179,7 @@ final class LockVoter {
     if (Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
       return Vote.Kind.RECOVERING;
     }
-    if (role.isBelowLockWatermark(request.getTransactionId())) {
+    if (replica.isBelowLockWatermark(request.getTransactionId())) {
       return Vote.Kind.EXPIRED;
     }
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()
@@ -189,10 +198,10 @@ final class LockVoter {
       return Vote.Kind.LAGGING;
     }
     if (entry.getMode() == LockRequest.Mode.QUEUE) {
-      Vote.Kind kind = classifyVote(role, row, request, entry, queue);
+      Vote.Kind kind = classifyVote(replica, row, request, entry, queue);
       return kind == Vote.Kind.GRANTED ? Vote.Kind.ADMITTED : kind;
     }
-    if (findGrantedLock(role, row, request.getAttemptId()) != null) {
+    if (findGrantedLock(replica, row, request.getAttemptId()) != null) {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
     }
@@ -201,7 +210,7 @@ final class LockVoter {
     }
     return Records.isRecordRead(entry)
         ? classifyReadLock(row, request, queue.hasOlderWaiter())
-        : classifyVote(role, row, request, entry, queue);
+        : classifyVote(replica, row, request, entry, queue);
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */
@@ -226,8 +235,12 @@ final class LockVoter {
   }
 
   private static Vote.Kind classifyVote(
-      Role role, LiveRow row, LockRequest request, LockRequest.Entry entry, QueueState queue) {
-    if (!listBlockingLocks(role, row, request.getAttemptId(), entry).isEmpty()) {
+      Replica replica,
+      LiveRow row,
+      LockRequest request,
+      LockRequest.Entry entry,
+      QueueState queue) {
+    if (!listBlockingLocks(replica, row, request.getAttemptId(), entry).isEmpty()) {
       return Vote.Kind.WAITING;
     }
     if (row.getLock(request.getAttemptId()) != null || queue.isAdmitted()) {
@@ -314,8 +327,9 @@ final class LockVoter {
             change.hasAppend() && !Claims.getBlockingAppends(row, request).isEmpty());
   }
 
-  private static @Nullable RecordLock findGrantedLock(Role role, LiveRow row, long attemptId) {
+  private static @Nullable RecordLock findGrantedLock(
+      Replica replica, LiveRow row, long attemptId) {
     RecordLock lock = row.getLock(attemptId);
-    return lock != null && lock.isGrantedIn(role.getId().getEpoch()) ? lock : null;
+    return lock != null && lock.isGrantedIn(replica.getId().getEpoch()) ? lock : null;
   }
 }

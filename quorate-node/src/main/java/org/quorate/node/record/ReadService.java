@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.HeapLimits;
@@ -67,12 +67,13 @@ final class ReadService {
     int replyBytes = 0;
     for (ReadRequest.Entry entry : request.getEntriesList()) {
       long position = context.rows().getPosition(entry.getKey());
-      Role role =
+      Replica replica =
           context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
       ReadReply.Entry answer =
-          role == null
+          replica == null
               ? null
-              : answerOrHold(sender, message, entry, role, context.rows().getRow(entry.getKey()));
+              : answerOrHold(
+                  sender, message, entry, replica, context.rows().getRow(entry.getKey()));
       if (answer == null) {
         continue;
       }
@@ -90,11 +91,12 @@ final class ReadService {
   }
 
   private ReadReply.@Nullable Entry answerOrHold(
-      Peer sender, Message message, ReadRequest.Entry entry, Role role, LiveRow row) {
+      Peer sender, Message message, ReadRequest.Entry entry, Replica replica, LiveRow row) {
     ReadRequest request = message.getReadRequest();
     long timestamp = request.getTimestamp();
     if (request.getLatestTimestampsOnly()) {
-      return createIncompleteAnswer(role, row, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
+      return createIncompleteAnswer(
+          replica, row, row.findLatestTimestamp(/* ignoredAttemptId= */ 0));
     }
     if (timestamp == 0) {
       Record record =
@@ -102,7 +104,7 @@ final class ReadService {
               ? row.getRecord().toBuilder().clearValue().build()
               : row.getRecord();
       return ReadReply.Entry.newBuilder()
-          .setVoter(role.getVoter())
+          .setVoter(replica.getVoter())
           .setRecord(sender.principal().isMember() ? hideFingerprint(record) : record)
           .setIncomplete(hasPendingChange(row, request.getAttemptId()))
           .build();
@@ -111,7 +113,7 @@ final class ReadService {
     LockTable.Ticket ticket =
         new LockTable.Ticket(LockTable.READ_PRIORITY, message.getRequestId() << 1);
     HeldRead earlier = (HeldRead) lockTable.findWaiter(row.getKey(), ticket);
-    boolean isRenewal = earlier != null && earlier.epoch == role.getId().getEpoch();
+    boolean isRenewal = earlier != null && earlier.epoch == replica.getId().getEpoch();
     if (entry.getCheckFreshness() && !isRenewal) {
       // An export includes read locks that commit below it, so no later reader may pass those.
       long latest =
@@ -120,7 +122,7 @@ final class ReadService {
               context.readMarks().getRaisedFloor());
       if (latest > timestamp) {
         // The next round starts after this version has committed.
-        ReadReply.Entry.Builder answer = createIncompleteAnswer(role, row, latest).toBuilder();
+        ReadReply.Entry.Builder answer = createIncompleteAnswer(replica, row, latest).toBuilder();
         return latest == row.getRecord().getTimestamp()
             ? answer.setRecord(row.getRecord().toBuilder().clearValue()).build()
             : answer.build();
@@ -129,7 +131,7 @@ final class ReadService {
     context.readMarks().raiseMark(row.getPosition(), timestamp);
     List<RecordLock> locks = listHoldingLocks(row, timestamp);
     if (locks.isEmpty()) {
-      return createAnswer(role, row, timestamp, entry.getInlineValue());
+      return createAnswer(replica, row, timestamp, entry.getInlineValue());
     }
     if (earlier == null) {
       context.peer().countEvent("reads_held");
@@ -142,9 +144,9 @@ final class ReadService {
           row.getKey(),
           ticket,
           entry.getSerializedSize(),
-          new HeldRead(sender, message, entry, role, arrivalMillis));
+          new HeldRead(sender, message, entry, replica, arrivalMillis));
     }
-    ReadReply.Entry hold = describeHold(role, row, locks, timestamp);
+    ReadReply.Entry hold = describeHold(replica, row, locks, timestamp);
     if (hold == null) {
       locks.removeIf(RecordLock::hasChange);
       locks.forEach(lock -> holders.requestOutcome(lock.getAttemptId()));
@@ -177,7 +179,7 @@ final class ReadService {
 
   /** Returns an answer that the reader can complete by following {@code locks}, or null. */
   private ReadReply.@Nullable Entry describeHold(
-      Role role, LiveRow row, List<RecordLock> locks, long timestamp) {
+      Replica replica, LiveRow row, List<RecordLock> locks, long timestamp) {
     boolean isSoleSmallLock =
         locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
     if (row.isBusy() || !(isSoleSmallLock || areLongReadLocks(locks))) {
@@ -185,7 +187,7 @@ final class ReadService {
     }
     List<Lock> descriptions =
         Lists.transform(locks, lock -> lock.encodeForWaiter(/* includesChange= */ true));
-    return createAnswer(role, row, timestamp, /* inlinesValue= */ false).toBuilder()
+    return createAnswer(replica, row, timestamp, /* inlinesValue= */ false).toBuilder()
         .setIncomplete(true)
         .setHoldingLock(descriptions.get(0))
         .addAllOtherHoldingLocks(Iterables.skip(descriptions, 1))
@@ -219,13 +221,13 @@ final class ReadService {
   }
 
   private ReadReply.Entry createAnswer(
-      Role role, LiveRow row, long timestamp, boolean inlinesValue) {
+      Replica replica, LiveRow row, long timestamp, boolean inlinesValue) {
     if (row.getRecord().getTimestamp() > timestamp) {
-      return createIncompleteAnswer(role, row, row.getRecord().getTimestamp());
+      return createIncompleteAnswer(replica, row, row.getRecord().getTimestamp());
     }
     ReadReply.Entry.Builder answer =
         ReadReply.Entry.newBuilder()
-            .setVoter(role.getVoter())
+            .setVoter(replica.getVoter())
             .setRecord(row.getRecord())
             .setBusy(needsBarrier(row));
     long latest = row.findLatestTimestamp(/* ignoredAttemptId= */ 0);
@@ -244,9 +246,9 @@ final class ReadService {
     return answer.build();
   }
 
-  private static ReadReply.Entry createIncompleteAnswer(Role role, LiveRow row, long latest) {
+  private static ReadReply.Entry createIncompleteAnswer(Replica replica, LiveRow row, long latest) {
     return ReadReply.Entry.newBuilder()
-        .setVoter(role.getVoter())
+        .setVoter(replica.getVoter())
         .setRecord(Record.newBuilder().setKey(row.getKey()))
         .setLatestTimestamp(latest)
         .setBusy(needsBarrier(row))
@@ -303,22 +305,27 @@ final class ReadService {
     /** Checked first, so that most outcomes on a busy record cost no scan of its locks. */
     private long holdingAttemptId;
 
-    HeldRead(Peer reader, Message message, ReadRequest.Entry entry, Role role, long arrivalMillis) {
+    HeldRead(
+        Peer reader,
+        Message message,
+        ReadRequest.Entry entry,
+        Replica replica,
+        long arrivalMillis) {
       this.reader = reader;
       this.requestId = message.getRequestId();
       this.timestamp = message.getReadRequest().getTimestamp();
       this.inlinesValue = entry.getInlineValue();
-      this.epoch = role.getId().getEpoch();
+      this.epoch = replica.getId().getEpoch();
       this.arrivalMillis = arrivalMillis;
     }
 
     @Override
     public boolean retry(LiveRow row) {
-      Role role = context.roles().findActiveRole(row.getPosition());
-      if (role == null) {
+      Replica replica = context.replicas().findActiveReplica(row.getPosition());
+      if (replica == null) {
         return false;
       }
-      if (role.getId().getEpoch() != epoch) {
+      if (replica.getId().getEpoch() != epoch) {
         // A handoff may have merged locks that the read's freshness check did not see.
         return true;
       }
@@ -333,7 +340,7 @@ final class ReadService {
       }
       ReadReply.Builder reply =
           ReadReply.newBuilder()
-              .addEntries(createAnswer(role, row, timestamp, inlinesValue))
+              .addEntries(createAnswer(replica, row, timestamp, inlinesValue))
               .setHeldMillis((int) (context.peer().getMonotonicMillis() - arrivalMillis));
       sendReply(reader, requestId, reply, timestamp, false);
       return true;

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
@@ -49,8 +49,8 @@ final class RecordFetcher {
   private final Consumer<Record> onRecord;
   private final CoalescedTask dispatch;
   private final Map<ByteString, Fetch> fetchesByKey = new HashMap<>();
-  private final SetMultimap<Role, Fetch> dueFetches = LinkedHashMultimap.create();
-  private final SetMultimap<Role, Fetch> urgentFetches = LinkedHashMultimap.create();
+  private final SetMultimap<Replica, Fetch> dueFetches = LinkedHashMultimap.create();
+  private final SetMultimap<Replica, Fetch> urgentFetches = LinkedHashMultimap.create();
   private int batchCount;
 
   RecordFetcher(OwnerContext context, Consumer<Record> onRecord) {
@@ -112,17 +112,18 @@ final class RecordFetcher {
 
   private void startBatches() {
     while (!dueFetches.isEmpty() && batchCount < load.scaleBudget(MAX_BATCH_COUNT)) {
-      SetMultimap<Role, Fetch> queue = urgentFetches.isEmpty() ? dueFetches : urgentFetches;
-      Role role = queue.entries().iterator().next().getKey();
+      SetMultimap<Replica, Fetch> queue = urgentFetches.isEmpty() ? dueFetches : urgentFetches;
+      Replica replica = queue.entries().iterator().next().getKey();
       List<Fetch> fetches =
           ImmutableList.copyOf(
               Iterables.limit(
-                  Sets.union(urgentFetches.get(role), dueFetches.get(role)), MAX_BATCH_KEY_COUNT));
+                  Sets.union(urgentFetches.get(replica), dueFetches.get(replica)),
+                  MAX_BATCH_KEY_COUNT));
       for (Fetch fetch : fetches) {
-        dueFetches.remove(role, fetch);
-        urgentFetches.remove(role, fetch);
+        dueFetches.remove(replica, fetch);
+        urgentFetches.remove(replica, fetch);
       }
-      new Batch(role, fetches).sendRequests(role);
+      new Batch(replica, fetches).sendRequests(replica);
     }
   }
 
@@ -132,7 +133,7 @@ final class RecordFetcher {
     long minVersion;
     long minTimestamp;
     int failedRoundCount;
-    @Nullable Role queuedRole;
+    @Nullable Replica queuedReplica;
 
     Fetch(ByteString key) {
       this.key = key;
@@ -153,20 +154,20 @@ final class RecordFetcher {
     }
 
     void enqueueUnlessMet() {
-      Role role = context.roles().findActiveRole(context.rows().getPosition(key));
-      if (role == null || role.getOwners().size() == 1 || isMet()) {
+      Replica replica = context.replicas().findActiveReplica(context.rows().getPosition(key));
+      if (replica == null || replica.getOwners().size() == 1 || isMet()) {
         fetchesByKey.remove(key);
       } else {
-        dueFetches.put(role, this);
-        queuedRole = role;
+        dueFetches.put(replica, this);
+        queuedReplica = replica;
         updatePriority();
         dispatch.scheduleIf(true);
       }
     }
 
     void updatePriority() {
-      if (queuedRole != null && isUrgent(key) && dueFetches.containsEntry(queuedRole, this)) {
-        urgentFetches.put(queuedRole, this);
+      if (queuedReplica != null && isUrgent(key) && dueFetches.containsEntry(queuedReplica, this)) {
+        urgentFetches.put(queuedReplica, this);
       }
     }
 
@@ -195,12 +196,12 @@ final class RecordFetcher {
     /** The index of the first fetch for which a reply had no room. */
     private int firstOmittedIndex = Integer.MAX_VALUE;
 
-    Batch(Role role, List<Fetch> fetches) {
-      this.header = role.getRoute().getId().addressRequest(Message.newBuilder()).build();
+    Batch(Replica replica, List<Fetch> fetches) {
+      this.header = replica.getRoute().getId().addressRequest(Message.newBuilder()).build();
       this.fetches = fetches;
     }
 
-    void sendRequests(Role role) {
+    void sendRequests(Replica replica) {
       batchCount++;
       context.peer().environment().counters().add("record_fetches", fetches.size());
       FetchRequest.Builder request = FetchRequest.newBuilder();
@@ -208,8 +209,8 @@ final class RecordFetcher {
         request.addKnown(
             Record.newBuilder().setKey(fetch.key).setVersion(fetch.getRecord().getVersion()));
       }
-      List<Peer> sources = new ArrayList<>(role.getOwners());
-      sources.remove(role.getOwnerIndex());
+      List<Peer> sources = new ArrayList<>(replica.getOwners());
+      sources.remove(replica.getOwnerIndex());
       Collections.shuffle(sources, context.peer().environment().random());
       boolean usesSeveralSources =
           !load.isOverloaded()

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.AttemptIds;
@@ -81,7 +81,7 @@ public final class RecordOwner {
     voter = new LockVoter(context, holders);
     lockRequests = new LockService(context, holders, voter, repairer, decisions);
     context.rows().setMergeListener(this::handleMerge);
-    context.roles().addListener(this::handleRoleChange);
+    context.replicas().addListener(this::handleReplicaChange);
   }
 
   /** Watches the stored locks, whose IDs need a receipt even if this node has been replaced. */
@@ -131,7 +131,7 @@ public final class RecordOwner {
   public long countLocks() {
     long count = 0;
     for (LiveRow row : context.rows().getPendingRows(0, Shards.POSITION_LIMIT)) {
-      if (context.roles().findActiveRole(row.getPosition()) != null) {
+      if (context.replicas().findActiveReplica(row.getPosition()) != null) {
         count += row.getLocks().size();
       }
     }
@@ -189,11 +189,12 @@ public final class RecordOwner {
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
       Record record = context.rows().getRow(entry.getKey()).getRecord();
-      Role role = context.roles().findLatestRole(context.rows().getPosition(entry.getKey()));
+      Replica replica =
+          context.replicas().findLatestReplica(context.rows().getPosition(entry.getKey()));
       if (change.hasReplace()
           && Records.canReplace(record, change)
-          && role != null
-          && !RequestGate.lacksState(role, entry.getLockOrigin())) {
+          && replica != null
+          && !RequestGate.lacksState(replica, entry.getLockOrigin())) {
         RecordLock lock =
             RecordLock.createLock(
                     request.getTransactionId(), request.getAttemptId(), request.getPriority())
@@ -252,7 +253,7 @@ public final class RecordOwner {
     entries.forEach(
         (key, entry) -> {
           locks.removeWaiter(key, attemptId);
-          if (context.roles().findWritableRole(context.rows().getPosition(key)) != null
+          if (context.replicas().findWritableReplica(context.rows().getPosition(key)) != null
               && !isFrozenByRevival(key)) {
             applyDecision(context.rows().getRow(key), outcome, entry, fetchDelayMillis);
           }
@@ -265,15 +266,15 @@ public final class RecordOwner {
   }
 
   /**
-   * Returns whether the role of {@code key} is fenced or contests a revival. The revived shard may
-   * decide an attempt differently from the lost owners, so that role neither applies nor caches an
-   * outcome. Its locks stay until an activation watches them.
+   * Returns whether the replica of {@code key} is fenced or contests a revival. The revived shard
+   * may decide an attempt differently from the lost owners, so that replica neither applies nor
+   * caches an outcome. Its locks stay until an activation watches them.
    */
   private boolean isFrozenByRevival(ByteString key) {
-    Role role = context.roles().findLatestRole(context.rows().getPosition(key));
-    return role != null
-        && (role.getStored().getFencesCount() > 0
-            || context.roles().getFences().isContestingRevival(role));
+    Replica replica = context.replicas().findLatestReplica(context.rows().getPosition(key));
+    return replica != null
+        && (replica.getStored().getFencesCount() > 0
+            || context.replicas().getFences().isContestingRevival(replica));
   }
 
   /** Ends the lock of a COMMIT whose dishonest coordinator has written nothing to {@code key}. */
@@ -303,13 +304,13 @@ public final class RecordOwner {
       }
       LiveRow row = context.rows().getRow(key);
       RecordLock lock = row.getLock(attemptId);
-      Role role = context.roles().findLatestRole(row.getPosition());
+      Replica replica = context.replicas().findLatestReplica(row.getPosition());
       if (lock != null
           && Keys.isReceiptOf(key, lock.getTransactionId())
           && lock.hasChange()
-          && role != null
+          && replica != null
           && !isAbortedReceipt(lock)) {
-        activity.recordTransaction(nowMillis, role.getShard(), heldMillis);
+        activity.recordTransaction(nowMillis, replica.getShard(), heldMillis);
         context.peer().countEvent("commits_as_decision_owner");
       }
     }
@@ -328,7 +329,7 @@ public final class RecordOwner {
     if (work == LockTable.RemainingWork.FETCH) {
       repairer.fetchRecord(row.getKey(), 0, decision.getCommitTimestamp(), fetchDelayMillis);
       RecordLock lock = row.getLock(attemptId);
-      if (lock != null && context.roles().findActiveRole(row.getPosition()) != null) {
+      if (lock != null && context.replicas().findActiveReplica(row.getPosition()) != null) {
         holders.watchLock(row.getKey(), lock, MISSING_VERSION_RETRY_MILLIS);
       }
     } else if (work == LockTable.RemainingWork.FOLD) {
@@ -355,22 +356,22 @@ public final class RecordOwner {
         });
   }
 
-  private void handleRoleChange(Role role) {
-    if (context.roles().getForks().isFork(role.getStored())) {
+  private void handleReplicaChange(Replica replica) {
+    if (context.replicas().getForks().isFork(replica.getStored())) {
       // R7: this node may join the chosen chain, which does not share a fork's decisions.
       context.recentDecisions().clear();
     }
-    if (role.isActive()) {
+    if (replica.isActive()) {
       context
           .rows()
-          .getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))
+          .getPendingRows(Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))
           .forEach(this::handleMerge);
     }
   }
 
   /** Takes charge of the locks and registers that a merge or an activation brought. */
   private void handleMerge(LiveRow row) {
-    if (context.roles().findActiveRole(row.getPosition()) == null) {
+    if (context.replicas().findActiveReplica(row.getPosition()) == null) {
       return;
     }
     removeAppliedLocks(row);

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -70,7 +70,8 @@ final class RecordRepairer {
     hintSecond = second;
     if (hintCount > MAX_HINTS_PER_SECOND) {
       context.peer().countEvent("record_fetches_left_to_reconciliation");
-    } else if (context.roles().findActiveRole(context.rows().getPosition(hint.getKey())) != null) {
+    } else if (context.replicas().findActiveReplica(context.rows().getPosition(hint.getKey()))
+        != null) {
       Record record = context.rows().getRow(hint.getKey()).getRecord();
       if (record.getVersion() < hint.getVersion()) {
         fetchRecord(hint.getKey(), 0, record.getTimestamp() + 1, 0);
@@ -80,14 +81,14 @@ final class RecordRepairer {
 
   /** Folds the committed updates of {@code row} soon, unless another owner does. */
   void scheduleFold(LiveRow row) {
-    Role role = context.roles().findActiveRole(row.getPosition());
+    Replica replica = context.replicas().findActiveReplica(row.getPosition());
     long newest = findNewestUpdate(row);
-    if (role == null || newest == 0 || !foldingKeys.add(row.getKey())) {
+    if (replica == null || newest == 0 || !foldingKeys.add(row.getKey())) {
       return;
     }
     ByteString key = row.getKey();
     // The first owner folds at once. Each other one acts only on updates that are still there.
-    long delayMillis = role.getOwnerIndex() * 3 * context.peer().getSlowRoundTripMillis();
+    long delayMillis = replica.getOwnerIndex() * 3 * context.peer().getSlowRoundTripMillis();
     context.peer().schedule(delayMillis, () -> startFold(key, newest));
   }
 
@@ -107,18 +108,18 @@ final class RecordRepairer {
   }
 
   /**
-   * Merges {@code record} if this node has a role that covers it and it is not deleted. A role with
-   * a fence takes no record, because its revival would not merge it and may reuse its version. A
-   * version below the floor is from before a revival.
+   * Merges {@code record} if this node has a replica that covers it and it is not deleted. A
+   * replica with a fence takes no record, because its revival would not merge it and may reuse its
+   * version. A version below the floor is from before a revival.
    */
   void mergeOwnedRecord(Record record) {
     ByteString key = record.getKey();
-    Role role = context.roles().findWritableRole(context.rows().getPosition(key));
-    if (role != null
-        && role.getStored().getFencesCount() == 0
+    Replica replica = context.replicas().findWritableReplica(context.rows().getPosition(key));
+    if (replica != null
+        && replica.getStored().getFencesCount() == 0
         && (Keys.isReceiptKey(key)
-            ? !role.isBelowDeleteWatermark(Keys.getTransactionId(key))
-            : record.getVersion() > role.getRoute().wire().getVersionFloor())) {
+            ? !replica.isBelowDeleteWatermark(Keys.getTransactionId(key))
+            : record.getVersion() > replica.getRoute().wire().getVersionFloor())) {
       context.rows().mergeRecord(record);
     }
   }
@@ -149,18 +150,19 @@ final class RecordRepairer {
       }
       Record record = requireNonNull(records.get(key));
       mergeOwnedRecord(record);
-      Role role = context.roles().findActiveRole(context.rows().getPosition(key));
-      if (role == null || !read.isFolded(key)) {
+      Replica replica = context.replicas().findActiveReplica(context.rows().getPosition(key));
+      if (replica == null || !read.isFolded(key)) {
         return;
       }
       Message.Builder repair =
-          role.getRoute()
+          replica
+              .getRoute()
               .getId()
               .addressRequest(Message.newBuilder())
               .setRepair(Repair.newBuilder().addRecords(record));
-      for (int index = 0; index < role.getOwners().size(); index++) {
-        if (index != role.getOwnerIndex()) {
-          context.peer().send(role.getOwners().get(index), repair);
+      for (int index = 0; index < replica.getOwners().size(); index++) {
+        if (index != replica.getOwnerIndex()) {
+          context.peer().send(replica.getOwners().get(index), repair);
         }
       }
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
@@ -119,8 +119,8 @@ final class ValueCache {
   private void answerEntry(
       Peer sender, Message message, ValueOffer.Entry entry, ValueOfferReply.Builder reply) {
     long position = context.rows().getPosition(entry.getKey());
-    Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
-    if (role == null) {
+    Replica replica = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+    if (replica == null) {
       return;
     }
     if (entry.getPiece().getForward()) {
@@ -128,8 +128,8 @@ final class ValueCache {
           Message.newBuilder()
               .setValueOffer(ValueOffer.newBuilder().setIsForwarded(true).addEntries(entry))
               .build();
-      for (Peer owner : role.getOwners()) {
-        if (!owner.equals(role.getOwners().get(role.getVoter().getIndex()))) {
+      for (Peer owner : replica.getOwners()) {
+        if (!owner.equals(replica.getOwners().get(replica.getVoter().getIndex()))) {
           context.peer().environment().network().send(owner, forwarded);
         }
       }
@@ -137,7 +137,7 @@ final class ValueCache {
     ValueOfferReply.Entry.Builder answer =
         ValueOfferReply.Entry.newBuilder()
             .setKey(entry.getKey())
-            .setVoter(role.getVoter())
+            .setVoter(replica.getVoter())
             .setHasValue(findValue(entry.getDigest()) != null);
     if (!answer.getHasValue()) {
       Message query =
@@ -198,11 +198,12 @@ final class ValueCache {
   /** Returns the reference of a member's {@code entry}, with an owner of its key as the holder. */
   private ValueReference restrictHolder(LockRequest.Entry entry) {
     ValueReference reference = entry.getValueReference();
-    Role role = context.roles().findLatestRole(context.rows().getPosition(entry.getKey()));
-    if (role == null || reference.getHolder().isEmpty()) {
+    Replica replica =
+        context.replicas().findLatestReplica(context.rows().getPosition(entry.getKey()));
+    if (replica == null || reference.getHolder().isEmpty()) {
       return reference.toBuilder().clearHolder().build();
     }
-    List<Peer> owners = role.getOwners();
+    List<Peer> owners = replica.getOwners();
     int index = Configurations.findOwnerIndex(owners, Peer.decode(reference.getHolder()));
     if (index < 0) {
       // A handoff may have replaced the holder. Most of the other owners have the value too.
@@ -236,14 +237,17 @@ final class ValueCache {
     Fetch fetch = fetchesByDigest.computeIfAbsent(digest, unused -> new Fetch());
     fetch.waiters.put(waiterId, waiter);
     long nowMillis = context.peer().getMonotonicMillis();
-    Role role = context.roles().findLatestRole(context.rows().getPosition(key));
+    Replica replica = context.replicas().findLatestReplica(context.rows().getPosition(key));
     Peer current = fetch.holder;
     if (current != null
-        && !isDoubted(role, current)
-        && (isDoubted(role, named) || nowMillis < fetch.changeMillis)) {
+        && !hasMissedHeartbeat(replica, current)
+        && (hasMissedHeartbeat(replica, named) || nowMillis < fetch.changeMillis)) {
       return;
     }
-    Peer holder = isDoubted(role, named) ? selectOtherOwner(requireNonNull(role), named) : named;
+    Peer holder =
+        hasMissedHeartbeat(replica, named)
+            ? selectOtherOwner(requireNonNull(replica), named)
+            : named;
     if (current != null && holder.isIdenticalTo(current)) {
       return;
     }
@@ -262,19 +266,19 @@ final class ValueCache {
                 reply -> handleValueReply(digest, reply));
   }
 
-  private static boolean isDoubted(@Nullable Role role, Peer peer) {
-    int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index >= 0 && requireNonNull(role).getViews().get(index).health.isDoubted();
+  private static boolean hasMissedHeartbeat(@Nullable Replica replica, Peer peer) {
+    int index = replica == null ? -1 : Configurations.findOwnerIndex(replica.getOwners(), peer);
+    return index >= 0 && requireNonNull(replica).getViews().get(index).health.hasMissedHeartbeat();
   }
 
   /**
    * Returns a random co-owner that answers, or {@code holder} if none does. An attempt names one
    * holder until it ends, but its upload has reached a majority.
    */
-  private Peer selectOtherOwner(Role role, Peer holder) {
-    List<Peer> owners = new ArrayList<>(role.getOwners());
-    owners.remove(role.getOwnerIndex());
-    owners.removeIf(owner -> isDoubted(role, owner));
+  private Peer selectOtherOwner(Replica replica, Peer holder) {
+    List<Peer> owners = new ArrayList<>(replica.getOwners());
+    owners.remove(replica.getOwnerIndex());
+    owners.removeIf(owner -> hasMissedHeartbeat(replica, owner));
     return owners.isEmpty()
         ? holder
         : owners.get(context.peer().environment().random().nextInt(owners.size()));

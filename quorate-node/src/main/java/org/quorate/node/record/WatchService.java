@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -107,9 +107,9 @@ final class WatchService {
     this.pacing =
         new CoalescedTask(
             scheduler, Shards.OWNER_COUNT * NOTICE_INTERVAL_MILLIS, this::sendDueNotices);
-    // A handoff seals a role before it adds the successor.
+    // A handoff seals a replica before it adds the successor.
     CoalescedTask moveCheck = new CoalescedTask(scheduler, 0, this::queueMovedKeys);
-    context.roles().addListener(role -> moveCheck.scheduleIf(!watchersByPosition.isEmpty()));
+    context.replicas().addListener(replica -> moveCheck.scheduleIf(!watchersByPosition.isEmpty()));
   }
 
   void handleRequest(Peer sender, Message message) {
@@ -126,12 +126,12 @@ final class WatchService {
           key.size(),
           Limits.MAX_KEY_BYTES);
       long position = context.rows().getPosition(key);
-      Role role = context.gate().admitRequest(sender, message, position, entry.getEpoch());
-      if (role != null) {
+      Replica replica = context.gate().admitRequest(sender, message, position, entry.getEpoch());
+      if (replica != null) {
         reply.addEntries(
             addSubscription(
                 context.rows().getRow(key),
-                role.getVoter(),
+                replica.getVoter(),
                 request.getWatchId(),
                 new Subscription(sender, entry.getKnownTimestamp(), expiryMillis)));
       }
@@ -246,10 +246,10 @@ final class WatchService {
   private void queueMovedKeys() {
     movedQueue.clear();
     for (Watchers watchers : watchersByPosition.values()) {
-      Role role = context.roles().findLatestRole(watchers.position);
-      if (role == null
-          || role.getPhase() == RolePhase.ROLE_SEALED
-          || role.getPhase() == RolePhase.ROLE_RETIRED) {
+      Replica replica = context.replicas().findLatestReplica(watchers.position);
+      if (replica == null
+          || replica.getPhase() == RolePhase.ROLE_SEALED
+          || replica.getPhase() == RolePhase.ROLE_RETIRED) {
         movedQueue.add(watchers);
       }
     }

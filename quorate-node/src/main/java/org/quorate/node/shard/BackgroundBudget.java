@@ -62,7 +62,7 @@ public final class BackgroundBudget {
   }
 
   /** Returns the priority of a copy from {@code source}. */
-  public static int computePriority(Role source) {
+  public static int computePriority(Replica source) {
     int ownerCount = source.countActivatedOwners();
     if (!source.isActive() || ownerCount < source.getQuorumSize()) {
       return BLOCKING;

@@ -23,13 +23,13 @@ public final class Configurations {
   }
 
   /**
-   * Returns {@code planned} with the fields that R7 derives from their predecessor {@code role}.
+   * Returns {@code planned} with the fields that R7 derives from their predecessor {@code replica}.
    *
    * @param resumption null unless a resumed owner is among those that promised the ballot
    */
   public static Successors completeSuccessors(
-      Role role, Successors planned, @Nullable Resumption resumption) {
-    Configuration predecessor = role.getConfiguration();
+      Replica replica, Successors planned, @Nullable Resumption resumption) {
+    Configuration predecessor = replica.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration configuration : planned.getConfigurationsList()) {
       Route route =
@@ -40,7 +40,7 @@ public final class Configurations {
           configuration.toBuilder()
               .setRoute(route)
               .clearParticipants()
-              .addAllParticipants(Participants.listParticipants(role, route))
+              .addAllParticipants(Participants.listParticipants(replica, route))
               .setAwaitsOwners(predecessor.getAwaitsOwners() && route.getOwnersCount() == 1)
               .clearFormerOwners()
               .addAllFormerOwners(FormerOwners.listFormerOwners(predecessor, route)));

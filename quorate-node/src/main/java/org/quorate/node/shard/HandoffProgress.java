@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** This node's attempt to replace one configuration, and the requests for its successors. */
 public final class HandoffProgress {
-  /** An election that succeeds seals the role, which ends the attempt. */
+  /** An election that succeeds seals the replica, which ends the attempt. */
   public enum State {
     IDLE,
     /** A lookup confirms the candidates of the plan. */

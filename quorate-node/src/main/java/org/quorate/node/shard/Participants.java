@@ -39,11 +39,12 @@ public final class Participants {
         && !isIndependent(rival, own, resumption.getEpoch());
   }
 
-  /** Returns the participants of {@code successor}, which the owner of {@code role} proposes. */
-  static List<Participant> listParticipants(Role role, Route successor) {
+  /** Returns the participants of {@code successor}, which the owner of {@code replica} proposes. */
+  static List<Participant> listParticipants(Replica replica, Route successor) {
     List<Peer> runningOwners = new ArrayList<>(ShardRoute.decode(successor).owners());
-    runningOwners.removeIf(owner -> isAbsent(role, owner));
-    return addParticipants(role.getConfiguration().getParticipantsList(), runningOwners, successor);
+    runningOwners.removeIf(owner -> isAbsent(replica, owner));
+    return addParticipants(
+        replica.getConfiguration().getParticipantsList(), runningOwners, successor);
   }
 
   /**
@@ -81,12 +82,12 @@ public final class Participants {
   }
 
   /** A new owner is not absent, because it has staged a copy. */
-  private static boolean isAbsent(Role role, Peer owner) {
-    int index = Configurations.findOwnerIndex(role.getOwners(), owner);
+  private static boolean isAbsent(Replica replica, Peer owner) {
+    int index = Configurations.findOwnerIndex(replica.getOwners(), owner);
     return index >= 0
-        && index != role.getOwnerIndex()
-        && (role.getViews().get(index).isFailed()
-            || role.getViews().get(index).phase == RolePhase.ROLE_ABSENT);
+        && index != replica.getOwnerIndex()
+        && (replica.getViews().get(index).isFailed()
+            || replica.getViews().get(index).phase == RolePhase.ROLE_ABSENT);
   }
 
   private static boolean isIndependent(Configuration own, Configuration rival, long commonEpoch) {

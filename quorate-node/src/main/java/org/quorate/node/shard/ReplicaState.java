@@ -4,7 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.quorate.protocol.wire.RolePhase;
 
-/** The states of a {@link Role}, each with the phase that other nodes and the status see. */
+/** The states of a {@link Replica}, each with the phase that other nodes and the status see. */
 public enum ReplicaState {
   /** Merges the rows of its predecessor. */
   JOINING(RolePhase.ROLE_JOINING),

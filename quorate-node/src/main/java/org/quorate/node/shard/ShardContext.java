@@ -21,7 +21,7 @@ public record ShardContext(
     NodeStore store,
     RowStore rows,
     ReadMarks readMarks,
-    RoleTable roles,
+    ReplicaTable replicas,
     StartLineage lineage,
     PeerDirectory directory,
     Genesis genesis,
@@ -44,7 +44,7 @@ public record ShardContext(
   }
 
   public boolean isSelf(Peer other) {
-    return other.publicKey().equals(roles.getSelf().publicKey());
+    return other.publicKey().equals(replicas.getSelf().publicKey());
   }
 
   public long getMonotonicMillis() {
@@ -56,7 +56,7 @@ public record ShardContext(
     if (!Keys.isReceiptKey(key)) {
       return false;
     }
-    Role role = roles.findActiveRole(Keys.computePosition(key));
-    return role != null && role.isBelowDeleteWatermark(Keys.getTransactionId(key));
+    Replica replica = replicas.findActiveReplica(Keys.computePosition(key));
+    return replica != null && replica.isBelowDeleteWatermark(Keys.getTransactionId(key));
   }
 }

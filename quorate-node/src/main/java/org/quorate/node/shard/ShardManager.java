@@ -20,8 +20,8 @@ import org.quorate.node.shard.health.HeartbeatService;
 import org.quorate.node.shard.restart.ConflictReporter;
 import org.quorate.node.shard.restart.EpochProber;
 import org.quorate.node.shard.restart.ReceiptLocks;
+import org.quorate.node.shard.restart.ReplicaResumer;
 import org.quorate.node.shard.restart.RevivalService;
-import org.quorate.node.shard.restart.RoleResumer;
 import org.quorate.node.shard.retention.RecordArchive;
 import org.quorate.node.shard.retention.RetentionClock;
 import org.quorate.node.shard.retention.RetentionSweep;
@@ -42,10 +42,10 @@ public final class ShardManager {
 
   private static final int MAX_RUNNING_HANDOFF_COUNT = 4;
 
-  private record ActiveRole(Role role, HandoffDriver driver, Reconciler reconciler) {}
+  private record ActiveReplica(Replica replica, HandoffDriver driver, Reconciler reconciler) {}
 
   private final ShardContext context;
-  private final RoleResumer resumer;
+  private final ReplicaResumer resumer;
   private final EpochProber prober;
   private final ConflictReporter conflicts;
   private final FailureDetector detector;
@@ -57,13 +57,13 @@ public final class ShardManager {
   private final CopyManager copies;
   private final RowCollector collector;
   private final RevivalService revivals;
-  private final Map<RoleId, ActiveRole> activeRoles = new LinkedHashMap<>();
+  private final Map<RoleId, ActiveReplica> activeReplicas = new LinkedHashMap<>();
   private final List<Runnable> drainCallbacks = new ArrayList<>();
 
   /** Creates an idle manager. */
   public ShardManager(ShardContext context, RecordArchive archive) {
     this.context = context;
-    resumer = new RoleResumer(context);
+    resumer = new ReplicaResumer(context);
     prober = new EpochProber(context);
     conflicts = new ConflictReporter(context);
     detector = new FailureDetector(context);
@@ -79,7 +79,7 @@ public final class ShardManager {
             context,
             () -> Iterables.concat(copies.getShards(), revivals.getMergingShards()),
             archive);
-    context.roles().addListener(this::handleRoleChange);
+    context.replicas().addListener(this::handleReplicaChange);
   }
 
   /** See {@link RowCollector#markOrphanedRows}. */
@@ -141,18 +141,18 @@ public final class ShardManager {
         .buildOrThrow();
   }
 
-  /** Asks to be replaced everywhere, and runs {@code onDrained} once this node has no role. */
+  /** Asks to be replaced everywhere, and runs {@code onDrained} once this node has no replica. */
   public void drain(DrainMode mode, Runnable onDrained) {
     context.availability().requestDrain(mode);
     drainCallbacks.add(onDrained);
     context.directory().setDraining(true);
-    heartbeats.announceRoles();
+    heartbeats.announceReplicas();
   }
 
-  /** Adds the roles and their warnings to {@code status}. */
-  public void describeRoles(StatusReply.Builder status) {
-    new RoleStatus(context, resumer, Maps.transformValues(activeRoles, ActiveRole::driver))
-        .describeRoles(status);
+  /** Adds the replicas and their warnings to {@code status}. */
+  public void describeReplicas(StatusReply.Builder status) {
+    new ReplicaStatus(context, resumer, Maps.transformValues(activeReplicas, ActiveReplica::driver))
+        .describeReplicas(status);
     new DiskStatus(context).describeDisk(status);
     for (Configuration copy : collector.listFormerCopies()) {
       status.addFormerRoles(
@@ -168,11 +168,11 @@ public final class ShardManager {
   }
 
   private void handleHandoff(Peer sender, Handoff handoff) {
-    if (context.roles().learnHandoff(handoff)) {
+    if (context.replicas().learnHandoff(handoff)) {
       prober.reportForks(sender, handoff);
     } else {
       context
-          .roles()
+          .replicas()
           .getForks()
           .sendChosenRoutes(sender, handoff.getPredecessor().getRoute().getShard());
     }
@@ -196,33 +196,33 @@ public final class ShardManager {
     collector.releaseRecords(shard);
   }
 
-  private void handleRoleChange(Role role) {
-    ActiveRole previous = role.mayElect() ? null : activeRoles.remove(role.getId());
+  private void handleReplicaChange(Replica replica) {
+    ActiveReplica previous = replica.mayElect() ? null : activeReplicas.remove(replica.getId());
     if (previous != null) {
       previous.driver().close();
       previous.reconciler().close();
     }
-    if (role.mayElect()) {
-      activeRoles.computeIfAbsent(
-          role.getId(),
+    if (replica.mayElect()) {
+      activeReplicas.computeIfAbsent(
+          replica.getId(),
           id ->
-              new ActiveRole(
-                  role,
+              new ActiveReplica(
+                  replica,
                   new HandoffDriver(
                       context,
-                      role,
+                      replica,
                       retention,
-                      new HandoffPlanner(context, role, detector, capacity)),
-                  new Reconciler(context, role)));
+                      new HandoffPlanner(context, replica, detector, capacity)),
+                  new Reconciler(context, replica)));
     }
-    if (role.getPhase() == RolePhase.ROLE_RETIRED) {
-      collector.handleRetirement(role.getShard());
+    if (replica.getPhase() == RolePhase.ROLE_RETIRED) {
+      collector.handleRetirement(replica.getShard());
     }
-    if (role.isActive() || role.getPhase() == RolePhase.ROLE_RETIRED) {
+    if (replica.isActive() || replica.getPhase() == RolePhase.ROLE_RETIRED) {
       collector.requestCollection();
     }
-    copies.handleRoleChange(role);
-    heartbeats.announceRoles();
+    copies.handleReplicaChange(replica);
+    heartbeats.announceReplicas();
   }
 
   private void handleTick() {
@@ -238,7 +238,7 @@ public final class ShardManager {
     copies.handleTick();
     driveHandoffs();
     if (!drainCallbacks.isEmpty()
-        && context.roles().getRoles().isEmpty()
+        && context.replicas().getReplicas().isEmpty()
         && (!context.availability().isLeaving()
             || (!copies.isStagedAsNewOwner() && collector.pollArchiving()))) {
       drainCallbacks.forEach(context.store()::sync);
@@ -248,14 +248,14 @@ public final class ShardManager {
 
   /** The shards that are nearest to losing their quorum go first, and one turn is kept for them. */
   private void driveHandoffs() {
-    List<ActiveRole> ordered = new ArrayList<>(activeRoles.values());
+    List<ActiveReplica> ordered = new ArrayList<>(activeReplicas.values());
     ordered.sort(
-        Comparator.comparingInt(active -> FailureDetector.countSpareOwners(active.role())));
+        Comparator.comparingInt(active -> FailureDetector.countSpareOwners(active.replica())));
     int freeCount =
         context.peer().environment().load().scaleBudget(MAX_RUNNING_HANDOFF_COUNT)
             + 1
             - Iterables.size(Iterables.filter(ordered, active -> active.driver().isRunning()));
-    for (ActiveRole active : ordered) {
+    for (ActiveReplica active : ordered) {
       boolean wasRunning = active.driver().isRunning();
       active.driver().handleTick(freeCount > 0, freeCount > 1);
       freeCount -= !wasRunning && active.driver().isRunning() ? 1 : 0;

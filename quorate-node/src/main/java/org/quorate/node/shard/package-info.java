@@ -1,4 +1,4 @@
-/** Shard management: roles, heartbeats, handoff, restart, reconciliation and retention. */
+/** Shard management: replicas, heartbeats, handoff, restart, reconciliation and retention. */
 @NullMarked
 package org.quorate.node.shard;
 

@@ -39,7 +39,7 @@ public final class NodeStore {
     UNREPORTED_IDS('i'),
     /** Shard and epoch to RoleState. */
     ROLES('o'),
-    /** Shard and epoch to WitnessedMarks. */
+    /** Shard and epoch to ObservedWriteSequences. */
     WITNESSES('w'),
     /** Image ID, position and key to the Row that an export has pinned. */
     PINNED_ROWS('p'),
@@ -191,7 +191,7 @@ public final class NodeStore {
     storage.replaceRange(range, rows);
   }
 
-  /** Returns how many writes there were to rows and roles. Metadata is valid by itself. */
+  /** Returns how many writes there were to rows and replicas. Metadata is valid by itself. */
   public long getChangeCount() {
     return changeCount;
   }

@@ -87,7 +87,7 @@ public final class ReadMarks {
     extendBound(timestamp);
   }
 
-  /** Restores the marks of earlier incarnations, before this node resumes one of their roles. */
+  /** Restores the marks of earlier incarnations, before this node resumes one of their replicas. */
   public void restoreMarks() {
     raisedFloor = Math.max(raisedFloor, boundAtStart);
     floor = Math.max(floor, boundAtStart);

@@ -55,7 +55,7 @@ public record Region(int startPeriod, int endPeriod, long start, long end) {
     return new Region(wire.getStartPeriod(), wire.getEndPeriod(), wire.getStart(), wire.getEnd());
   }
 
-  /** Returns the form that messages and roles hold. */
+  /** Returns the form that messages and replicas hold. */
   public RowRegion encode() {
     return RowRegion.newBuilder()
         .setStartPeriod(startPeriod)

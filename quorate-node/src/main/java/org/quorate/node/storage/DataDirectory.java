@@ -250,7 +250,7 @@ public final class DataDirectory implements Closeable {
     lock.close();
   }
 
-  /** Makes the store count as a copy at its next start, so that it resumes no role. */
+  /** Makes the store count as a copy at its next start, so that it resumes no replica. */
   public void markStoreAsCopy() throws IOException {
     new StoreMarker(storeDirectory).replaceMarker();
   }

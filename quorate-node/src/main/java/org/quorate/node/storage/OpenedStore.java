@@ -71,7 +71,7 @@ public final class OpenedStore {
   /**
    * Writes the network's ID and the marker's fingerprint; once they are durable, the store opens as
    * authentic. Call it on the event loop in the task of the first write, which for a store that is
-   * not authentic is the task that distrusts or adopts its roles.
+   * not authentic is the task that distrusts or adopts its replicas.
    */
   public void recordIdentity() {
     storage.put(NETWORK_KEY, networkId);

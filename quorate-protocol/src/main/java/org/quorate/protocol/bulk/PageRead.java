@@ -197,7 +197,7 @@ final class PageRead {
         >= pin.getQuorumSize()) {
       askNextOwner();
     } else if (silentOwners.size() >= pin.getQuorumSize()) {
-      fail(problem);
+      failRead(problem);
     } else {
       cancel();
       listener.handleSnapshotLoss(problem);
@@ -271,7 +271,7 @@ final class PageRead {
     for (Map.Entry<ByteString, List<RecordLock>> entry : locksByKey.entrySet()) {
       if (Iterables.any(entry.getValue(), this::isUndecided)) {
         if (!listener.tryMarkUnsettled(entry.getKey())) {
-          fail("a transaction had no outcome within " + timeoutMillis + " ms");
+          failRead("a transaction had no outcome within " + timeoutMillis + " ms");
           return;
         }
         entry.getValue().clear();
@@ -314,7 +314,7 @@ final class PageRead {
             lockedKeys.next(),
             record -> {
               if (record == null || record.getTimestamp() > pin.getRequest().getTimestamp()) {
-                fail("a record has changed under a lock whose decision record has expired");
+                failRead("a record has changed under a lock whose decision record has expired");
               } else {
                 mergeRecord(record);
                 settleExpiredAttempt(attemptId, lockedKeys);
@@ -401,7 +401,7 @@ final class PageRead {
   /** The scan saw only the read lock of a commit. Its change has reached a quorum since. */
   private void scanAgain() {
     if (++rescanCount > pin.getOwners().size()) {
-      fail("no owner of the snapshot has the value of a commit");
+      failRead("no owner of the snapshot has the value of a commit");
       return;
     }
     context.countEvent("export_pages_rescanned");
@@ -417,7 +417,7 @@ final class PageRead {
     start();
   }
 
-  private void fail(String problem) {
+  private void failRead(String problem) {
     cancel();
     listener.handleFailure(
         "cannot export shard \""

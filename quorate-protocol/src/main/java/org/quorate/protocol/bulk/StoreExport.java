@@ -125,7 +125,7 @@ public final class StoreExport {
           if (isFetched || (options.allowsPartial() && !context.routes().getRoutes().isEmpty())) {
             startPinning();
           } else {
-            fail("no shard map within the timeout of " + timeoutMillis + " ms");
+            failExport("no shard map within the timeout of " + timeoutMillis + " ms");
           }
         });
   }
@@ -278,7 +278,7 @@ public final class StoreExport {
   private boolean omitRanges(Set<Long> ranges, String problem) {
     missingRanges.addAll(ranges);
     if (!options.allowsPartial() || rounds.get(0).isOmitted(Shards.ROOT)) {
-      fail(problem);
+      failExport(problem);
     }
     return !isClosed;
   }
@@ -297,7 +297,7 @@ public final class StoreExport {
     return replaced != null;
   }
 
-  private void fail(String problem) {
+  private void failExport(String problem) {
     close();
     listener.handleFailure(problem, /* wasPinned= */ activeSliceCount > 0);
   }
@@ -367,7 +367,7 @@ public final class StoreExport {
 
     @Override
     public void handleSnapshotLoss(String problem) {
-      fail(problem);
+      failExport(problem);
     }
 
     @Override
@@ -379,7 +379,7 @@ public final class StoreExport {
             PinRound.ROUTE_TIMEOUT_MILLIS,
             route -> omitUnlessHandedOff(route, problem));
       } else {
-        fail(problem);
+        failExport(problem);
       }
     }
 
@@ -393,7 +393,7 @@ public final class StoreExport {
             route.owners(),
             replyCount -> {
               if (replyCount >= Shards.getQuorumSize(route.owners().size())) {
-                fail(problem);
+                failExport(problem);
               } else {
                 omitPin(problem);
               }

@@ -610,7 +610,7 @@ public final class Coordinator {
                 callback.accept(Outcome.COMMITTED);
               }
             });
-    deadline.arm(read::close);
+    deadline.startTimer(read::close);
   }
 
   public static List<ByteString> encodeKeys(List<String> keys) {
@@ -668,7 +668,7 @@ public final class Coordinator {
           getRemainingMillis(),
           isConnected -> {
             if (isConnected) {
-              arm(cancelRead);
+              startTimer(cancelRead);
               startRead.run();
             } else {
               onTimeout.run();
@@ -676,7 +676,7 @@ public final class Coordinator {
           });
     }
 
-    void arm(Runnable cancelRead) {
+    void startTimer(Runnable cancelRead) {
       onExpiry = cancelRead;
       timer = context.schedule(getRemainingMillis(), this::expire);
     }

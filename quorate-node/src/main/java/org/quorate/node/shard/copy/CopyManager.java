@@ -12,7 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.restart.ForkGuard;
 import org.quorate.protocol.Epochs;
@@ -30,7 +30,7 @@ import org.quorate.protocol.wire.StageRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs this node's incoming copies, for staging requests and for joining roles. */
+/** Runs this node's incoming copies, for staging requests and for joining replicas. */
 public final class CopyManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyManager.class);
 
@@ -69,7 +69,7 @@ public final class CopyManager {
     this.adoptedRows = new AdoptedRows(context.store());
     this.backfill = new OutcomeBackfill(context);
     this.nominations = new Nominations(context);
-    this.forks = context.roles().getForks();
+    this.forks = context.replicas().getForks();
     this.onCopyDropped = onCopyDropped;
   }
 
@@ -83,8 +83,8 @@ public final class CopyManager {
   }
 
   /**
-   * Returns whether a handoff may be appointing this node, which must be leaving and have no role.
-   * Withdraws its nominations once its copies have ended.
+   * Returns whether a handoff may be appointing this node, which must be leaving and have no
+   * replica. Withdraws its nominations once its copies have ended.
    */
   public boolean isStagedAsNewOwner() {
     return !copies.isEmpty() || !nominations.pollWithdrawal();
@@ -101,7 +101,7 @@ public final class CopyManager {
         sourceShard);
     CopyId id = new CopyId(request.getSource().getRoute(), request.getShard());
     RoleId source = Configurations.getRoleId(request.getSource());
-    Role own = context.roles().findRole(source);
+    Replica own = context.replicas().findReplica(source);
     if (own != null && !context.isSelf(sender)) {
       own.getHandoff().recordOtherStaging(context.getMonotonicMillis());
     }
@@ -113,7 +113,7 @@ public final class CopyManager {
     if (!admitSource(sender, id.source())
         || !hasRoom
         || context.availability().isDiskStalled()
-        || context.roles().getFences().isReplacedByRevival(source)
+        || context.replicas().getFences().isReplacedByRevival(source)
         || (own == null && (context.availability().isDraining() || !reserveSpace(id, request)))) {
       reply.setRefused(true);
     } else if (copies.containsKey(id)
@@ -154,8 +154,10 @@ public final class CopyManager {
     forks.deleteForks(source);
     closeForkedCopies();
     return !Iterables.any(
-        context.roles().findOverlappingRoles(source.getShard()),
-        role -> role.getId().getEpoch() < source.getEpoch() && forks.mayHaveDiverged(role, source));
+        context.replicas().findOverlappingReplicas(source.getShard()),
+        replica ->
+            replica.getId().getEpoch() < source.getEpoch()
+                && forks.mayHaveDiverged(replica, source));
   }
 
   /**
@@ -190,12 +192,14 @@ public final class CopyManager {
     return fits;
   }
 
-  /** Returns whether the rows from {@code source} are gone, or an active role names their chain. */
+  /**
+   * Returns whether the rows from {@code source} are gone, or an active replica names their chain.
+   */
   private boolean isSourceObsolete(Route source) {
     return !Iterables.any(copies.keySet(), id -> id.source().equals(source))
         && (Iterables.any(
-                context.roles().findOverlappingRoles(source.getShard()),
-                role -> role.isActive() && role.getId().getEpoch() > source.getEpoch())
+                context.replicas().findOverlappingReplicas(source.getShard()),
+                replica -> replica.isActive() && replica.getId().getEpoch() > source.getEpoch())
             || context.rows().isEmpty(source.getShard()));
   }
 
@@ -215,26 +219,26 @@ public final class CopyManager {
     copies.values().removeIf(ShardCopy::isClosed);
   }
 
-  public void handleRoleChange(Role role) {
-    nominations.handleRoleChange(role);
+  public void handleReplicaChange(Replica replica) {
+    nominations.handleReplicaChange(replica);
     closeForkedCopies();
-    startJoinIfDue(role);
+    startJoinIfDue(replica);
   }
 
-  /** Starts the final merge if {@code role} has begun to join. */
-  private void startJoinIfDue(Role role) {
-    if (role.getPhase() != RolePhase.ROLE_JOINING
-        || role.getStored().getActivated()
-        || forks.isDiscarded(role.getShard())) {
+  /** Starts the final merge if {@code replica} has begun to join. */
+  private void startJoinIfDue(Replica replica) {
+    if (replica.getPhase() != RolePhase.ROLE_JOINING
+        || replica.getStored().getActivated()
+        || forks.isDiscarded(replica.getShard())) {
       return;
     }
-    Configuration source = role.getStored().getOrigin().getPredecessor();
+    Configuration source = replica.getStored().getOrigin().getPredecessor();
     ShardCopy copy =
         startCopy(
-            new CopyId(source.getRoute(), role.getShard()),
+            new CopyId(source.getRoute(), replica.getShard()),
             StageRequest.newBuilder().setSource(source).build());
     if (!copy.isJoining()) {
-      copy.startJoin(role);
+      copy.startJoin(replica);
     }
   }
 
@@ -242,7 +246,7 @@ public final class CopyManager {
     closeForkedCopies();
     sources.removeSources(this::isSourceObsolete);
     forks.releaseShards(this::pollDeletion);
-    context.roles().getRoles().forEach(this::startJoinIfDue);
+    context.replicas().getReplicas().forEach(this::startJoinIfDue);
     backfill.handleTick();
     for (Map.Entry<CopyId, ShardCopy> entry : new ArrayList<>(copies.entrySet())) {
       ShardCopy copy = entry.getValue();
@@ -280,11 +284,14 @@ public final class CopyManager {
     }
     closeEarlierCopies(source);
     long shard = request.getShard();
-    List<Role> roles = context.roles().findOverlappingRoles(shard);
+    List<Replica> replicas = context.replicas().findOverlappingReplicas(shard);
     if (Iterables.any(
-            roles,
-            role ->
-                context.roles().getFences().includesGeneration(role.getStored(), generation, shard))
+            replicas,
+            replica ->
+                context
+                    .replicas()
+                    .getFences()
+                    .includesGeneration(replica.getStored(), generation, shard))
         || Iterables.any(
             copies.keySet(),
             id ->
@@ -292,9 +299,9 @@ public final class CopyManager {
                     && Epochs.getGeneration(id.source().getEpoch()) == generation)) {
       return true;
     }
-    for (Role role : roles) {
-      if (context.roles().getFences().isReplacedByRevival(role.getId())) {
-        context.roles().retireRole(role);
+    for (Replica replica : replicas) {
+      if (context.replicas().getFences().isReplacedByRevival(replica.getId())) {
+        context.replicas().retireReplica(replica);
       }
     }
 
@@ -316,11 +323,11 @@ public final class CopyManager {
   private boolean discardAdoptedRows(long shard) {
     boolean wereRowsMerged =
         Iterables.any(
-            context.roles().findOverlappingRoles(shard),
-            role ->
-                Shards.containsShard(role.getShard(), shard)
-                    && (!context.lineage().isAdopted(role.getNamedIncarnation())
-                        || Iterables.any(role.getStored().getFencesList(), Fence::getMerged)));
+            context.replicas().findOverlappingReplicas(shard),
+            replica ->
+                Shards.containsShard(replica.getShard(), shard)
+                    && (!context.lineage().isAdopted(replica.getNamedIncarnation())
+                        || Iterables.any(replica.getStored().getFencesList(), Fence::getMerged)));
     if (wereRowsMerged || !adoptedRows.overlapsShard(shard)) {
       return true;
     }
@@ -341,7 +348,7 @@ public final class CopyManager {
     return isEmpty;
   }
 
-  private boolean hasCapacity(@Nullable Role own, StageRequest request) {
+  private boolean hasCapacity(@Nullable Replica own, StageRequest request) {
     return copies.size() < MAX_COPY_COUNT
         && ((own != null && own.holdsState())
             || Iterables.size(Iterables.filter(copies.values(), ShardCopy::isFirstCopy))
@@ -357,7 +364,7 @@ public final class CopyManager {
       copy.close();
     }
     if (copy == null || copy.isClosed()) {
-      context.roles().getFences().invalidateFences(id.shard(), id.source().getEpoch());
+      context.replicas().getFences().invalidateFences(id.shard(), id.source().getEpoch());
       copy = ShardCopy.createJoinCopy(context, request.getSource(), id.shard(), pagePermits);
 
       copies.put(id, copy);

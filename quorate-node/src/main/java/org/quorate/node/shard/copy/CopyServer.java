@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.BackgroundBudget;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;
@@ -48,7 +48,7 @@ public final class CopyServer {
 
   public void handleRangeRequest(Peer sender, Message message) {
     RangeRequest request = message.getRangeRequest();
-    Role role = findSourceRole(request);
+    Replica replica = findSourceReplica(request);
     checkArgument(
         request.getProbesCount() <= MAX_PROBE_COUNT,
         "invalid probe count %s",
@@ -58,13 +58,13 @@ public final class CopyServer {
       Region region = Region.decode(probe.getRegion());
       isEmpty &= region.startPeriod() == region.endPeriod();
       checkArgument(
-          role == null
-              || (region.start() >= Shards.getStart(role.getShard())
-                  && region.end() <= Shards.getEnd(role.getShard())),
+          replica == null
+              || (region.start() >= Shards.getStart(replica.getShard())
+                  && region.end() <= Shards.getEnd(replica.getShard())),
           "invalid range request for %s",
-          role);
+          replica);
     }
-    if (role == null || isEmpty) {
+    if (replica == null || isEmpty) {
       sendPage(sender, message, BackgroundBudget.BLOCKING);
     } else if (!isRepeat(message)
         && queuedRequestIds.size() < MAX_RECENT_REQUEST_COUNT
@@ -74,7 +74,7 @@ public final class CopyServer {
           request.getIsBackfill()
               ? BackgroundBudget.MOVE
               : request.getTrackChanges()
-                  ? BackgroundBudget.computePriority(role)
+                  ? BackgroundBudget.computePriority(replica)
                   : BackgroundBudget.MAINTENANCE;
       context
           .budget()
@@ -88,29 +88,29 @@ public final class CopyServer {
     }
   }
 
-  private @Nullable Role findSourceRole(RangeRequest request) {
-    return findSourceRole(request.getRole(), request.getIsRecovery());
+  private @Nullable Replica findSourceReplica(RangeRequest request) {
+    return findSourceReplica(request.getRole(), request.getIsRecovery());
   }
 
-  private @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
-    Role role = context.roles().getFences().findSourceRole(id, isRecovery);
-    return role == null && isRecovery && Shards.isValid(id.getShard())
-        ? context.roles().createRevivalSource(id)
-        : role;
+  private @Nullable Replica findSourceReplica(RoleId id, boolean isRecovery) {
+    Replica replica = context.replicas().getFences().findSourceReplica(id, isRecovery);
+    return replica == null && isRecovery && Shards.isValid(id.getShard())
+        ? context.replicas().createRevivalSource(id)
+        : replica;
   }
 
   private void sendPage(Peer sender, Message message, int priority) {
     RangeRequest request = message.getRangeRequest();
     RangeReply.Builder reply = RangeReply.newBuilder().setPriority(priority);
-    Role role = findSourceRole(request);
-    if (role == null) {
+    Replica replica = findSourceReplica(request);
+    if (replica == null) {
       reply.setRefused(true);
     } else {
       if (request.getTrackChanges()) {
-        reply.setCursor(renewCursor(role));
+        reply.setCursor(renewCursor(replica));
       }
-      if (!isWithheld(role, request.getRole())) {
-        RangeComparison.compareRegions(context.rows().getTable(), role, request, reply);
+      if (!isWithheld(replica, request.getRole())) {
+        RangeComparison.compareRegions(context.rows().getTable(), replica, request, reply);
       }
     }
     sendReply(sender, message, Message.newBuilder().setRangeReply(reply));
@@ -118,15 +118,15 @@ public final class CopyServer {
 
   public void handleDeltaRequest(Peer sender, Message message) {
     DeltaRequest request = message.getDeltaRequest();
-    if (request.hasHandoff() && !context.roles().learnHandoff(request.getHandoff())) {
+    if (request.hasHandoff() && !context.replicas().learnHandoff(request.getHandoff())) {
       return;
     }
     if (isRepeat(message) || (context.store().isBacklogged() && !request.getIsRecovery())) {
       return;
     }
-    Role role = findSourceRole(request.getRole(), request.getIsRecovery());
+    Replica replica = findSourceReplica(request.getRole(), request.getIsRecovery());
 
-    if (role == null || !isCursorValid(request, role)) {
+    if (replica == null || !isCursorValid(request, replica)) {
       sendReply(
           sender,
           message,
@@ -135,22 +135,22 @@ public final class CopyServer {
     }
     checkArgument(
         Shards.isValid(request.getShard())
-            && Shards.containsShard(role.getShard(), request.getShard())
+            && Shards.containsShard(replica.getShard(), request.getShard())
             && Shards.containsPosition(request.getShard(), request.getStart()),
         "invalid delta request for %s",
-        role);
-    if (request.getIsRecovery() && !role.isActing()) {
+        replica);
+    if (request.getIsRecovery() && !replica.isActing()) {
       context.readMarks().restoreMarks();
     }
     DeltaReply.Builder reply =
         DeltaReply.newBuilder()
-            .setCursor(renewCursor(role))
+            .setCursor(renewCursor(replica))
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
-      role.startTerm(context.peer().clock().getMillis());
-      reply.setRoleState(describeState(role, request.getRole()));
+      replica.startTerm(context.peer().clock().getMillis());
+      reply.setRoleState(describeState(replica, request.getRole()));
     }
-    if (!isWithheld(role, request.getRole())) {
+    if (!isWithheld(replica, request.getRole())) {
       DeltaPages.addChangedRows(context.rows(), request, reply);
     }
     Runnable send = () -> sendReply(sender, message, Message.newBuilder().setDeltaReply(reply));
@@ -162,28 +162,28 @@ public final class CopyServer {
     }
   }
 
-  private boolean isCursorValid(DeltaRequest request, Role role) {
+  private boolean isCursorValid(DeltaRequest request, Replica replica) {
     if (request.getIsRecovery() && !request.hasCursor()) {
       return true;
     }
     ChangeCursor cursor = request.getCursor();
-    ChangeCursor current = renewCursor(role);
+    ChangeCursor current = renewCursor(replica);
     return cursor.getMissing().equals(current.getMissing())
         && (request.getIsRecovery()
             ? cursor.getLogId() == current.getLogId()
             : context.rows().getChangeLog().covers(cursor));
   }
 
-  private ChangeCursor renewCursor(Role role) {
+  private ChangeCursor renewCursor(Replica replica) {
     ChangeCursor cursor = context.rows().getChangeLog().renewCursor();
-    Region missing = findMissingRows(role);
+    Region missing = findMissingRows(replica);
     return missing == null ? cursor : cursor.toBuilder().setMissing(missing.encode()).build();
   }
 
   private boolean servesRow(int period, long position) {
-    for (Role role : context.roles().getRoles()) {
-      if (Shards.containsPosition(role.getShard(), position)) {
-        Region missing = findMissingRows(role);
+    for (Replica replica : context.replicas().getReplicas()) {
+      if (Shards.containsPosition(replica.getShard(), position)) {
+        Region missing = findMissingRows(replica);
         if (missing == null || !missing.hasPeriod(period)) {
           return true;
         }
@@ -192,24 +192,24 @@ public final class CopyServer {
     return false;
   }
 
-  private static @Nullable Region findMissingRows(Role role) {
-    return role.getStored().getActivated()
-        ? role.getMissingOutcomes()
-        : Region.coverShard(role.getShard());
+  private static @Nullable Region findMissingRows(Replica replica) {
+    return replica.getStored().getActivated()
+        ? replica.getMissingOutcomes()
+        : Region.coverShard(replica.getShard());
   }
 
-  /** Returns the state of {@code role}, with all rows that it may lack as its lost regions. */
-  private RoleState.Builder describeState(Role role, RoleId requested) {
-    RoleState.Builder state = role.getStored().toBuilder();
+  /** Returns the state of {@code replica}, with all rows that it may lack as its lost regions. */
+  private RoleState.Builder describeState(Replica replica, RoleId requested) {
+    RoleState.Builder state = replica.getStored().toBuilder();
     if (state.hasDeferredOutcomes()) {
       state.addLostRegions(state.getDeferredOutcomes());
     }
-    long incarnation = role.getConfiguration().getIncarnations(role.getOwnerIndex());
+    long incarnation = replica.getConfiguration().getIncarnations(replica.getOwnerIndex());
     if (!state.getActivated()
-        || isWithheld(role, requested)
+        || isWithheld(replica, requested)
         || !context.lineage().isTrusted(incarnation)
-        || (!role.isActing() && context.lineage().needsEveryOwner(incarnation))) {
-      state.addLostRegions(Region.coverShard(role.getShard()).encode());
+        || (!replica.isActing() && context.lineage().needsEveryOwner(incarnation))) {
+      state.addLostRegions(Region.coverShard(replica.getShard()).encode());
     }
     return state;
   }
@@ -218,10 +218,10 @@ public final class CopyServer {
    * Rows that may come from a fork, or from a later generation than {@code requested}, are reported
    * as lost. A refusal would stall a resumption.
    */
-  private boolean isWithheld(Role role, RoleId requested) {
-    return (!role.holdsState() && context.roles().getForks().isDiscarded(role.getShard()))
-        || context.roles().getFences().hasRevivedRole(requested)
-        || !sources.findLaterGenerations(role.getShard(), requested.getEpoch()).isEmpty();
+  private boolean isWithheld(Replica replica, RoleId requested) {
+    return (!replica.holdsState() && context.replicas().getForks().isDiscarded(replica.getShard()))
+        || context.replicas().getFences().hasRevivedReplica(requested)
+        || !sources.findLaterGenerations(replica.getShard(), requested.getEpoch()).isEmpty();
   }
 
   private boolean isRepeat(Message request) {

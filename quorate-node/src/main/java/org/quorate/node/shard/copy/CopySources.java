@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteUpdate;
 
 /**
- * The configurations whose rows this node has copied without a role that names their chain. The
+ * The configurations whose rows this node has copied without a replica that names their chain. The
  * rows outlast a copy and a restart, so these are durable too (R7).
  */
 final class CopySources {

@@ -63,8 +63,8 @@ final class DeltaPull implements Timer {
   private boolean followsResumption(Handoff handoff) {
     long epoch = handoff.getPredecessor().getRoute().getEpoch();
     return Iterables.any(
-            context.roles().getRoles(),
-            role -> role.isInherited() && role.getStored().getOrigin().equals(handoff))
+            context.replicas().getReplicas(),
+            replica -> replica.isInherited() && replica.getStored().getOrigin().equals(handoff))
         || handoff.getSuccessors().getConfigurationsList().stream()
             .flatMap(successor -> successor.getRoute().getResumptionsList().stream())
             .anyMatch(resumption -> resumption.getEpoch() == epoch);

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Peer;
@@ -63,11 +63,11 @@ final class Nominations {
     }
   }
 
-  /** Removes the nominations that {@code role} has superseded. */
-  void handleRoleChange(Role role) {
+  /** Removes the nominations that {@code replica} has superseded. */
+  void handleReplicaChange(Replica replica) {
     for (Map.Entry<Long, Route> entry : ImmutableList.copyOf(sourcesByShard.entrySet())) {
-      if (Shards.overlaps(entry.getKey(), role.getShard())
-          && entry.getValue().getEpoch() < role.getId().getEpoch()) {
+      if (Shards.overlaps(entry.getKey(), replica.getShard())
+          && entry.getValue().getEpoch() < replica.getId().getEpoch()) {
         removeNomination(entry.getKey(), entry.getValue());
       }
     }
@@ -94,7 +94,9 @@ final class Nominations {
       removeNomination(shard, source);
       return;
     }
-    context.directory().resolveRoute(position, context.roles().getKnownEpoch(position), () -> {});
+    context
+        .directory()
+        .resolveRoute(position, context.replicas().getKnownEpoch(position), () -> {});
     // A majority is not enough: a later ballot can adopt what a single owner has accepted.
     List<Peer> owners = ShardRoute.decode(source).owners();
     Set<Peer> pendingOwners = new HashSet<>(owners);

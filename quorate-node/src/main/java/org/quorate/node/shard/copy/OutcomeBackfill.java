@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Shards;
@@ -81,12 +81,13 @@ public final class OutcomeBackfill {
 
   void handleTick() {
     long nowMillis = context.getMonotonicMillis();
-    List<Role> due = new ArrayList<>(context.roles().getRoles());
+    List<Replica> due = new ArrayList<>(context.replicas().getReplicas());
     due.removeIf(
-        role -> role.getStored().getActivated() && !role.getStored().hasDeferredOutcomes());
-    startMillisByShard.keySet().retainAll(Lists.transform(due, Role::getShard));
-    due.forEach(role -> startMillisByShard.putIfAbsent(role.getShard(), nowMillis));
-    due.removeIf(role -> !role.holdsState() || canWait(role));
+        replica ->
+            replica.getStored().getActivated() && !replica.getStored().hasDeferredOutcomes());
+    startMillisByShard.keySet().retainAll(Lists.transform(due, Replica::getShard));
+    due.forEach(replica -> startMillisByShard.putIfAbsent(replica.getShard(), nowMillis));
+    due.removeIf(replica -> !replica.holdsState() || canWait(replica));
     if (copy != null) {
       copy.handleTick();
       if (due.isEmpty() || (due.size() > 1 && nowMillis - sliceStartMillis > TIME_SLICE_MILLIS)) {
@@ -95,40 +96,40 @@ public final class OutcomeBackfill {
     }
     if ((copy == null || copy.isClosed()) && !due.isEmpty()) {
       sliceStartMillis = nowMillis;
-      Role role = due.get(IntMath.mod(sliceCount++, due.size()));
-      copy = ShardCopy.startBackfill(context, role, new Semaphore(EXTRA_PAGE_COUNT));
+      Replica replica = due.get(IntMath.mod(sliceCount++, due.size()));
+      copy = ShardCopy.startBackfill(context, replica, new Semaphore(EXTRA_PAGE_COUNT));
     }
   }
 
   /** Returns whether the delay still runs, and a quorum of 7 owners serves the old outcomes. */
-  private boolean canWait(Role role) {
+  private boolean canWait(Replica replica) {
     long nowMillis = context.getMonotonicMillis();
-    boolean isRoleNew = nowMillis - role.getCreatedMillis() < ACTIVATION_TIMEOUT_MILLIS;
+    boolean isReplicaNew = nowMillis - replica.getCreatedMillis() < ACTIVATION_TIMEOUT_MILLIS;
     int servingCount = 0;
-    for (int index = 0; index < role.getViews().size(); index++) {
-      if (index != role.getOwnerIndex()
-          && servesOldOutcomes(role.getViews().get(index), isRoleNew)) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (index != replica.getOwnerIndex()
+          && servesOldOutcomes(replica.getViews().get(index), isReplicaNew)) {
         servingCount++;
       }
     }
-    long missingBytes = role.getStored().getDeferredOutcomeBytes();
+    long missingBytes = replica.getStored().getDeferredOutcomeBytes();
     boolean isSmallCopy =
         servingCount == Shards.OWNER_COUNT - 1
             && missingBytes > 0
             && missingBytes <= SMALL_COPY_BYTES;
     long delayMillis = isSmallCopy ? SMALL_COPY_DELAY_MILLIS : DELAY_MILLIS;
     return servingCount >= Shards.getQuorumSize(Shards.OWNER_COUNT)
-        && nowMillis - requireNonNull(startMillisByShard.get(role.getShard())) < delayMillis;
+        && nowMillis - requireNonNull(startMillisByShard.get(replica.getShard())) < delayMillis;
   }
 
-  /** If {@code isRoleNew}, an owner that has yet to report its activation counts too. */
-  private static boolean servesOldOutcomes(Role.OwnerView view, boolean isRoleNew) {
+  /** If {@code isReplicaNew}, an owner that has yet to report its activation counts too. */
+  private static boolean servesOldOutcomes(Replica.OwnerView view, boolean isReplicaNew) {
     boolean isInactive =
         view.phase == RolePhase.ROLE_ABSENT || view.phase == RolePhase.ROLE_JOINING;
     return !view.isFailed()
         && !view.health.isDiskFailing()
         && !view.lacksOutcomes
         && view.phase != RolePhase.ROLE_SUSPENDED
-        && (isRoleNew || !isInactive);
+        && (isReplicaNew || !isInactive);
   }
 }

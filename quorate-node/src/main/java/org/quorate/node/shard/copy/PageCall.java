@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.RangeReply;
 import org.quorate.protocol.wire.RangeRequest;
 import org.quorate.protocol.wire.RoleId;
 
-/** The requests for pages of copies. Each fails once its source stops serving the role. */
+/** The requests for pages of copies. Each fails once its source stops serving the replica. */
 final class PageCall {
   private static final long PROBE_TIMEOUT_MILLIS = 8_000;
 
@@ -43,10 +43,10 @@ final class PageCall {
         .start(Message.newBuilder().setDeltaRequest(request));
   }
 
-  private static ProbedCall.Probe createProbe(RoleId role, boolean isRecovery) {
+  private static ProbedCall.Probe createProbe(RoleId replica, boolean isRecovery) {
     return new ProbedCall.Probe(
         Message.newBuilder()
-            .setRangeRequest(RangeRequest.newBuilder().setRole(role).setIsRecovery(isRecovery)),
+            .setRangeRequest(RangeRequest.newBuilder().setRole(replica).setIsRecovery(isRecovery)),
         PROBE_TIMEOUT_MILLIS,
         reply -> findRangeReply(reply) != null);
   }

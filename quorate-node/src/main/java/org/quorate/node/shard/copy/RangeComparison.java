@@ -14,7 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.state.OutcomeBlocks;
 import org.quorate.node.state.RecordTable;
 import org.quorate.node.state.Region;
@@ -58,9 +58,9 @@ final class RangeComparison {
 
   /** Adds the rows that the requester lacks, and the regions that it has to probe next. */
   static void compareRegions(
-      RecordTable table, Role role, RangeRequest request, RangeReply.Builder reply) {
-    int expiringPeriod = role.getExpiringPeriod();
-    Region missing = request.getIsRecovery() ? null : role.getMissingOutcomes();
+      RecordTable table, Replica replica, RangeRequest request, RangeReply.Builder reply) {
+    int expiringPeriod = replica.getExpiringPeriod();
+    Region missing = request.getIsRecovery() ? null : replica.getMissingOutcomes();
     int firstPeriod = Math.max(expiringPeriod, missing == null ? 0 : missing.endPeriod());
     long scannedBytes = 0;
     for (RangeRequest.Probe probe : request.getProbesList()) {
@@ -99,7 +99,8 @@ final class RangeComparison {
           .get(expiringPeriod)
           .removeIf(
               row ->
-                  role.isBelowDeleteWatermark(Keys.getTransactionId(row.parseRecord().getKey())));
+                  replica.isBelowDeleteWatermark(
+                      Keys.getTransactionId(row.parseRecord().getKey())));
       addRows(rowsByPeriod, reply);
     }
   }

@@ -247,7 +247,8 @@ final class RangePull {
   private void mergeOutcomes(ByteString encoded) {
     List<StoredRecord> block = OutcomeBlocks.decodeBlock(encoded);
     int period = block.get(0).getPeriod();
-    if (Iterables.any(context.roles().getRoles(), role -> period <= role.getExpiringPeriod())) {
+    if (Iterables.any(
+        context.replicas().getReplicas(), replica -> period <= replica.getExpiringPeriod())) {
       mergeRecords(Lists.transform(block, StoredRecord::parseRecord));
     } else {
       context

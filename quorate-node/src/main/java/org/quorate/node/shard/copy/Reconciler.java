@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Timer;
@@ -20,14 +20,14 @@ public final class Reconciler {
   private static final int IDLE_ROUND_COUNT = 8;
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private Timer timer;
   private long sequenceSum;
   private int idleRoundCount;
 
-  public Reconciler(ShardContext context, Role role) {
+  public Reconciler(ShardContext context, Replica replica) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
     timer = schedulePull();
   }
 
@@ -44,8 +44,8 @@ public final class Reconciler {
   }
 
   private void startPull() {
-    List<Peer> others = new ArrayList<>(role.getOwners());
-    others.remove(role.getOwnerIndex());
+    List<Peer> others = new ArrayList<>(replica.getOwners());
+    others.remove(replica.getOwnerIndex());
     if (others.isEmpty()) {
       return;
     }
@@ -57,7 +57,7 @@ public final class Reconciler {
     }
     Collections.rotate(others, -context.peer().environment().random().nextInt(others.size()));
     // With this node they are a majority, which includes an owner of every commit's quorum.
-    pullFromNextOwner(others.iterator(), role.getQuorumSize() - 1);
+    pullFromNextOwner(others.iterator(), replica.getQuorumSize() - 1);
   }
 
   /** Compares with one of {@code owners} at a time, until {@code remainingCount} have answered. */
@@ -71,9 +71,10 @@ public final class Reconciler {
         new RangePull(
             context,
             source,
-            RangeRequest.newBuilder().setRole(role.getId()),
+            RangeRequest.newBuilder().setRole(replica.getId()),
             new PendingRanges(
-                OutcomeBackfill.listRegions(context, role.getShard(), role.getMissingOutcomes())),
+                OutcomeBackfill.listRegions(
+                    context, replica.getShard(), replica.getMissingOutcomes())),
             new Semaphore(0));
     timer = pull::close;
     pull.start(
@@ -84,13 +85,13 @@ public final class Reconciler {
   }
 
   private boolean isAnswering(Peer owner) {
-    return !role.getViews().get(role.getOwners().indexOf(owner)).health.isDoubted();
+    return !replica.getViews().get(replica.getOwners().indexOf(owner)).health.hasMissedHeartbeat();
   }
 
   /** Counts a turn, and returns whether it is skipped because no co-owner has written for long. */
   private boolean pollIdleRound() {
     long sum = 0;
-    for (Role.OwnerView view : role.getViews()) {
+    for (Replica.OwnerView view : replica.getViews()) {
       sum += view.health.getWriteSequence();
     }
     idleRoundCount = sum == sequenceSum ? idleRoundCount + 1 : 0;

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -30,7 +30,7 @@ public final class RecoveryPull {
 
   private final ShardContext context;
   private final Peer source;
-  private final RoleId role;
+  private final RoleId replica;
   private final Consumer<@Nullable RoleState> onEnd;
   private Timer timer = Timer.NONE;
   private @Nullable RoleState sourceState;
@@ -38,18 +38,20 @@ public final class RecoveryPull {
   /** What the source has lacked at any page, although it may be repaired before the last. */
   private final Set<RowRegion> lostRegions = new LinkedHashSet<>();
 
-  /** Creates a pull that passes the source's role state to {@code onEnd}, or null if it fails. */
+  /**
+   * Creates a pull that passes the source's replica state to {@code onEnd}, or null if it fails.
+   */
   public RecoveryPull(
-      ShardContext context, Peer source, RoleId role, Consumer<@Nullable RoleState> onEnd) {
+      ShardContext context, Peer source, RoleId replica, Consumer<@Nullable RoleState> onEnd) {
     this.context = context;
     this.source = source;
-    this.role = role;
+    this.replica = replica;
     this.onEnd = onEnd;
   }
 
   public void start() {
     requestPendingRows(
-        DeltaRequest.newBuilder().setStart(Shards.getStart(role.getShard())), this::pullRecords);
+        DeltaRequest.newBuilder().setStart(Shards.getStart(replica.getShard())), this::pullRecords);
   }
 
   public void close() {
@@ -58,16 +60,16 @@ public final class RecoveryPull {
 
   private void pullRecords(ChangeCursor cursor) {
     // An owner does not vote on the outcomes that it has deferred, so it resumes without them.
-    Role own = context.roles().findRole(role);
+    Replica own = context.replicas().findReplica(replica);
     PendingRanges ranges =
         new PendingRanges(
             OutcomeBackfill.listRegions(
-                context, role.getShard(), own == null ? null : own.getMissingOutcomes()));
+                context, replica.getShard(), own == null ? null : own.getMissingOutcomes()));
     RangePull pull =
         new RangePull(
             context,
             source,
-            RangeRequest.newBuilder().setRole(role).setTrackChanges(true).setIsRecovery(true),
+            RangeRequest.newBuilder().setRole(replica).setTrackChanges(true).setIsRecovery(true),
             ranges,
             new Semaphore(EXTRA_PAGE_COUNT));
     pull.setCursor(cursor);
@@ -79,7 +81,7 @@ public final class RecoveryPull {
             requestPendingRows(
                 DeltaRequest.newBuilder()
                     .setCursor(cursor)
-                    .setStart(Shards.getEnd(role.getShard()) - 1),
+                    .setStart(Shards.getEnd(replica.getShard()) - 1),
                 unused -> onEnd.accept(sourceState));
           } else {
             onEnd.accept(null);
@@ -100,7 +102,7 @@ public final class RecoveryPull {
                     onSuccess.accept(cursor);
                   }
                 })
-            .start(request.setRole(role).setShard(role.getShard()).setIsRecovery(true));
+            .start(request.setRole(replica).setShard(replica.getShard()).setIsRecovery(true));
   }
 
   private void mergePage(DeltaReply reply) {

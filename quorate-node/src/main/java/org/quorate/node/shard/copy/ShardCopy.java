@@ -15,7 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.Peer;
@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies a shard from the owners of one configuration: first in the background, and then, once the
- * handoff is chosen, up to their sealed state. The role becomes active with a sealed majority, or
- * with one owner that is or was active in the new epoch.
+ * handoff is chosen, up to their sealed state. The replica becomes active with a sealed majority,
+ * or with one owner that is or was active in the new epoch.
  *
  * <p>The same rule applies to the old outcomes, with only the sources that have them. A copy defers
  * them to a second one if many are missing, or if too few such sources answer.
@@ -47,11 +47,13 @@ final class ShardCopy {
   /** After this long without a sealed majority, the new epoch's active owners are tried too. */
   private static final long FALLBACK_MILLIS = 3_000;
 
-  /** After this long without enough sources of the old outcomes, a role activates without them. */
+  /**
+   * After this long without enough sources of the old outcomes, a replica activates without them.
+   */
   private static final long OUTCOME_TIMEOUT_MILLIS = 2 * FALLBACK_MILLIS;
 
   private final ShardContext context;
-  private final RoleId sourceRole;
+  private final RoleId sourceReplica;
   private final int quorumSize;
   private final long shard;
   private final List<SourceCopy> sources = new ArrayList<>();
@@ -70,7 +72,7 @@ final class ShardCopy {
   private long majorityMillis = Long.MAX_VALUE;
   private long joinMillis;
   private int tickCount;
-  private @Nullable Role joiningRole;
+  private @Nullable Replica joiningReplica;
   private @Nullable Handoff handoff;
   private long missingOutcomeBytes;
   private boolean isClosed;
@@ -86,16 +88,16 @@ final class ShardCopy {
         backfilled != null ? backfilled : OutcomeBackfill.findOldOutcomes(context, shard);
     this.pagePermits = pagePermits;
     this.context = context;
-    this.sourceRole = Configurations.getRoleId(source);
+    this.sourceReplica = Configurations.getRoleId(source);
     this.shard = shard;
     List<Peer> owners = Configurations.decodeOwners(source);
     this.quorumSize = Shards.getQuorumSize(owners.size());
     for (Peer owner : owners) {
       if (!context.isSelf(owner)) {
-        sources.add(new SourceCopy(context, this, owner, sourceRole, shard));
+        sources.add(new SourceCopy(context, this, owner, sourceReplica, shard));
       }
     }
-    if ((isBackfill || !holdsSourceState(Role::holdsWholeState)) && sources.size() > 1) {
+    if ((isBackfill || !holdsSourceState(Replica::isBackfillComplete)) && sources.size() > 1) {
       firstCopy = createRanges();
     }
   }
@@ -106,18 +108,18 @@ final class ShardCopy {
     return new ShardCopy(context, source, shard, null, pagePermits);
   }
 
-  /** Starts the copy of the deferred outcomes of {@code role}. */
-  static ShardCopy startBackfill(ShardContext context, Role role, Semaphore pagePermits) {
-    LOGGER.info("Copying the old outcomes of {}", role);
+  /** Starts the copy of the deferred outcomes of {@code replica}. */
+  static ShardCopy startBackfill(ShardContext context, Replica replica, Semaphore pagePermits) {
+    LOGGER.info("Copying the old outcomes of {}", replica);
     ShardCopy copy =
         new ShardCopy(
             context,
-            role.getStored().getOrigin().getPredecessor(),
-            role.getShard(),
-            Region.decode(role.getStored().getDeferredOutcomes()),
+            replica.getStored().getOrigin().getPredecessor(),
+            replica.getShard(),
+            Region.decode(replica.getStored().getDeferredOutcomes()),
             pagePermits);
     copy.start();
-    copy.startJoin(role);
+    copy.startJoin(replica);
     return copy;
   }
 
@@ -168,11 +170,11 @@ final class ShardCopy {
 
   /** Returns whether this node gets the shard's commits itself, as an owner of the source. */
   boolean isActiveOwner() {
-    return holdsSourceState(Role::isActive);
+    return holdsSourceState(Replica::isActive);
   }
 
   boolean isJoining() {
-    return joiningRole != null;
+    return joiningReplica != null;
   }
 
   /** Returns whether this is the first copy, which moves the whole shard. */
@@ -207,10 +209,10 @@ final class ShardCopy {
         || nowMillis - majorityMillis > STRAGGLER_MILLIS;
   }
 
-  /** Starts the final merge for {@code role}, whose origin has this copy's source. */
-  void startJoin(Role role) {
-    joiningRole = role;
-    handoff = role.getStored().getOrigin();
+  /** Starts the final merge for {@code replica}, whose origin has this copy's source. */
+  void startJoin(Replica replica) {
+    joiningReplica = replica;
+    handoff = replica.getStored().getOrigin();
     joinMillis = context.getMonotonicMillis();
     sources.forEach(SourceCopy::wakeUp);
     handleProgress();
@@ -230,27 +232,27 @@ final class ShardCopy {
       all.forEach(
           source -> source.abortIfSlow(LongMath.saturatedAdd(pageMillis, STRAGGLER_MILLIS)));
     }
-    Role role = joiningRole;
-    if (role == null || isClosed) {
+    Replica replica = joiningReplica;
+    if (replica == null || isClosed) {
       return;
     }
-    if (!awaitsCopy(role)) {
+    if (!awaitsCopy(replica)) {
       close();
       return;
     }
     handleProgress();
     // Once a majority is active, the predecessor retires and refuses the final merge.
-    boolean isLate = role.countWholeOwners() >= role.getQuorumSize();
+    boolean isLate = replica.countBackfilledOwners() >= replica.getQuorumSize();
     if (isClosed
         || (!isLate && context.getMonotonicMillis() - joinMillis < FALLBACK_MILLIS)
         || (Iterables.any(sources, SourceCopy::isComparing) && isFirstCopy())) {
       return;
     }
-    for (int index = 0; index < role.getViews().size(); index++) {
-      Role.OwnerView view = role.getViews().get(index);
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      Replica.OwnerView view = replica.getViews().get(index);
       if (view.isActivated() && !view.isFailed() && !fallbacksByOwnerIndex.containsKey(index)) {
         SourceCopy fallback =
-            new SourceCopy(context, this, role.getOwners().get(index), role.getId(), shard);
+            new SourceCopy(context, this, replica.getOwners().get(index), replica.getId(), shard);
         fallbacksByOwnerIndex.put(index, fallback);
         fallback.start();
         return;
@@ -273,11 +275,11 @@ final class ShardCopy {
   }
 
   void handleProgress() {
-    if (joiningRole == null || isClosed || !awaitsCopy(joiningRole)) {
+    if (joiningReplica == null || isClosed || !awaitsCopy(joiningReplica)) {
       return;
     }
-    // This node counts as a source, so its own role is sealed even if it was created late.
-    context.roles().learnHandoff(joiningRole.getStored().getOrigin());
+    // This node counts as a source, so its own replica is sealed even if it was created late.
+    context.replicas().learnHandoff(joiningReplica.getStored().getOrigin());
     boolean isWhole = !defersOutcomes && isMerged(/* needsOutcomes= */ true);
     boolean mayLackOutcomes =
         defersOutcomes
@@ -293,11 +295,12 @@ final class ShardCopy {
                 : "merges_from_active_owner");
     close();
     if (isBackfill) {
-      context.roles().finishBackfill(joiningRole);
+      context.replicas().finishBackfill(joiningReplica);
     } else {
       context
-          .roles()
-          .activateRole(joiningRole, isWhole ? null : findMissingOutcomes(), missingOutcomeBytes);
+          .replicas()
+          .activateReplica(
+              joiningReplica, isWhole ? null : findMissingOutcomes(), missingOutcomeBytes);
     }
   }
 
@@ -310,7 +313,7 @@ final class ShardCopy {
 
   /** Returns the old outcomes, and any later ones that a source or this node has lacked. */
   private Region findMissingOutcomes() {
-    Role own = context.roles().findRole(sourceRole);
+    Replica own = context.replicas().findReplica(sourceReplica);
     int endPeriod =
         Math.max(
             oldOutcomes.endPeriod(),
@@ -323,8 +326,8 @@ final class ShardCopy {
     return oldOutcomes.withPeriods(oldOutcomes.startPeriod(), endPeriod);
   }
 
-  private boolean awaitsCopy(Role role) {
-    return isBackfill ? role.holdsState() : role.getPhase() == RolePhase.ROLE_JOINING;
+  private boolean awaitsCopy(Replica replica) {
+    return isBackfill ? replica.holdsState() : replica.getPhase() == RolePhase.ROLE_JOINING;
   }
 
   private void handleRangeChange(PendingRanges ranges) {
@@ -333,7 +336,7 @@ final class ShardCopy {
     defersOutcomes |=
         !isBackfill
             && (!requiresOutcomes || isJoining())
-            && !holdsSourceState(Role::holdsWholeState)
+            && !holdsSourceState(Replica::isBackfillComplete)
             && missingBytes > CopyServer.PAGE_BYTES;
     if (defersOutcomes) {
       ranges.removeRanges(oldOutcomes);
@@ -352,13 +355,15 @@ final class ShardCopy {
 
   /** Counts this node too if it holds the source's state. */
   private boolean hasMajority(Predicate<SourceCopy> predicate, boolean needsOutcomes) {
-    return (holdsSourceState(needsOutcomes ? Role::holdsWholeState : Role::holdsState) ? 1 : 0)
+    return (holdsSourceState(needsOutcomes ? Replica::isBackfillComplete : Replica::holdsState)
+                ? 1
+                : 0)
             + Iterables.size(Iterables.filter(sources, predicate::test))
         >= quorumSize;
   }
 
-  private boolean holdsSourceState(Predicate<Role> holdsState) {
-    Role own = context.roles().findRole(sourceRole);
+  private boolean holdsSourceState(Predicate<Replica> holdsState) {
+    Replica own = context.replicas().findReplica(sourceReplica);
     return own != null && holdsState.test(own);
   }
 }

@@ -34,7 +34,7 @@ final class SourceCopy {
   private final ShardContext context;
   private final ShardCopy parent;
   private final Peer source;
-  private final RoleId sourceRole;
+  private final RoleId sourceReplica;
   private final long shard;
   private @Nullable ChangeCursor cursor;
 
@@ -57,11 +57,12 @@ final class SourceCopy {
   /** The cursor after the final delta; null before it. */
   private @Nullable ChangeCursor mergedCursor;
 
-  SourceCopy(ShardContext context, ShardCopy parent, Peer source, RoleId sourceRole, long shard) {
+  SourceCopy(
+      ShardContext context, ShardCopy parent, Peer source, RoleId sourceReplica, long shard) {
     this.context = context;
     this.parent = parent;
     this.source = source;
-    this.sourceRole = sourceRole;
+    this.sourceReplica = sourceReplica;
     this.shard = shard;
   }
 
@@ -189,7 +190,7 @@ final class SourceCopy {
       ChangeCursor since, Consumer<DeltaReply> onPage, Consumer<ChangeCursor> onSuccess) {
     DeltaRequest.Builder request =
         DeltaRequest.newBuilder()
-            .setRole(sourceRole)
+            .setRole(sourceReplica)
             .setShard(shard)
             .setCursor(since)
             .setStart(Shards.getStart(shard));
@@ -253,7 +254,7 @@ final class SourceCopy {
             context,
             source,
             RangeRequest.newBuilder()
-                .setRole(sourceRole)
+                .setRole(sourceReplica)
                 .setTrackChanges(true)
                 .setIsBackfill(parent.isBackfill()),
             ranges,

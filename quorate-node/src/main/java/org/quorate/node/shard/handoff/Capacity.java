@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
@@ -44,7 +44,7 @@ public final class Capacity {
 
   public Capacity(ShardContext context) {
     this.context = context;
-    this.ownPosition = context.roles().getSelf().computePosition();
+    this.ownPosition = context.replicas().getSelf().computePosition();
   }
 
   /**
@@ -70,7 +70,7 @@ public final class Capacity {
 
   /** Counts a staged shard, and returns false if it expects room that concurrent moves took. */
   public boolean reserveRoom(StageRequest request) {
-    if (context.roles().findRole(Configurations.getRoleId(request.getSource())) != null) {
+    if (context.replicas().findReplica(Configurations.getRoleId(request.getSource())) != null) {
       return true;
     }
     long nowMillis = context.getMonotonicMillis();
@@ -116,9 +116,9 @@ public final class Capacity {
 
   private Set<Long> listOwnedShards() {
     Set<Long> shards = new HashSet<>();
-    for (Role role : context.roles().getRoles()) {
-      if (!role.getStored().hasSuccessors() && getCountedFraction(role.getShard()) > 0) {
-        shards.add(role.getShard());
+    for (Replica replica : context.replicas().getReplicas()) {
+      if (!replica.getStored().hasSuccessors() && getCountedFraction(replica.getShard()) > 0) {
+        shards.add(replica.getShard());
       }
     }
     return shards;

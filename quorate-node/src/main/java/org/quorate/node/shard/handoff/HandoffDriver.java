@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.HandoffProgress;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.health.FailureDetector;
 import org.quorate.node.shard.retention.ClockHistory;
@@ -23,7 +23,7 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Successors;
 
 /**
- * Starts the handoffs of one active or electing role: plan, confirm by lookup, stage, elect. The
+ * Starts the handoffs of one active or electing replica: plan, confirm by lookup, stage, elect. The
  * first live owner acts at once and the others after a delay by rank, so that any one of them
  * suffices.
  */
@@ -58,7 +58,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   private static final long MAX_WATERMARK_RETRY_MILLIS = 60_000;
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final HandoffProgress handoff;
   private final HandoffPlanner planner;
   private final RetentionSweep sweep;
@@ -85,13 +85,13 @@ public final class HandoffDriver implements StagingRound.Listener {
   private Runnable stopElection = () -> {};
 
   public HandoffDriver(
-      ShardContext context, Role role, RetentionClock retention, HandoffPlanner planner) {
+      ShardContext context, Replica replica, RetentionClock retention, HandoffPlanner planner) {
     this.retention = retention;
     this.context = context;
-    this.role = role;
-    this.handoff = role.getHandoff();
+    this.replica = replica;
+    this.handoff = replica.getHandoff();
     this.planner = planner;
-    this.sweep = new RetentionSweep(context, role);
+    this.sweep = new RetentionSweep(context, replica);
     long nowMillis = context.getMonotonicMillis();
     nextPlanMillis = nowMillis;
     nextLookupMillis = nowMillis + context.peer().drawDelayMillis(LOOKUP_INTERVAL_MILLIS);
@@ -136,7 +136,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   public void handleTick(boolean mayRepair, boolean mayMove) {
     long nowMillis = context.getMonotonicMillis();
     isAtTarget &= planner.hasFinalOwners();
-    if (role.awaitsElection() || isContestingRevival()) {
+    if (replica.awaitsElection() || isContestingRevival()) {
       renameOwnersIfDue();
       return;
     }
@@ -211,12 +211,12 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private boolean isContestingRevival() {
-    return context.roles().getFences().isContestingRevival(role);
+    return context.replicas().getFences().isContestingRevival(replica);
   }
 
   private boolean canElect() {
-    return role.countWholeOwners() >= role.getQuorumSize()
-        && FailureDetector.countSpareOwners(role) >= 0
+    return replica.countBackfilledOwners() >= replica.getQuorumSize()
+        && FailureDetector.countSpareOwners(replica) >= 0
         && !context.availability().isDiskFailing();
   }
 
@@ -227,7 +227,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     }
     boolean hasReturned = !hasCancelledRepair && planner.hasReturnedOwner(rounds.get(0).getPlan());
     // Without a quorum, the copy would end just as the missing owners return.
-    if (hasReturned || FailureDetector.countSpareOwners(role) < 0) {
+    if (hasReturned || FailureDetector.countSpareOwners(replica) < 0) {
       context.peer().countEvent("stagings_cancelled");
       hasCancelledRepair |= hasReturned;
       retryLater();
@@ -259,8 +259,8 @@ public final class HandoffDriver implements StagingRound.Listener {
   /** Unlike {@link FailureDetector#countSpareOwners}, omits the owners that have yet to rejoin. */
   private int countSpareVoters() {
     return Math.min(
-        FailureDetector.countSpareOwners(role),
-        Math.max(0, role.countActivatedOwners() - role.getQuorumSize()));
+        FailureDetector.countSpareOwners(replica),
+        Math.max(0, replica.countActivatedOwners() - replica.getQuorumSize()));
   }
 
   /** Updates the local table during the failure's detection, so that its repair needs no lookup. */
@@ -300,8 +300,8 @@ public final class HandoffDriver implements StagingRound.Listener {
   private long computeDelayMillis(HandoffPlanner.Plan draft, int rank) {
     boolean isPostponed =
         !draft.isRepair()
-            && !role.isImportMarkRequested()
-            && Iterables.any(role.getViews(), view -> view.health.isOverloaded());
+            && !replica.isImportMarkRequested()
+            && Iterables.any(replica.getViews(), view -> view.health.isOverloaded());
     boolean isOtherStaging =
         context.getMonotonicMillis() - handoff.getOtherStagingMillis() < RANK_DELAY_MILLIS;
     return rank * (isOtherStaging ? STAGING_DELAY_MILLIS : RANK_DELAY_MILLIS)
@@ -325,7 +325,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   private void startStaging(HandoffPlanner.Plan confirmed) {
     stagingStartMillis = context.getMonotonicMillis();
     handoff.startStaging(confirmed.mustCopy());
-    StagingRound staging = new StagingRound(context, role, confirmed, this);
+    StagingRound staging = new StagingRound(context, replica, confirmed, this);
     rounds.add(staging);
     staging.start();
   }
@@ -338,7 +338,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   @Override
   public void handleStagingFailure(StagingRound round, Peer peer) {
     context.peer().countEvent("stagings_failed");
-    int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), peer);
+    int ownerIndex = Configurations.findOwnerIndex(replica.getOwners(), peer);
     // The failure of an owner's named incarnation says nothing about its next one.
     if (ownerIndex < 0
         || !round
@@ -346,7 +346,7 @@ public final class HandoffDriver implements StagingRound.Listener {
             .successors()
             .getConfigurations(0)
             .getIncarnationsList()
-            .contains(role.getConfiguration().getIncarnations(ownerIndex))) {
+            .contains(replica.getConfiguration().getIncarnations(ownerIndex))) {
       planner.excludePeer(peer);
     }
     rounds.remove(round);
@@ -365,7 +365,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     handoff.startElection();
     SuccessorElection election =
         new SuccessorElection(
-            context, role, elapsed -> createProposal(plan.get(), elapsed), this::retryLater);
+            context, replica, elapsed -> createProposal(plan.get(), elapsed), this::retryLater);
     stopElection = election::close;
     election.start();
   }
@@ -374,7 +374,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   private @Nullable Successors createProposal(HandoffPlanner.Plan plan, ClockInterval elapsed) {
     ClockHistory history = extendHistory(elapsed);
     nextWatermarkMillis = context.getMonotonicMillis() + getWatermarkRetryMillis();
-    Configuration current = role.getConfiguration();
+    Configuration current = replica.getConfiguration();
     Successors.Builder successors = Successors.newBuilder();
     for (Configuration planned : plan.successors().getConfigurationsList()) {
       Configuration.Builder successor = planned.toBuilder();
@@ -386,7 +386,7 @@ public final class HandoffDriver implements StagingRound.Listener {
           successor.clearClockHistory().addAllClockHistory(history.intervals()));
     }
     Configuration.Builder first = successors.getConfigurations(0).toBuilder();
-    first.setRoute(first.getRoute().toBuilder().setEpoch(role.getId().getEpoch()));
+    first.setRoute(first.getRoute().toBuilder().setEpoch(replica.getId().getEpoch()));
     first.clearClockHistory().addAllClockHistory(current.getClockHistoryList());
     boolean isUnchanged =
         first.clearRecentRepairs().build().equals(current.toBuilder().clearRecentRepairs().build());
@@ -397,9 +397,9 @@ public final class HandoffDriver implements StagingRound.Listener {
 
   /** The fence of an abandoned revival suspends an owner without changing its incarnation. */
   private boolean rejoinsSuspendedOwner(HandoffPlanner.Plan plan) {
-    for (int index = 0; index < role.getViews().size(); index++) {
-      if (role.getViews().get(index).phase == RolePhase.ROLE_SUSPENDED
-          && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (replica.getViews().get(index).phase == RolePhase.ROLE_SUSPENDED
+          && plan.mustCopy().contains(replica.getOwners().get(index).publicKey())) {
         return true;
       }
     }
@@ -411,23 +411,23 @@ public final class HandoffDriver implements StagingRound.Listener {
    * get no answer in this epoch, and only another election tells the owners.
    */
   private boolean mayLackAnnouncement() {
-    return role.getStored().hasAccepted()
-        && Iterables.any(role.getViews(), Role.OwnerView::isFailed);
+    return replica.getStored().hasAccepted()
+        && Iterables.any(replica.getViews(), Replica.OwnerView::isFailed);
   }
 
   private boolean isWatermarkDue() {
     return context.getMonotonicMillis() >= nextWatermarkMillis
-        && (isLockWatermarkBehind(extendHistory(retention.measureElapsed(role)))
+        && (isLockWatermarkBehind(extendHistory(retention.measureElapsed(replica)))
             || sweep.hasRowsToDelete());
   }
 
   private ClockHistory extendHistory(ClockInterval elapsed) {
     return ClockHistory.extendHistory(
-        role.getConfiguration(), elapsed, context.genesis().getRetentionMillis());
+        replica.getConfiguration(), elapsed, context.genesis().getRetentionMillis());
   }
 
   private boolean isLockWatermarkBehind(ClockHistory history) {
-    return history.computeWatermarkMillis() - role.getConfiguration().getLockWatermarkMillis()
+    return history.computeWatermarkMillis() - replica.getConfiguration().getLockWatermarkMillis()
         >= history.retentionMillis() / 4;
   }
 
@@ -445,9 +445,9 @@ public final class HandoffDriver implements StagingRound.Listener {
   }
 
   private void reportFailedOwners() {
-    for (int index = 0; index < role.getViews().size(); index++) {
-      if (role.getViews().get(index).isFailed()) {
-        context.directory().reportFailure(role.getOwners().get(index));
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (replica.getViews().get(index).isFailed()) {
+        context.directory().reportFailure(replica.getOwners().get(index));
       }
     }
   }
@@ -455,8 +455,11 @@ public final class HandoffDriver implements StagingRound.Listener {
   /** Returns how many earlier owners could drive a handoff. */
   private int computeRank() {
     int rank = 0;
-    for (Role.OwnerView view : role.getViews().subList(0, role.getOwnerIndex())) {
-      rank += view.isActivated() && !view.health.isDoubted() && !view.health.isDraining() ? 1 : 0;
+    for (Replica.OwnerView view : replica.getViews().subList(0, replica.getOwnerIndex())) {
+      rank +=
+          view.isActivated() && !view.health.hasMissedHeartbeat() && !view.health.isDraining()
+              ? 1
+              : 0;
     }
     return rank;
   }

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.handoff.OwnerSelection.Candidate;
 import org.quorate.node.shard.handoff.OwnerSelection.Health;
@@ -32,7 +32,7 @@ import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
 
-/** Works out whether one active role needs a successor, and which. */
+/** Works out whether one active replica needs a successor, and which. */
 public final class HandoffPlanner {
   private static final long EXCLUSION_MILLIS = 20_000;
   private static final int MAX_CACHED_PEER_COUNT = 64;
@@ -70,7 +70,7 @@ public final class HandoffPlanner {
   private record Located(Peer peer, long position) {}
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final FailureDetector detector;
   private final Capacity capacity;
   private final SplitRule splits;
@@ -93,15 +93,15 @@ public final class HandoffPlanner {
   private long noSubstituteMillis = Long.MIN_VALUE / 2;
 
   public HandoffPlanner(
-      ShardContext context, Role role, FailureDetector detector, Capacity capacity) {
+      ShardContext context, Replica replica, FailureDetector detector, Capacity capacity) {
     this.detector = detector;
     this.capacity = capacity;
-    this.splits = new SplitRule(context, role);
-    this.window = new ReturnWindow(context, role);
-    this.markCheck = new ImportMarkCheck(context, role);
+    this.splits = new SplitRule(context, replica);
+    this.window = new ReturnWindow(context, replica);
+    this.markCheck = new ImportMarkCheck(context, replica);
     this.context = context;
-    this.role = role;
-    this.point = Shards.computePoint(role.getShard());
+    this.replica = replica;
+    this.point = Shards.computePoint(replica.getShard());
     splits.inheritSplitDelay();
   }
 
@@ -122,10 +122,10 @@ public final class HandoffPlanner {
    */
   @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
     List<Candidate> owners = describeOwners();
-    if (role.getConfiguration().hasPendingRevival()) {
+    if (replica.getConfiguration().hasPendingRevival()) {
       boolean isRepair = Iterables.any(owners, this::isRenamed);
       return isForced || isHandoffRequested() || isRepair
-          ? buildPlan(owners, isRepair, role.getShard())
+          ? buildPlan(owners, isRepair, replica.getShard())
           : null;
     }
     List<Candidate> candidates = new ArrayList<>(owners);
@@ -161,36 +161,38 @@ public final class HandoffPlanner {
         isHealthy
             && (isSame
                 || (selected.size() == owners.size()
-                    && countInShard(owners) >= role.getQuorumSize()));
-    role.getHandoff()
+                    && countInShard(owners) >= replica.getQuorumSize()));
+    replica
+        .getHandoff()
         .setSplitDueMillis(
             maySplit && isSplitDue(candidates)
-                ? Math.min(role.getHandoff().getSplitDueMillis(), context.getMonotonicMillis())
+                ? Math.min(replica.getHandoff().getSplitDueMillis(), context.getMonotonicMillis())
                 : Long.MAX_VALUE);
     if (hasSplitDelayElapsed()) {
-      return buildPlan(owners, isRenamed, 2 * role.getShard(), 2 * role.getShard() + 1);
+      return buildPlan(owners, isRenamed, 2 * replica.getShard(), 2 * replica.getShard() + 1);
     }
     return isForced || isHandoffRequested() || !isSame || isRenamed
-        ? buildPlan(selected, isRenamed || !isHealthy, role.getShard())
+        ? buildPlan(selected, isRenamed || !isHealthy, replica.getShard())
         : null;
   }
 
   private boolean keepsOwners(List<Candidate> selected) {
-    return selected.size() == role.getViews().size() && Iterables.all(selected, Candidate::isOwner);
+    return selected.size() == replica.getViews().size()
+        && Iterables.all(selected, Candidate::isOwner);
   }
 
   /**
    * Returns a plan with the same owners, which names the running incarnation of each one that has
-   * the role. It needs no lookup and no staging, because their disks are the staged copies.
+   * the replica. It needs no lookup and no staging, because their disks are the staged copies.
    */
   Plan createRenamingPlan() {
     return buildPlan(
         describeOwners(
             index ->
-                index != role.getOwnerIndex()
-                    && role.getViews().get(index).phase == RolePhase.ROLE_ABSENT),
+                index != replica.getOwnerIndex()
+                    && replica.getViews().get(index).phase == RolePhase.ROLE_ABSENT),
         /* isRepair= */ true,
-        role.getShard());
+        replica.getShard());
   }
 
   /**
@@ -205,7 +207,7 @@ public final class HandoffPlanner {
             && plan.isRepair()
             && !plan.mustCopy().isEmpty()
             && plan.successors().getConfigurations(0).getIncarnationsCount()
-                == role.getViews().size()
+                == replica.getViews().size()
         ? plan
         : null;
   }
@@ -215,24 +217,24 @@ public final class HandoffPlanner {
     if (!canSpareQuittingOwner()) {
       noQuitMillis = context.getMonotonicMillis();
     }
-    if (FailureDetector.countSpareOwners(role) < 0) {
+    if (FailureDetector.countSpareOwners(replica) < 0) {
       quorumLostMillis = context.getMonotonicMillis();
       return false;
     }
-    for (int index = 0; index < role.getViews().size(); index++) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
       if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
         return false;
       }
     }
     boolean isSplitPostponed =
-        role.getHandoff().getSplitDueMillis() != Long.MAX_VALUE && !hasSplitDelayElapsed();
+        replica.getHandoff().getSplitDueMillis() != Long.MAX_VALUE && !hasSplitDelayElapsed();
     return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
   }
 
   /** Returns what a shard that is not at its target waits for. */
   String describeWait() {
-    for (int index = 0; index < role.getViews().size(); index++) {
-      String owner = "owner " + role.getOwners().get(index).formatAddress();
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      String owner = "owner " + replica.getOwners().get(index).formatAddress();
       if (classifyOwner(index) == Health.FAILED) {
         return owner + " has a failing disk, or its co-owners cannot reach it";
       } else if (isRenamed(index)) {
@@ -241,8 +243,8 @@ public final class HandoffPlanner {
         return owner + " has asked to be replaced";
       }
     }
-    if (FailureDetector.countSpareOwners(role) < 0) {
-      return "owner " + context.roles().getSelf().formatAddress() + " reaches no quorum";
+    if (FailureDetector.countSpareOwners(replica) < 0) {
+      return "owner " + context.replicas().getSelf().formatAddress() + " reaches no quorum";
     }
     if (!isMovePostponed) {
       return "a handoff is due";
@@ -258,11 +260,11 @@ public final class HandoffPlanner {
   }
 
   private boolean isHandoffRequested() {
-    return role.getHandoff().isOpenRequested()
-        || role.getHandoff().getNextVersionFloor() > 0
-        || role.isImportMarkRequested()
+    return replica.getHandoff().isOpenRequested()
+        || replica.getHandoff().getNextVersionFloor() > 0
+        || replica.isImportMarkRequested()
         || markCheck.isMarkAbsent()
-        || !context.roles().getConflicts().listRejectableRoutes(role).isEmpty();
+        || !context.replicas().getConflicts().listRejectableRoutes(replica).isEmpty();
   }
 
   /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
@@ -271,7 +273,7 @@ public final class HandoffPlanner {
     hash = 31 * hash + splits.countChangedSamples();
     excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
     hash = 31 * hash + excludedUntilMillis.size();
-    for (int index = 0; index < role.getViews().size(); index++) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
       hash = 2 * hash + (isSurplus(index) ? 1 : 0);
     }
     return hash;
@@ -279,9 +281,9 @@ public final class HandoffPlanner {
 
   /** Returns whether every owner that {@code plan} relies on is answering this node. */
   boolean isFeasible(Plan plan) {
-    for (int index = 0; index < role.getViews().size(); index++) {
-      if (role.getViews().get(index).health.isDoubted()
-          && plan.mustCopy().contains(role.getOwners().get(index).publicKey())) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (replica.getViews().get(index).health.hasMissedHeartbeat()
+          && plan.mustCopy().contains(replica.getOwners().get(index).publicKey())) {
         return false;
       }
     }
@@ -293,27 +295,29 @@ public final class HandoffPlanner {
     return Iterables.any(
         plan.evictedOwners(),
         owner ->
-            classifyOwner(Configurations.findOwnerIndex(role.getOwners(), owner)) == Health.LIVE);
+            classifyOwner(Configurations.findOwnerIndex(replica.getOwners(), owner))
+                == Health.LIVE);
   }
 
   /** Returns whether an owner may soon have to be replaced. */
   boolean expectsRepair() {
-    return detector.hasRecentDoubt(role) && !context.peer().environment().load().isOverloaded();
+    return detector.hasRecentDoubt(replica) && !context.peer().environment().load().isOverloaded();
   }
 
   /** Returns whether one of 7 owners is quitting, and all others are reliable. */
   boolean canSpareQuittingOwner() {
     boolean isAnyQuitting =
         context.availability().isQuitting()
-            || Iterables.any(role.getViews(), view -> view.health.isQuitting());
+            || Iterables.any(replica.getViews(), view -> view.health.isQuitting());
     return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
   }
 
   private int countReliableOwners() {
     int count = 0;
-    for (int index = 0; index < role.getViews().size(); index++) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
       count +=
-          classifyOwner(index) == Health.LIVE && !role.getViews().get(index).health.isDoubted()
+          classifyOwner(index) == Health.LIVE
+                  && !replica.getViews().get(index).health.hasMissedHeartbeat()
               ? 1
               : 0;
     }
@@ -325,13 +329,14 @@ public final class HandoffPlanner {
   }
 
   private boolean hasSplitDelayElapsed() {
-    return role.getHandoff().getSplitDueMillis()
-        <= context.getMonotonicMillis() - EpochProber.getSplitDelayMillis(role.getRoute().wire());
+    return replica.getHandoff().getSplitDueMillis()
+        <= context.getMonotonicMillis()
+            - EpochProber.getSplitDelayMillis(replica.getRoute().wire());
   }
 
   private boolean isSplitDue(List<Candidate> candidates) {
     return (!isMovePostponed
-            && Capacity.isOversized(role.getShard(), context.directory().getNodeCount()))
+            && Capacity.isOversized(replica.getShard(), context.directory().getNodeCount()))
         || splits.isSplitDue(countInShard(candidates), candidates.size());
   }
 
@@ -339,11 +344,11 @@ public final class HandoffPlanner {
   private long measureFailure(List<Candidate> owners) {
     long failedMillis = 0;
     for (int index = 0; index < owners.size(); index++) {
-      if (owners.get(index).health() == Health.FAILED && index != role.getOwnerIndex()) {
+      if (owners.get(index).health() == Health.FAILED && index != replica.getOwnerIndex()) {
         failedMillis =
             Math.max(
                 failedMillis,
-                role.getViews().get(index).health.getUselessMillis(detector.getTick()));
+                replica.getViews().get(index).health.getUselessMillis(detector.getTick()));
       }
     }
     return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
@@ -377,17 +382,17 @@ public final class HandoffPlanner {
   private int countInShard(List<Candidate> peers) {
     return Iterables.size(
         Iterables.filter(
-            peers, peer -> Shards.containsPosition(role.getShard(), peer.distance() ^ point)));
+            peers, peer -> Shards.containsPosition(replica.getShard(), peer.distance() ^ point)));
   }
 
   private List<Candidate> describeOutsiders(List<PeerInfo> closest) {
     List<Candidate> outsiders = new ArrayList<>();
     for (PeerInfo info : closest) {
       Located located = locatePeer(info.getPeer());
-      int ownerIndex = Configurations.findOwnerIndex(role.getOwners(), located.peer());
-      if (ownerIndex >= 0 && role.getViews().get(ownerIndex).isFailed()) {
+      int ownerIndex = Configurations.findOwnerIndex(replica.getOwners(), located.peer());
+      if (ownerIndex >= 0 && replica.getViews().get(ownerIndex).isFailed()) {
         // An owner that moved and lost its store knows no co-owner to tell its new address.
-        context.addresses().recordAddress(role.getOwners().get(ownerIndex), located.peer());
+        context.addresses().recordAddress(replica.getOwners().get(ownerIndex), located.peer());
       } else if (ownerIndex < 0 && !isExcluded(located.peer())) {
         outsiders.add(
             new Candidate(
@@ -397,7 +402,7 @@ public final class HandoffPlanner {
                 Health.LIVE,
                 /* isOwner= */ false,
                 info.getUptimeSeconds() * 1_000L,
-                !capacity.hasRoom(info, role.getShard())));
+                !capacity.hasRoom(info, replica.getShard())));
       }
     }
     return outsiders;
@@ -412,35 +417,36 @@ public final class HandoffPlanner {
 
   private List<Candidate> describeOwners(IntPredicate lacksCopy) {
     List<Candidate> owners = new ArrayList<>();
-    for (int index = 0; index < role.getViews().size(); index++) {
-      Role.OwnerView view = role.getViews().get(index);
-      Located located = locatePeer(role.getConfiguration().getRoute().getOwners(index));
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      Replica.OwnerView view = replica.getViews().get(index);
+      Located located = locatePeer(replica.getConfiguration().getRoute().getOwners(index));
       Health health = classifyOwner(index);
       // A silent owner keeps its name: the last process heard may have been a copy of it.
       boolean keepsName = health == Health.FAILED || view.isFailed() || lacksCopy.test(index);
       owners.add(
           new Candidate(
               keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
-              keepsName ? role.getConfiguration().getIncarnations(index) : getIncarnation(index),
+              keepsName ? replica.getConfiguration().getIncarnations(index) : getIncarnation(index),
               located.position() ^ point,
               health,
               /* isOwner= */ true,
-              index == role.getOwnerIndex()
+              index == replica.getOwnerIndex()
                   ? context.directory().getSelf().getUptimeSeconds() * 1_000L
                   : view.health.getUptimeMillis(detector.getTick()),
               isSurplus(index)
-                  && !Capacity.isOversized(role.getShard(), context.directory().getNodeCount())));
+                  && !Capacity.isOversized(
+                      replica.getShard(), context.directory().getNodeCount())));
     }
     return owners;
   }
 
   private Health classifyOwner(int index) {
-    boolean isSelf = index == role.getOwnerIndex();
-    PeerHealth health = role.getViews().get(index).health;
+    boolean isSelf = index == replica.getOwnerIndex();
+    PeerHealth health = replica.getViews().get(index).health;
     if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
       return Health.LEAVING;
     }
-    if (detector.hasFailed(role, index)) {
+    if (detector.hasFailed(replica, index)) {
       return Health.FAILED;
     }
     return hasFailedToRejoin(index)
@@ -450,34 +456,34 @@ public final class HandoffPlanner {
   }
 
   private boolean hasFailedToRejoin(int index) {
-    return isExcluded(role.getOwners().get(index)) && isRenamed(index);
+    return isExcluded(replica.getOwners().get(index)) && isRenamed(index);
   }
 
   private boolean isSurplus(int index) {
-    return index == role.getOwnerIndex()
-        ? capacity.getSurplusShard() == role.getShard()
-        : role.getViews().get(index).isSurplus;
+    return index == replica.getOwnerIndex()
+        ? capacity.getSurplusShard() == replica.getShard()
+        : replica.getViews().get(index).isSurplus;
   }
 
   private long getIncarnation(int index) {
-    return index == role.getOwnerIndex()
+    return index == replica.getOwnerIndex()
         ? context.lineage().getIncarnation()
-        : role.getViews().get(index).incarnation;
+        : replica.getViews().get(index).incarnation;
   }
 
   /** A draining owner rejoins too, because it stays an owner while no peer can replace it. */
   private boolean isRenamed(Candidate peer) {
     return peer.isOwner()
         && (peer.isLive() || (peer.health() == Health.DRAINING && !isExcluded(peer.peer())))
-        && isRenamed(Configurations.findOwnerIndex(role.getOwners(), peer.peer()));
+        && isRenamed(Configurations.findOwnerIndex(replica.getOwners(), peer.peer()));
   }
 
   /** Returns whether an answering owner is suspended, or has a new incarnation or address. */
   private boolean isRenamed(int index) {
-    Role.OwnerView view = role.getViews().get(index);
-    Peer named = role.getOwners().get(index);
+    Replica.OwnerView view = replica.getViews().get(index);
+    Peer named = replica.getOwners().get(index);
     return !view.isFailed()
-        && (getIncarnation(index) != role.getConfiguration().getIncarnations(index)
+        && (getIncarnation(index) != replica.getConfiguration().getIncarnations(index)
             || view.phase == RolePhase.ROLE_SUSPENDED
             || !context.addresses().resolveAddress(named).isIdenticalTo(named));
   }
@@ -489,23 +495,26 @@ public final class HandoffPlanner {
                 Iterables.filter(owners, owner -> !owner.isOwner()), Candidate::peer));
     // Such a plan may drop a running owner or raise the quorum, so no other owner may be dead.
     boolean needsAll =
-        owners.size() != role.getViews().size()
+        owners.size() != replica.getViews().size()
             || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
     Route.Builder route =
-        role.getRoute().wire().toBuilder().clearOwners().setEpoch(role.getId().getEpoch() + 1);
-    for (Route rival : context.roles().getConflicts().listRejectableRoutes(role)) {
+        replica.getRoute().wire().toBuilder()
+            .clearOwners()
+            .setEpoch(replica.getId().getEpoch() + 1);
+    for (Route rival : context.replicas().getConflicts().listRejectableRoutes(replica)) {
       Branches.addRejection(route, rival);
     }
-    if (role.isImportMarkRequested()) {
-      route.setImportWatermarkMillis(role.getHandoff().getRequestedImportMillis());
+    if (replica.isImportMarkRequested()) {
+      route.setImportWatermarkMillis(replica.getHandoff().getRequestedImportMillis());
     } else if (markCheck.isMarkAbsent()) {
       route.setImportWatermarkMillis(0);
     }
-    Configuration.Builder configuration = role.getConfiguration().toBuilder().clearIncarnations();
+    Configuration.Builder configuration =
+        replica.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(
-        configuration.getAwaitsImport() && !role.getHandoff().isOpenRequested());
-    if (role.getHandoff().getNextVersionFloor() > 0) {
-      RevivalCompletion.advanceSuccessor(role, route, configuration);
+        configuration.getAwaitsImport() && !replica.getHandoff().isOpenRequested());
+    if (replica.getHandoff().getNextVersionFloor() > 0) {
+      RevivalCompletion.advanceSuccessor(replica, route, configuration);
     }
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();
@@ -513,7 +522,8 @@ public final class HandoffPlanner {
       route.addOwners(owner.peer().encode());
       configuration.addIncarnations(owner.incarnation());
       // Every incarnation that is new to the configuration shows that it runs and has a copy.
-      boolean isNew = !role.getConfiguration().getIncarnationsList().contains(owner.incarnation());
+      boolean isNew =
+          !replica.getConfiguration().getIncarnationsList().contains(owner.incarnation());
       if (isNew || isRenamed(owner) || (needsAll && owner.isLive())) {
         mustCopy.add(owner.peer().publicKey());
       } else if (owner.health() == Health.FAILED) {

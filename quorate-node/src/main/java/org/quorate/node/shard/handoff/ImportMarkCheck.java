@@ -1,6 +1,6 @@
 package org.quorate.node.shard.handoff;
 
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.transaction.RestoreMark;
 
@@ -13,23 +13,23 @@ final class ImportMarkCheck {
   private static final long READ_INTERVAL_MILLIS = 20_000;
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private long nextReadMillis = Long.MIN_VALUE;
   private boolean isMarkAbsent;
 
-  ImportMarkCheck(ShardContext context, Role role) {
+  ImportMarkCheck(ShardContext context, Replica replica) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
   }
 
-  /** Returns whether the successors of the role may record that there was no import. */
+  /** Returns whether the successors of the replica may record that there was no import. */
   boolean isMarkAbsent() {
     return isMarkAbsent;
   }
 
   void startReadIfDue() {
-    if (role.getRoute().wire().hasImportWatermarkMillis()
-        || role.getConfiguration().getAwaitsImport()
+    if (replica.getRoute().wire().hasImportWatermarkMillis()
+        || replica.getConfiguration().getAwaitsImport()
         || context.getMonotonicMillis() < nextReadMillis) {
       return;
     }

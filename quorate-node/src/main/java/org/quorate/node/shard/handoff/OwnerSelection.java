@@ -56,7 +56,7 @@ final class OwnerSelection {
   /** Shrinking for one failed owner drops a live one too, so it waits for a short outage to end. */
   private static final long OUTAGE_MILLIS = 120_000;
 
-  private static final int IPV6_HOUSEHOLD_BYTES = 8;
+  private static final int IPV6_PREFIX_BYTES = 8;
   private static final Comparator<Candidate> BY_DISTANCE =
       Comparator.comparingLong(Candidate::distance);
 
@@ -151,7 +151,7 @@ final class OwnerSelection {
                 Iterables.filter(target, Candidate::isOwner),
                 Iterables.limit(
                     Iterables.filter(target, peer -> !peer.isOwner()), owners.size() / 2),
-                Iterables.filter(owners, owner -> !isNewcomer(owner)),
+                Iterables.filter(owners, owner -> !hasShortUptime(owner)),
                 owners));
     return ImmutableList.sortedCopyOf(BY_DISTANCE, Iterables.limit(selected, owners.size()));
   }
@@ -161,10 +161,10 @@ final class OwnerSelection {
     int minority = ownerCount / 2;
     List<Candidate> target = kept;
     // Owners that have restarted are newcomers too, but that alone is not worth a copy.
-    for (int maxNewcomerCount :
-        new int[] {Math.max(minority, countNewcomers(liveOwners)), ownerCount}) {
-      for (int maxHouseholdCount : new int[] {minority, ownerCount}) {
-        target = addPeers(kept, ownerCount, maxNewcomerCount, maxHouseholdCount);
+    for (int maxShortUptimeCount :
+        new int[] {Math.max(minority, countShortUptimes(liveOwners)), ownerCount}) {
+      for (int maxCountPerPrefix : new int[] {minority, ownerCount}) {
+        target = addPeers(kept, ownerCount, maxShortUptimeCount, maxCountPerPrefix);
         if (target.size() == ownerCount) {
           return target;
         }
@@ -174,17 +174,17 @@ final class OwnerSelection {
   }
 
   private List<Candidate> addPeers(
-      List<Candidate> kept, int ownerCount, int maxNewcomerCount, int maxHouseholdCount) {
+      List<Candidate> kept, int ownerCount, int maxShortUptimeCount, int maxCountPerPrefix) {
     List<Candidate> selected = new ArrayList<>(kept);
-    Multiset<ByteString> households =
-        HashMultiset.create(Lists.transform(kept, OwnerSelection::getHousehold));
+    Multiset<ByteString> addressPrefixes =
+        HashMultiset.create(Lists.transform(kept, OwnerSelection::getAddressPrefix));
     for (Candidate candidate : live) {
       if (selected.size() < ownerCount
           && !kept.contains(candidate)
-          && (!isNewcomer(candidate) || countNewcomers(selected) < maxNewcomerCount)
-          && households.count(getHousehold(candidate)) < maxHouseholdCount) {
+          && (!hasShortUptime(candidate) || countShortUptimes(selected) < maxShortUptimeCount)
+          && addressPrefixes.count(getAddressPrefix(candidate)) < maxCountPerPrefix) {
         selected.add(candidate);
-        households.add(getHousehold(candidate));
+        addressPrefixes.add(getAddressPrefix(candidate));
       }
     }
     return selected;
@@ -194,17 +194,17 @@ final class OwnerSelection {
     return Collections.frequency(Lists.transform(peers, Candidate::health), health);
   }
 
-  private int countNewcomers(List<Candidate> peers) {
-    return Iterables.size(Iterables.filter(peers, this::isNewcomer));
+  private int countShortUptimes(List<Candidate> peers) {
+    return Iterables.size(Iterables.filter(peers, this::hasShortUptime));
   }
 
-  private boolean isNewcomer(Candidate candidate) {
+  private boolean hasShortUptime(Candidate candidate) {
     return candidate.uptimeMillis() < provenMillis;
   }
 
   /** Returns the IPv4 address or the IPv6 subnet, which peers behind one router have in common. */
-  private static ByteString getHousehold(Candidate candidate) {
+  private static ByteString getAddressPrefix(Candidate candidate) {
     byte[] address = candidate.peer().address().getAddress().getAddress();
-    return ByteString.copyFrom(address, 0, Math.min(address.length, IPV6_HOUSEHOLD_BYTES));
+    return ByteString.copyFrom(address, 0, Math.min(address.length, IPV6_PREFIX_BYTES));
   }
 }

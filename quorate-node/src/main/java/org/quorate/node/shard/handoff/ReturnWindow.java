@@ -2,7 +2,7 @@ package org.quorate.node.shard.handoff;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -14,7 +14,7 @@ import org.quorate.protocol.wire.RecentRepairs;
  * return from an outage, their room and the node count are wrong, and any other move would be
  * undone.
  */
-record ReturnWindow(ShardContext context, Role role) {
+record ReturnWindow(ShardContext context, Replica replica) {
   /** In eligibility delays: an outage of two, the doubled delay after it, and the handoffs back. */
   private static final int DELAY_FACTOR = 5;
 
@@ -35,7 +35,7 @@ record ReturnWindow(ShardContext context, Role role) {
         isOpen()
             ? getRepairs().toBuilder().setWindowMillis(getRemainingMillis())
             : RecentRepairs.newBuilder()
-                .addAllOriginalOwners(Lists.transform(role.getOwners(), Peer::computePosition));
+                .addAllOriginalOwners(Lists.transform(replica.getOwners(), Peer::computePosition));
     if (isRepair && repairs.getRepairCount() < MAX_REPAIR_COUNT) {
       repairs
           .setRepairCount(repairs.getRepairCount() + 1)
@@ -51,11 +51,11 @@ record ReturnWindow(ShardContext context, Role role) {
   }
 
   private RecentRepairs getRepairs() {
-    return role.getConfiguration().getRecentRepairs();
+    return replica.getConfiguration().getRecentRepairs();
   }
 
   private long getRemainingMillis() {
     return getRepairs().getWindowMillis()
-        - (context.getMonotonicMillis() - role.getCreatedMillis());
+        - (context.getMonotonicMillis() - replica.getCreatedMillis());
   }
 }

@@ -1,14 +1,14 @@
 package org.quorate.node.shard.handoff;
 
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.Configuration;
 
-/** Measures the shard of one active role, and decides whether its data or load outgrow it. */
+/** Measures the shard of one active replica, and decides whether its data or load outgrow it. */
 public final class SplitRule {
 
   private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
@@ -26,7 +26,7 @@ public final class SplitRule {
   public record Size(long recordCount, long byteCount) {}
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private Size size = new Size(0, 0);
   private long sampledMillis = Long.MIN_VALUE / 2;
   private long sampledRequestCount;
@@ -36,14 +36,14 @@ public final class SplitRule {
   private long growthBytesPerSecond;
   private int busySampleCount;
 
-  SplitRule(ShardContext context, Role role) {
+  SplitRule(ShardContext context, Replica replica) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
   }
 
   /** Returns a number that rises with each sample that follows requests or writes. */
   long countChangedSamples() {
-    if (sampledRequestCount != role.getRequestCount()
+    if (sampledRequestCount != replica.getRequestCount()
         || sampledSequence != context.store().getSyncedSequence()) {
       estimateSize();
     }
@@ -57,9 +57,9 @@ public final class SplitRule {
     if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
       return size;
     }
-    requestsPerSecond = (role.getRequestCount() - sampledRequestCount) * 1_000 / elapsedMillis;
+    requestsPerSecond = (replica.getRequestCount() - sampledRequestCount) * 1_000 / elapsedMillis;
     busySampleCount = requestsPerSecond > SPLIT_REQUESTS_PER_SECOND ? busySampleCount + 1 : 0;
-    sampledRequestCount = role.getRequestCount();
+    sampledRequestCount = replica.getRequestCount();
     sampledMillis = nowMillis;
     sampledSequence = context.store().getSyncedSequence();
     sampleCount++;
@@ -71,19 +71,19 @@ public final class SplitRule {
 
   /**
    * Continues the split delay of a predecessor with the same incarnations, whose probes count for
-   * this role too. A child continues it only if its data outgrow it, because contact with a
+   * this replica too. A child continues it only if its data outgrow it, because contact with a
    * conflicting chain cannot have caused that.
    */
   void inheritSplitDelay() {
-    Configuration origin = role.getStored().getOrigin().getPredecessor();
-    if (!origin.getIncarnationsList().equals(role.getConfiguration().getIncarnationsList())) {
+    Configuration origin = replica.getStored().getOrigin().getPredecessor();
+    if (!origin.getIncarnationsList().equals(replica.getConfiguration().getIncarnationsList())) {
       return;
     }
-    Role predecessor = context.roles().findRole(Configurations.getRoleId(origin));
+    Replica predecessor = context.replicas().findReplica(Configurations.getRoleId(origin));
     if (predecessor != null
-        && (predecessor.getShard() == role.getShard()
+        && (predecessor.getShard() == replica.getShard()
             || sumRecords().getByteCount() > context.genesis().getSplitBytes())) {
-      role.getHandoff().setSplitDueMillis(predecessor.getHandoff().getSplitDueMillis());
+      replica.getHandoff().setSplitDueMillis(predecessor.getHandoff().getSplitDueMillis());
     }
   }
 
@@ -91,11 +91,11 @@ public final class SplitRule {
     return context
         .rows()
         .getTable()
-        .sumRegion(Region.coverShard(role.getShard()).withPeriod(Region.RECORD_PERIOD));
+        .sumRegion(Region.coverShard(replica.getShard()).withPeriod(Region.RECORD_PERIOD));
   }
 
   boolean isSplitDue(int peersInShard, int candidateCount) {
-    if (Shards.getDepth(role.getShard()) == Shards.MAX_DEPTH) {
+    if (Shards.getDepth(replica.getShard()) == Shards.MAX_DEPTH) {
       return false;
     }
     if (estimateSize().recordCount() < MIN_SPLIT_RECORD_COUNT) {
@@ -110,7 +110,7 @@ public final class SplitRule {
     return size.byteCount() / sizeFactor > context.genesis().getSplitBytes()
         || (busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT
             && candidateCount > Shards.OWNER_COUNT
-            && role.getShard() != Shards.ROOT
+            && replica.getShard() != Shards.ROOT
             && peersInShard >= 2);
   }
 }

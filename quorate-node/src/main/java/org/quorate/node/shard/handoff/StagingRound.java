@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.BackgroundBudget;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.RecordTable;
 import org.quorate.node.state.Region;
@@ -41,16 +41,16 @@ final class StagingRound {
   }
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final HandoffPlanner.Plan plan;
   private final Listener listener;
   private final boolean isMove;
   private final List<Copy> copies = new ArrayList<>();
   private Timer stragglerTimer = Timer.NONE;
 
-  StagingRound(ShardContext context, Role role, HandoffPlanner.Plan plan, Listener listener) {
+  StagingRound(ShardContext context, Replica replica, HandoffPlanner.Plan plan, Listener listener) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
     this.plan = plan;
     this.listener = listener;
     this.isMove = !plan.isRepair() && !plan.newOwners().isEmpty();
@@ -96,7 +96,7 @@ final class StagingRound {
         listener.handleStagingFailure(this, latest.peer);
         return;
       }
-      isAnyPending |= !copy.isReady && !copy.hasFailed && !isDoubted(copy.peer);
+      isAnyPending |= !copy.isReady && !copy.hasFailed && !hasMissedHeartbeat(copy.peer);
       isSufficient &=
           (copy.isReady || !(copy.isEssential || (copy.requiresOutcomes && !copy.hasFailed)))
               && countCopies(copy.successor, other -> other.isReady) >= quorumSize;
@@ -114,19 +114,19 @@ final class StagingRound {
    * budget.
    */
   private boolean isUrgent() {
-    int unreliableCount = role.getViews().size() - role.countActivatedOwners();
-    for (Role.OwnerView view : role.getViews()) {
+    int unreliableCount = replica.getViews().size() - replica.countActivatedOwners();
+    for (Replica.OwnerView view : replica.getViews()) {
       unreliableCount +=
           view.isActivated()
                   && !view.isFailed()
-                  && (view.health.isDoubted() || view.health.isDraining())
+                  && (view.health.hasMissedHeartbeat() || view.health.isDraining())
               ? 1
               : 0;
     }
-    if (!plan.isRepair() || unreliableCount < 2 || unreliableCount >= role.getQuorumSize()) {
+    if (!plan.isRepair() || unreliableCount < 2 || unreliableCount >= replica.getQuorumSize()) {
       return false;
     }
-    Region shard = Region.coverShard(role.getShard());
+    Region shard = Region.coverShard(replica.getShard());
     int period = Region.computePeriod(context.peer().clock().getIdMillis());
     RecordTable table = context.rows().getTable();
     return table.sumRegion(shard.withPeriod(Region.RECORD_PERIOD)).getByteCount()
@@ -134,16 +134,16 @@ final class StagingRound {
         <= MAX_URGENT_BYTES;
   }
 
-  private boolean isDoubted(Peer peer) {
-    int index = Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index >= 0 && role.getViews().get(index).health.isDoubted();
+  private boolean hasMissedHeartbeat(Peer peer) {
+    int index = Configurations.findOwnerIndex(replica.getOwners(), peer);
+    return index >= 0 && replica.getViews().get(index).health.hasMissedHeartbeat();
   }
 
   /**
    * Until the other owners have the old outcomes, these are the quorum of old IDs and of the next
    * election. A move is not urgent, so it leaves one to spare.
    */
-  private boolean hasTooFewWholeOwners(Configuration successor) {
+  private boolean hasTooFewBackfilledOwners(Configuration successor) {
     return countCopies(
             successor, copy -> !copy.hasFailed && (copy.requiresOutcomes || !copy.defersOutcomes))
         < Shards.getQuorumSize(successor.getIncarnationsCount()) + (isMove ? 1 : 0);
@@ -156,9 +156,9 @@ final class StagingRound {
   }
 
   private boolean isActivated(Peer peer) {
-    int index = Configurations.findOwnerIndex(role.getOwners(), peer);
-    return index == role.getOwnerIndex()
-        || (index >= 0 && role.getViews().get(index).isActivated());
+    int index = Configurations.findOwnerIndex(replica.getOwners(), peer);
+    return index == replica.getOwnerIndex()
+        || (index >= 0 && replica.getViews().get(index).isActivated());
   }
 
   private int countCopies(Configuration successor, Predicate<Copy> predicate) {
@@ -192,12 +192,12 @@ final class StagingRound {
     void sendRequest() {
       StageRequest.Builder request =
           StageRequest.newBuilder()
-              .setSource(role.getConfiguration())
+              .setSource(replica.getConfiguration())
               .setExpectsRoom(plan.expectsRoom())
               .setRequiresOutcomes(requiresOutcomes)
               .setNeedsNewOwners(needsNewOwners(successor))
               .setShard(successor.getRoute().getShard())
-              .setIsRepair(BackgroundBudget.computePriority(role) < BackgroundBudget.MOVE);
+              .setIsRepair(BackgroundBudget.computePriority(replica) < BackgroundBudget.MOVE);
       request.setByteCount(context.rows().getTable().estimateDiskBytes(request.getShard()));
       timer =
           context.call(
@@ -218,7 +218,7 @@ final class StagingRound {
               || message.getStageReply().getRefused()
               || message.getStageReply().getIncarnation() != successor.getIncarnations(ownerIndex);
       defersOutcomes = message != null && message.getStageReply().getDefersOutcomes();
-      requiresOutcomes |= defersOutcomes && hasTooFewWholeOwners(successor);
+      requiresOutcomes |= defersOutcomes && hasTooFewBackfilledOwners(successor);
       isReady =
           !hasFailed
               && !(defersOutcomes && requiresOutcomes)

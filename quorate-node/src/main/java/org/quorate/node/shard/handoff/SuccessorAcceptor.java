@@ -2,7 +2,7 @@ package org.quorate.node.shard.handoff;
 
 import com.google.common.collect.Iterables;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.retention.RetentionClock;
 import org.quorate.protocol.Peer;
@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.SuccessorReply;
 import org.quorate.protocol.wire.SuccessorRequest;
 
-/** The Paxos acceptor for the successors of this node's active and electing roles. */
+/** The Paxos acceptor for the successors of this node's active and electing replicas. */
 public final class SuccessorAcceptor {
   private final ShardContext context;
   private final RetentionClock retention;
@@ -25,54 +25,55 @@ public final class SuccessorAcceptor {
 
   public void handleRequest(Peer sender, Message message) {
     SuccessorRequest request = message.getSuccessorRequest();
-    Role role = context.roles().findRole(request.getRole());
+    Replica replica = context.replicas().findReplica(request.getRole());
     boolean hasEnded =
-        role == null
-            ? context.roles().getPhase(request.getRole()) == RolePhase.ROLE_RETIRED
-            : role.getStored().hasSuccessors();
+        replica == null
+            ? context.replicas().getPhase(request.getRole()) == RolePhase.ROLE_RETIRED
+            : replica.getStored().hasSuccessors();
     if (request.getIsWithdrawal() && !hasEnded) {
       SuccessorReply.Builder reply =
           SuccessorReply.newBuilder()
               .setRole(request.getRole())
-              .setIsWithdrawn(role == null || !mayAppoint(role, sender));
+              .setIsWithdrawn(replica == null || !mayAppoint(replica, sender));
       context.peer().sendReply(sender, message, Message.newBuilder().setSuccessorReply(reply));
       return;
     }
-    if (role == null || !role.mayElect()) {
-      Handoff handoff = context.roles().findSealingHandoff(request.getRole());
+    if (replica == null || !replica.mayElect()) {
+      Handoff handoff = context.replicas().findSealingHandoff(request.getRole());
       if (handoff != null) {
         context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
       }
       return;
     }
     // A later epoch lets predecessors delete their copies, so a whole majority has to choose it.
-    if (role.getMissingOutcomes() != null || context.store().isBacklogged()) {
+    if (replica.getMissingOutcomes() != null || context.store().isBacklogged()) {
       return;
     }
-    boolean isGranted = request.getBallot() >= role.getStored().getPromisedBallot();
+    boolean isGranted = request.getBallot() >= replica.getStored().getPromisedBallot();
     if (isGranted) {
-      RoleState.Builder state = role.getStored().toBuilder().setPromisedBallot(request.getBallot());
+      RoleState.Builder state =
+          replica.getStored().toBuilder().setPromisedBallot(request.getBallot());
       if (request.hasSuccessors()) {
-        Configurations.checkSuccessors(role.getConfiguration(), request.getSuccessors());
+        Configurations.checkSuccessors(replica.getConfiguration(), request.getSuccessors());
         state.setAcceptedBallot(request.getBallot()).setAccepted(request.getSuccessors());
       }
-      context.roles().updateState(role, state);
+      context.replicas().updateState(replica, state);
     }
     SuccessorReply.Builder reply =
         SuccessorReply.newBuilder()
-            .setRole(role.getId())
+            .setRole(replica.getId())
             .setBallot(request.getBallot())
-            .setOwnerIndex(role.getOwnerIndex())
+            .setOwnerIndex(replica.getOwnerIndex())
             .setIsAccept(request.hasSuccessors())
             .setGranted(isGranted)
-            .setIsResumed(role.isInherited())
-            .setIsAdopted(context.lineage().isAdopted(role.getNamedIncarnation()))
-            .setTerm(role.getVoter().getTerm())
-            .setPromisedBallot(role.getStored().getPromisedBallot())
-            .setAcceptedBallot(role.getStored().getAcceptedBallot())
-            .setElapsed(retention.measureElapsed(role));
-    if (role.getStored().hasAccepted() && !request.hasSuccessors()) {
-      reply.setAccepted(role.getStored().getAccepted());
+            .setIsResumed(replica.isInherited())
+            .setIsAdopted(context.lineage().isAdopted(replica.getNamedIncarnation()))
+            .setTerm(replica.getVoter().getTerm())
+            .setPromisedBallot(replica.getStored().getPromisedBallot())
+            .setAcceptedBallot(replica.getStored().getAcceptedBallot())
+            .setElapsed(retention.measureElapsed(replica));
+    if (replica.getStored().hasAccepted() && !request.hasSuccessors()) {
+      reply.setAccepted(replica.getStored().getAccepted());
     }
     context
         .store()
@@ -84,10 +85,10 @@ public final class SuccessorAcceptor {
   }
 
   /** Returns whether a successor that this node plans or has accepted names {@code peer}. */
-  private static boolean mayAppoint(Role role, Peer peer) {
-    return role.getHandoff().isNominated(peer.publicKey())
+  private static boolean mayAppoint(Replica replica, Peer peer) {
+    return replica.getHandoff().isNominated(peer.publicKey())
         || Iterables.any(
-            role.getStored().getAccepted().getConfigurationsList(),
+            replica.getStored().getAccepted().getConfigurationsList(),
             successor ->
                 Configurations.findOwnerIndex(Configurations.decodeOwners(successor), peer) >= 0);
   }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.retention.ClockHistory;
 import org.quorate.protocol.Ballots;
@@ -32,7 +32,7 @@ final class SuccessorElection {
   private static final long TIMEOUT_MILLIS = 5_000;
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final Function<ClockInterval, @Nullable Successors> proposal;
   private final Runnable onFailure;
   private final long ballot;
@@ -41,24 +41,25 @@ final class SuccessorElection {
   private int failureCount;
 
   /**
-   * Creates an election. It ends by sealing the role, or with {@code onFailure}.
+   * Creates an election. It ends by sealing the replica, or with {@code onFailure}.
    *
    * @param proposal gives the successors to propose, or null for none, from the time that every
    *     owner that promised has seen elapse
    */
   SuccessorElection(
       ShardContext context,
-      Role role,
+      Replica replica,
       Function<ClockInterval, @Nullable Successors> proposal,
       Runnable onFailure) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
     this.proposal = proposal;
     this.onFailure = onFailure;
     this.ballot =
         Ballots.createBallotAbove(
             Math.max(
-                role.getStored().getPromisedBallot(), role.getHandoff().getHighestRejectedBallot()),
+                replica.getStored().getPromisedBallot(),
+                replica.getHandoff().getHighestRejectedBallot()),
             context.peer().environment().random());
   }
 
@@ -76,11 +77,11 @@ final class SuccessorElection {
     grants.clear();
     failureCount = 0;
     SuccessorRequest.Builder request =
-        SuccessorRequest.newBuilder().setRole(role.getId()).setBallot(ballot);
+        SuccessorRequest.newBuilder().setRole(replica.getId()).setBallot(ballot);
     if (successors != null) {
       request.setSuccessors(successors);
     }
-    for (Peer owner : role.getOwners()) {
+    for (Peer owner : replica.getOwners()) {
       calls.add(
           context.call(
               owner,
@@ -93,19 +94,19 @@ final class SuccessorElection {
   private void handleReply(@Nullable Message message, @Nullable Successors proposed) {
     if (message == null || !message.getSuccessorReply().getGranted()) {
       if (message != null) {
-        role.getHandoff().recordRejection(message.getSuccessorReply().getPromisedBallot());
+        replica.getHandoff().recordRejection(message.getSuccessorReply().getPromisedBallot());
       }
-      if (++failureCount == role.getQuorumSize()) {
-        fail();
+      if (++failureCount == replica.getQuorumSize()) {
+        failElection();
       }
       return;
     }
     grants.add(message.getSuccessorReply());
     if (message.getSuccessorReply().getTerm() != grants.get(0).getTerm()) {
-      fail();
+      failElection();
       return;
     }
-    if (grants.size() < role.getQuorumSize()) {
+    if (grants.size() < replica.getQuorumSize()) {
       return;
     }
     if (proposed != null) {
@@ -114,7 +115,7 @@ final class SuccessorElection {
     }
     Successors successors = selectValue();
     if (successors == null) {
-      fail();
+      failElection();
     } else {
       startPhase(successors);
     }
@@ -128,12 +129,12 @@ final class SuccessorElection {
       return highest.getAccepted();
     }
     boolean isAdoption =
-        context.lineage().isAdopted(role.getNamedIncarnation())
+        context.lineage().isAdopted(replica.getNamedIncarnation())
             || Iterables.any(grants, SuccessorReply::getIsAdopted);
     Resumption resumption =
         Iterables.any(grants, SuccessorReply::getIsResumed)
             ? Resumption.newBuilder()
-                .setEpoch(role.getId().getEpoch())
+                .setEpoch(replica.getId().getEpoch())
                 .setId(Branches.computeResumptionId(context.lineage().getIncarnation()))
                 .setClockMillis(isAdoption ? context.peer().clock().getMillis() : 0)
                 .setIsAdoption(isAdoption)
@@ -143,7 +144,7 @@ final class SuccessorElection {
     Successors planned =
         proposal.apply(
             ClockHistory.intersectIntervals(Lists.transform(grants, SuccessorReply::getElapsed)));
-    return planned == null ? null : Configurations.completeSuccessors(role, planned, resumption);
+    return planned == null ? null : Configurations.completeSuccessors(replica, planned, resumption);
   }
 
   private void announceHandoff(Successors successors) {
@@ -151,18 +152,18 @@ final class SuccessorElection {
     context.peer().countEvent(successors.getConfigurationsCount() == 1 ? "handoffs" : "splits");
     Handoff handoff =
         Handoff.newBuilder()
-            .setPredecessor(role.getConfiguration())
+            .setPredecessor(replica.getConfiguration())
             .setSuccessors(successors)
             .build();
-    Set<Peer> recipients = new LinkedHashSet<>(role.getOwners());
+    Set<Peer> recipients = new LinkedHashSet<>(replica.getOwners());
     for (Configuration successor : successors.getConfigurationsList()) {
       recipients.addAll(Configurations.decodeOwners(successor));
     }
     recipients.forEach(peer -> context.peer().send(peer, Message.newBuilder().setHandoff(handoff)));
-    context.roles().learnHandoff(handoff);
+    context.replicas().learnHandoff(handoff);
   }
 
-  private void fail() {
+  private void failElection() {
     close();
     onFailure.run();
   }

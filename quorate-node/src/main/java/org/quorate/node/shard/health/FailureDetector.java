@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.Heartbeat;
@@ -36,8 +36,8 @@ public final class FailureDetector {
 
   public FailureDetector(ShardContext context) {
     this.context = context;
-    context.roles().getRoles().forEach(this::attachRole);
-    context.roles().addListener(this::attachRole);
+    context.replicas().getReplicas().forEach(this::attachReplica);
+    context.replicas().addListener(this::attachReplica);
   }
 
   public long getTick() {
@@ -64,15 +64,15 @@ public final class FailureDetector {
   List<PeerHealth> pollProbes() {
     tick++;
     boolean isOverloaded = isSelfOverloaded();
-    for (Role role : context.roles().getRoles()) {
+    for (Replica replica : context.replicas().getReplicas()) {
       // A second failure ends the grace period of the first, so the likely proposers look for one.
       boolean probesAll =
-          role.getOwnerIndex() < PROBING_OWNER_COUNT && !isOverloaded && hasRecentDoubt(role);
-      for (Role.OwnerView view : role.getViews()) {
+          replica.getOwnerIndex() < PROBING_OWNER_COUNT && !isOverloaded && hasRecentDoubt(replica);
+      for (Replica.OwnerView view : replica.getViews()) {
         view.health.sharedTick = tick;
-        // An owner that lost its store reports a role as absent only in reply to a probe.
+        // An owner that lost its store reports a replica as absent only in reply to a probe.
         if (probesAll
-            || !role.holdsState()
+            || !replica.holdsState()
             || !view.isActivated()
             || view.health.hasOtherIncarnation(view.incarnation)) {
           view.health.replyNeededTick = tick;
@@ -87,7 +87,7 @@ public final class FailureDetector {
       if (health.pollProbe(tick, isOverloaded)) {
         probed.add(health);
       }
-      doubtedCount += health.isDoubted() ? 1 : 0;
+      doubtedCount += health.hasMissedHeartbeat() ? 1 : 0;
       isAnySuspected |= health.isSuspected();
     }
     boolean hadLostContact = hasLostContact;
@@ -99,10 +99,12 @@ public final class FailureDetector {
     return probed;
   }
 
-  /** Returns whether this node doubts an owner of {@code role} whose grace period has not ended. */
-  public boolean hasRecentDoubt(Role role) {
-    for (Role.OwnerView view : role.getViews()) {
-      if (view.health.isDoubted() && view.health.getUselessMillis(tick) <= GRACE_MILLIS) {
+  /**
+   * Returns whether this node doubts an owner of {@code replica} whose grace period has not ended.
+   */
+  public boolean hasRecentDoubt(Replica replica) {
+    for (Replica.OwnerView view : replica.getViews()) {
+      if (view.health.hasMissedHeartbeat() && view.health.getUselessMillis(tick) <= GRACE_MILLIS) {
         return true;
       }
     }
@@ -114,66 +116,67 @@ public final class FailureDetector {
     return context.peer().environment().load().getDelayMillis() > TICK_MILLIS / 2;
   }
 
-  /** Adds this node's opinion of the owners of {@code role} to {@code entry}. */
-  static void describeOwners(Role role, Heartbeat.Entry.Builder entry) {
+  /** Adds this node's opinion of the owners of {@code replica} to {@code entry}. */
+  static void describeOwners(Replica replica, Heartbeat.Entry.Builder entry) {
     entry
-        .setDoubtedOwners(computeMask(role, PeerHealth::isDoubted))
-        .setSuspectedOwners(computeMask(role, PeerHealth::isSuspected));
+        .setDoubtedOwners(computeMask(replica, PeerHealth::hasMissedHeartbeat))
+        .setSuspectedOwners(computeMask(replica, PeerHealth::isSuspected));
   }
 
   /** Records the opinion of {@code reporter}, and checks the owners that it misses. */
-  static void recordOpinion(Role role, Role.OwnerView reporter, Heartbeat.Entry entry) {
+  static void recordOpinion(Replica replica, Replica.OwnerView reporter, Heartbeat.Entry entry) {
     reporter.suspectedOwners = entry.getSuspectedOwners();
     reporter.doubtedOwners = entry.getDoubtedOwners();
-    if (hasOwner(entry.getDoubtedOwners(), role.getOwnerIndex())) {
+    if (hasOwner(entry.getDoubtedOwners(), replica.getOwnerIndex())) {
       reporter.health.requestProbe();
       return;
     }
-    for (int index = 0; index < role.getViews().size(); index++) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
       if (hasOwner(entry.getDoubtedOwners(), index)) {
-        role.getViews().get(index).health.requestProbe();
+        replica.getViews().get(index).health.requestProbe();
       }
     }
   }
 
-  public boolean hasFailed(Role role, int ownerIndex) {
-    if (ownerIndex == role.getOwnerIndex()) {
+  public boolean hasFailed(Replica replica, int ownerIndex) {
+    if (ownerIndex == replica.getOwnerIndex()) {
       return context.availability().isDiskFailing();
     }
-    PeerHealth health = role.getViews().get(ownerIndex).health;
+    PeerHealth health = replica.getViews().get(ownerIndex).health;
     boolean isSuspected = health.isSuspected();
-    int doubtCount = health.isDoubted() ? 1 : 0;
-    for (Role.OwnerView view : role.getViews()) {
+    int doubtCount = health.hasMissedHeartbeat() ? 1 : 0;
+    for (Replica.OwnerView view : replica.getViews()) {
       if (hasOwner(view.doubtedOwners, ownerIndex) && !view.isFailed()) {
         doubtCount++;
         isSuspected |= hasOwner(view.suspectedOwners, ownerIndex);
       }
     }
-    return health.isDiskFailing() || (isSuspected && doubtCount >= role.getQuorumSize());
+    return health.isDiskFailing() || (isSuspected && doubtCount >= replica.getQuorumSize());
   }
 
   /** Returns how many owners this node finds to be of use, beyond those that a quorum needs. */
-  public static int countSpareOwners(Role role) {
+  public static int countSpareOwners(Replica replica) {
     int usefulCount = 0;
-    for (Role.OwnerView view : role.getViews()) {
+    for (Replica.OwnerView view : replica.getViews()) {
       usefulCount += view.isFailed() || view.health.isDiskFailing() ? 0 : 1;
     }
-    return usefulCount - role.getQuorumSize();
+    return usefulCount - replica.getQuorumSize();
   }
 
-  private void attachRole(Role role) {
-    for (int index = 0; index < role.getViews().size(); index++) {
-      if (index != role.getOwnerIndex()) {
-        role.getViews().get(index).health =
-            healthByOwner.computeIfAbsent(role.getOwners().get(index), key -> new PeerHealth(tick));
+  private void attachReplica(Replica replica) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (index != replica.getOwnerIndex()) {
+        replica.getViews().get(index).health =
+            healthByOwner.computeIfAbsent(
+                replica.getOwners().get(index), key -> new PeerHealth(tick));
       }
     }
   }
 
-  private static int computeMask(Role role, Predicate<PeerHealth> predicate) {
+  private static int computeMask(Replica replica, Predicate<PeerHealth> predicate) {
     int mask = 0;
-    for (int index = 0; index < role.getViews().size(); index++) {
-      mask |= predicate.test(role.getViews().get(index).health) ? 1 << index : 0;
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      mask |= predicate.test(replica.getViews().get(index).health) ? 1 << index : 0;
     }
     return mask;
   }

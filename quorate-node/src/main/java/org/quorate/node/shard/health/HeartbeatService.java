@@ -16,11 +16,11 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.handoff.Capacity;
-import org.quorate.node.shard.restart.RoleResumer;
+import org.quorate.node.shard.restart.ReplicaResumer;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CoalescedTask;
@@ -34,7 +34,7 @@ import org.quorate.protocol.wire.Route;
 
 /**
  * Exchanges phases and write marks with co-owners, feeds the {@link FailureDetector}, spreads
- * handoffs to those who missed them, and retires roles whose successors are active.
+ * handoffs to those who missed them, and retires replicas whose successors are active.
  */
 public final class HeartbeatService {
   /** Marks are exchanged this often while they change, to narrow the undetectable rollback. */
@@ -51,14 +51,14 @@ public final class HeartbeatService {
   private static final int LOOKUP_TICKS = 10;
 
   private final ShardContext context;
-  private final RoleTable roles;
-  private final RoleResumer resumer;
+  private final ReplicaTable replicas;
+  private final ReplicaResumer resumer;
   private final FailureDetector detector;
   private final Capacity capacity;
   private final CoalescedTask announcement;
   private final DuplicateDetector duplicates = new DuplicateDetector();
 
-  /** For each successor of a sealed role, the indexes of the owners known to be active. */
+  /** For each successor of a sealed replica, the indexes of the owners known to be active. */
   private final Map<RoleId, BitSet> activeSuccessorOwners = new HashMap<>();
 
   private long broadcastTick;
@@ -67,11 +67,11 @@ public final class HeartbeatService {
   private long busyUntilTick;
 
   public HeartbeatService(
-      ShardContext context, RoleResumer resumer, FailureDetector detector, Capacity capacity) {
+      ShardContext context, ReplicaResumer resumer, FailureDetector detector, Capacity capacity) {
     this.detector = detector;
     this.capacity = capacity;
     this.context = context;
-    this.roles = context.roles();
+    this.replicas = context.replicas();
     this.resumer = resumer;
     this.announcement =
         new CoalescedTask(
@@ -80,8 +80,8 @@ public final class HeartbeatService {
             () -> sendHeartbeats(/* isBroadcast= */ true, ImmutableList.of()));
   }
 
-  /** Tells the co-owners soon, after a role has changed. */
-  public void announceRoles() {
+  /** Tells the co-owners soon, after a replica has changed. */
+  public void announceReplicas() {
     announcement.scheduleIf(true);
   }
 
@@ -98,10 +98,10 @@ public final class HeartbeatService {
     sendHeartbeats(
         hasChanged || (tick <= busyUntilTick && tick - broadcastTick >= BUSY_INTERVAL_TICKS),
         probed);
-    for (Role role : roles.getRoles()) {
-      retireIfObsolete(role);
-      if (tick % LOOKUP_TICKS == 0 && !role.getStored().getRetired()) {
-        lookUpLostOwners(role);
+    for (Replica replica : replicas.getReplicas()) {
+      retireIfObsolete(replica);
+      if (tick % LOOKUP_TICKS == 0 && !replica.getStored().getRetired()) {
+        lookUpLostOwners(replica);
       }
     }
   }
@@ -119,24 +119,24 @@ public final class HeartbeatService {
     }
     Set<PeerHealth> heard = new LinkedHashSet<>();
     for (Heartbeat.Entry entry : heartbeat.getEntriesList()) {
-      Role role = roles.findRole(entry.getRole());
-      int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), sender);
+      Replica replica = replicas.findReplica(entry.getRole());
+      int index = replica == null ? -1 : Configurations.findOwnerIndex(replica.getOwners(), sender);
       if (heartbeat.getReplyRequested()) {
         Heartbeat.Entry.Builder answer = createEntry(entry.getRole(), reply);
-        if (role != null && index >= 0) {
-          answer.setWitnessed(role.getWitnessed().getMarks(index));
+        if (replica != null && index >= 0) {
+          answer.setWitnessed(replica.getObservedWrites().getMarks(index));
         }
         reply.addEntries(answer);
       }
-      if (role != null && index >= 0 && acceptSender(role, index, sender, heartbeat)) {
-        heard.add(role.getViews().get(index).health);
-        updateView(role, index, heartbeat, entry);
+      if (replica != null && index >= 0 && acceptSender(replica, index, sender, heartbeat)) {
+        heard.add(replica.getViews().get(index).health);
+        updateView(replica, index, heartbeat, entry);
       }
-      sendMissedHandoff(sender, heartbeat, entry, role);
-      if (role != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
-        retireUnlessHeld(role);
+      sendMissedHandoff(sender, heartbeat, entry, replica);
+      if (replica != null && entry.getPhase() == RolePhase.ROLE_RETIRED) {
+        retireUnlessHeld(replica);
       }
-      for (Route revived : roles.getFences().findRevivedRoutes(entry.getRole())) {
+      for (Route revived : replicas.getFences().findRevivedRoutes(entry.getRole())) {
         context.peer().send(sender, Message.newBuilder().setReplacingRoute(revived));
       }
       recordSuccessorPhase(sender, heartbeat, entry);
@@ -147,32 +147,33 @@ public final class HeartbeatService {
     }
   }
 
-  /** Gives up the roles that the configuration with {@code route} has replaced. */
+  /** Gives up the replicas that the configuration with {@code route} has replaced. */
   public void handleReplacingRoute(Route route) {
-    roles.findOverlappingRoles(route.getShard()).forEach(this::retireIfObsolete);
+    replicas.findOverlappingReplicas(route.getShard()).forEach(this::retireIfObsolete);
   }
 
   private void sendHeartbeats(boolean isBroadcast, List<PeerHealth> probed) {
     Map<Peer, Heartbeat.Builder> heartbeats = new LinkedHashMap<>();
-    for (Role role : roles.getRoles()) {
-      for (int index = 0; index < role.getViews().size(); index++) {
-        PeerHealth health = role.getViews().get(index).health;
+    for (Replica replica : replicas.getReplicas()) {
+      for (int index = 0; index < replica.getViews().size(); index++) {
+        PeerHealth health = replica.getViews().get(index).health;
         boolean isProbe = probed.contains(health);
-        if (index != role.getOwnerIndex()
+        if (index != replica.getOwnerIndex()
             && (isProbe || isBroadcast || health.heartbeatDueTick <= detector.getTick())) {
-          addEntry(heartbeats, role.getOwners().get(index), role.getId(), isProbe);
+          addEntry(heartbeats, replica.getOwners().get(index), replica.getId(), isProbe);
         }
-        if (isProbe && !role.isActing()) {
-          for (Peer moved : role.listAcceptedAddresses(index)) {
-            addEntry(heartbeats, moved, role.getId(), isProbe);
+        if (isProbe && !replica.isActing()) {
+          for (Peer moved : replica.listAcceptedAddresses(index)) {
+            addEntry(heartbeats, moved, replica.getId(), isProbe);
           }
         }
       }
       // Successors that this node is not part of are asked until a majority is active.
-      if (role.getStored().hasSuccessors()) {
-        for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
+      if (replica.getStored().hasSuccessors()) {
+        for (Configuration successor :
+            replica.getStored().getSuccessors().getConfigurationsList()) {
           RoleId id = Configurations.getRoleId(successor);
-          if (roles.findRole(id) == null) {
+          if (replicas.findReplica(id) == null) {
             for (Peer owner : Configurations.decodeOwners(successor)) {
               addEntry(heartbeats, owner, id, /* isProbe= */ true);
             }
@@ -203,20 +204,20 @@ public final class HeartbeatService {
     }
   }
 
-  /** Covers what the co-owners have to learn at once, apart from the phases of roles. */
+  /** Covers what the co-owners have to learn at once, apart from the phases of replicas. */
   private int computeStateHash() {
     int hash =
         Objects.hash(
-            roles.getSelf().encode(),
+            replicas.getSelf().encode(),
             context.availability().isDraining(),
             context.availability().isDiskFailing(),
             detector.isSelfOverloaded(),
             capacity.getSurplusShard());
     for (PeerHealth health : detector.getPeers()) {
-      hash = 31 * hash + Booleans.countTrue(health.isDoubted(), health.isSuspected());
+      hash = 31 * hash + Booleans.countTrue(health.hasMissedHeartbeat(), health.isSuspected());
     }
-    for (Role role : roles.getRoles()) {
-      hash += Long.hashCode(role.getVoter().getTerm());
+    for (Replica replica : replicas.getReplicas()) {
+      hash += Long.hashCode(replica.getVoter().getTerm());
     }
     return hash;
   }
@@ -236,19 +237,19 @@ public final class HeartbeatService {
   }
 
   private Heartbeat.Entry.Builder createEntry(RoleId id, Heartbeat.Builder heartbeat) {
-    Role role = roles.findRole(id);
-    if (role == null
-        || !role.getOwners().get(role.getOwnerIndex()).isIdenticalTo(roles.getSelf())) {
-      heartbeat.setMovedTo(roles.getSelf().encode());
+    Replica replica = replicas.findReplica(id);
+    if (replica == null
+        || !replica.getOwners().get(replica.getOwnerIndex()).isIdenticalTo(replicas.getSelf())) {
+      heartbeat.setMovedTo(replicas.getSelf().encode());
     }
     Heartbeat.Entry.Builder entry =
-        Heartbeat.Entry.newBuilder().setRole(id).setPhase(roles.getReportedPhase(id));
-    if (role != null) {
+        Heartbeat.Entry.newBuilder().setRole(id).setPhase(replicas.getReportedPhase(id));
+    if (replica != null) {
       FailureDetector.describeOwners(
-          role,
+          replica,
           entry
-              .setTerm(role.getVoter().getTerm())
-              .setLacksOutcomes(role.getMissingOutcomes() != null)
+              .setTerm(replica.getVoter().getTerm())
+              .setLacksOutcomes(replica.getMissingOutcomes() != null)
               .setSurplus(capacity.getSurplusShard() == id.getShard()));
     }
     return entry;
@@ -269,27 +270,30 @@ public final class HeartbeatService {
   }
 
   /** Records the address of {@code sender}, unless another process with its key is answering. */
-  private boolean acceptSender(Role role, int index, Peer sender, Heartbeat heartbeat) {
-    Role.OwnerView view = role.getViews().get(index);
-    Peer current = context.addresses().resolveAddress(role.getOwners().get(index));
+  private boolean acceptSender(Replica replica, int index, Peer sender, Heartbeat heartbeat) {
+    Replica.OwnerView view = replica.getViews().get(index);
+    Peer current = context.addresses().resolveAddress(replica.getOwners().get(index));
     Peer claimed =
         heartbeat.getMovedTo().isEmpty()
-            ? role.getOwners().get(index)
+            ? replica.getOwners().get(index)
             : Peer.decode(heartbeat.getMovedTo());
     checkArgument(claimed.publicKey().equals(sender.publicKey()), "moved_to names another peer");
     long incarnation = heartbeat.getMark().getIncarnation();
     if (!claimed.isIdenticalTo(current)) {
-      // Two copies of one data directory may be running. The one that is answering keeps its role.
-      if (incarnation != view.incarnation && view.isActivated() && !view.health.isDoubted()) {
+      // Two copies of one data directory may be running. The one that is answering keeps its
+      // replica.
+      if (incarnation != view.incarnation
+          && view.isActivated()
+          && !view.health.hasMissedHeartbeat()) {
         return false;
       }
-      context.addresses().recordAddress(role.getOwners().get(index), claimed);
+      context.addresses().recordAddress(replica.getOwners().get(index), claimed);
     }
     return true;
   }
 
-  private void updateView(Role role, int index, Heartbeat heartbeat, Heartbeat.Entry entry) {
-    Role.OwnerView view = role.getViews().get(index);
+  private void updateView(Replica replica, int index, Heartbeat heartbeat, Heartbeat.Entry entry) {
+    Replica.OwnerView view = replica.getViews().get(index);
     long incarnation = heartbeat.getMark().getIncarnation();
     // Phases only advance within an incarnation, so an earlier one comes from a delayed datagram.
     if (incarnation != view.incarnation || entry.getPhaseValue() > view.phase.getNumber()) {
@@ -298,32 +302,32 @@ public final class HeartbeatService {
       view.phase = RolePhase.ROLE_SUSPENDED;
     }
     view.incarnation = incarnation;
-    role.raiseTerm(entry.getTerm());
+    replica.raiseTerm(entry.getTerm());
     view.isSurplus = entry.getSurplus();
     view.lacksOutcomes = entry.getLacksOutcomes();
-    FailureDetector.recordOpinion(role, view, entry);
-    if (Role.isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
-      roles.recordWitnessedMark(role, index, heartbeat.getMark());
+    FailureDetector.recordOpinion(replica, view, entry);
+    if (Replica.isActivatedPhase(entry.getPhase()) || entry.getPhase() == RolePhase.ROLE_JOINING) {
+      replicas.recordObservedWrite(replica, index, heartbeat.getMark());
     }
     if (heartbeat.getIsReply()) {
-      view.lacksRole = entry.getPhase() == RolePhase.ROLE_ABSENT;
+      view.lacksReplica = entry.getPhase() == RolePhase.ROLE_ABSENT;
     }
     if (heartbeat.getIsReply() && entry.hasWitnessed()) {
       view.repliedMillis = context.getMonotonicMillis();
-      resumer.handleWitness(role, entry.getWitnessed());
+      resumer.handleWitness(replica, entry.getWitnessed());
     }
   }
 
   private void sendMissedHandoff(
-      Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry, @Nullable Role role) {
+      Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry, @Nullable Replica replica) {
     Handoff handoff = null;
     if (entry.getPhase() == RolePhase.ROLE_ABSENT) {
-      if (heartbeat.getIsReply() && role != null && role.getStored().hasOrigin()) {
-        handoff = role.getStored().getOrigin();
+      if (heartbeat.getIsReply() && replica != null && replica.getStored().hasOrigin()) {
+        handoff = replica.getStored().getOrigin();
       }
     } else if (entry.getPhase() != RolePhase.ROLE_SEALED
         && entry.getPhase() != RolePhase.ROLE_RETIRED) {
-      handoff = roles.findSealingHandoff(entry.getRole());
+      handoff = replicas.findSealingHandoff(entry.getRole());
     }
     if (handoff != null) {
       context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
@@ -331,7 +335,7 @@ public final class HeartbeatService {
   }
 
   private void recordSuccessorPhase(Peer sender, Heartbeat heartbeat, Heartbeat.Entry entry) {
-    for (Role sealed : roles.getRoles()) {
+    for (Replica sealed : replicas.getReplicas()) {
       for (Configuration successor : sealed.getStored().getSuccessors().getConfigurationsList()) {
         if (!Configurations.getRoleId(successor).equals(entry.getRole())) {
           continue;
@@ -342,7 +346,7 @@ public final class HeartbeatService {
         if (entry.getPhase() == RolePhase.ROLE_RETIRED) {
           active.set(0, owners.size());
         } else if (index >= 0
-            && Role.isActivatedPhase(entry.getPhase())
+            && Replica.isActivatedPhase(entry.getPhase())
             && !entry.getLacksOutcomes()) {
           active.set(index);
         } else if (entry.getPhase() == RolePhase.ROLE_ABSENT && heartbeat.getIsReply()) {
@@ -357,63 +361,63 @@ public final class HeartbeatService {
     }
   }
 
-  private void retireIfObsolete(Role role) {
-    List<Configuration> successors = role.getStored().getSuccessors().getConfigurationsList();
-    if (isOutlived(role.getId())
+  private void retireIfObsolete(Replica replica) {
+    List<Configuration> successors = replica.getStored().getSuccessors().getConfigurationsList();
+    if (isSuperseded(replica.getId())
         || (!successors.isEmpty() && Iterables.all(successors, this::isActiveAtMajority))) {
-      retireUnlessHeld(role);
+      retireUnlessHeld(replica);
     }
-    if (role.getStored().getRetired()) {
+    if (replica.getStored().getRetired()) {
       successors.forEach(
           successor -> activeSuccessorOwners.remove(Configurations.getRoleId(successor)));
     }
   }
 
-  private void retireUnlessHeld(Role role) {
-    if (!roles.getFences().isHeldForRevival(role, context.availability().isDraining())
-        && !roles.getFences().isContestingRevival(role)) {
-      roles.retireRole(role);
+  private void retireUnlessHeld(Replica replica) {
+    if (!replicas.getFences().isHeldForRevival(replica, context.availability().isDraining())
+        && !replicas.getFences().isContestingRevival(replica)) {
+      replicas.retireReplica(replica);
     }
   }
 
   private boolean isActiveAtMajority(Configuration successor) {
     RoleId id = Configurations.getRoleId(successor);
     BitSet active = activeSuccessorOwners.computeIfAbsent(id, unused -> new BitSet());
-    Role own = roles.findRole(id);
-    if (own != null && own.holdsWholeState()) {
+    Replica own = replicas.findReplica(id);
+    if (own != null && own.isBackfillComplete()) {
       active.set(own.getOwnerIndex());
     }
     return active.cardinality() >= Shards.getQuorumSize(successor.getIncarnationsCount())
-        || roles.getPhase(id) == RolePhase.ROLE_RETIRED
-        || roles.getKnownEpoch(Shards.getStart(id.getShard())) > id.getEpoch();
+        || replicas.getPhase(id) == RolePhase.ROLE_RETIRED
+        || replicas.getKnownEpoch(Shards.getStart(id.getShard())) > id.getEpoch();
   }
 
   /**
    * Returns whether both ends of the shard have a configuration two epochs later. A majority of the
    * epoch in between chose it, so every successor was active at a majority.
    */
-  private boolean isOutlived(RoleId id) {
-    return roles.getKnownEpoch(Shards.getStart(id.getShard())) >= id.getEpoch() + 2
-        && roles.getKnownEpoch(Shards.getEnd(id.getShard()) - 1) >= id.getEpoch() + 2;
+  private boolean isSuperseded(RoleId id) {
+    return replicas.getKnownEpoch(Shards.getStart(id.getShard())) >= id.getEpoch() + 2
+        && replicas.getKnownEpoch(Shards.getEnd(id.getShard()) - 1) >= id.getEpoch() + 2;
   }
 
   /** Asks the DHT what became of a configuration that is stuck, and where its owners are now. */
-  private void lookUpLostOwners(Role role) {
-    if (role.isActive() && role.countActivatedOwners() >= role.getQuorumSize()) {
+  private void lookUpLostOwners(Replica replica) {
+    if (replica.isActive() && replica.countActivatedOwners() >= replica.getQuorumSize()) {
       return;
     }
     for (long position :
-        new long[] {Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()) - 1}) {
-      context.directory().resolveRoute(position, roles.getKnownEpoch(position), () -> {});
+        new long[] {Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()) - 1}) {
+      context.directory().resolveRoute(position, replicas.getKnownEpoch(position), () -> {});
     }
-    for (int index = 0; index < role.getViews().size(); index++) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
       // A moved owner can be healthy through another shard, and silent at this one's address.
-      Role.OwnerView view = role.getViews().get(index);
+      Replica.OwnerView view = replica.getViews().get(index);
       if (view.isFailed() || !view.isActivated()) {
-        context.lookUpAddress(role.getOwners().get(index));
+        context.lookUpAddress(replica.getOwners().get(index));
       }
     }
-    for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
+    for (Configuration successor : replica.getStored().getSuccessors().getConfigurationsList()) {
       // A successor that moved before it heard of the handoff has no reason to make contact.
       if (!isActiveAtMajority(successor)) {
         Configurations.decodeOwners(successor).forEach(context::lookUpAddress);

@@ -18,7 +18,7 @@ public final class PeerHealth {
   /** A peer has to answer more than one probe in three. */
   private static final int REPLY_SCORE = 3 * PROBE_SCORE;
 
-  private static final int DOUBTED_SCORE = 4 * PROBE_SCORE;
+  private static final int MISSED_HEARTBEAT_SCORE = 4 * PROBE_SCORE;
   private static final int SUSPECTED_SCORE = 9 * PROBE_SCORE;
   private static final int MAX_SCORE = 10 * PROBE_SCORE;
   private static final int MAX_REPLY_TICKS = 8;
@@ -31,7 +31,7 @@ public final class PeerHealth {
   /** The latest tick at which the peer was a co-owner. */
   long sharedTick;
 
-  /** The latest tick at which a role needed a reply from the peer. */
+  /** The latest tick at which a replica needed a reply from the peer. */
   long replyNeededTick = -1;
 
   private Heartbeat latest = Heartbeat.getDefaultInstance();
@@ -87,8 +87,8 @@ public final class PeerHealth {
     return latest.hasMark() && latest.getMark().getIncarnation() != incarnation;
   }
 
-  public boolean isDoubted() {
-    return isSuspected || score >= DOUBTED_SCORE;
+  public boolean hasMissedHeartbeat() {
+    return isSuspected || score >= MISSED_HEARTBEAT_SCORE;
   }
 
   public boolean isSuspected() {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.node.shard.Configurations;
 import org.quorate.node.shard.Participants;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.rpc.PeerContext;
@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the <i>rivals</i> of this node's chains, which are configurations that conflict with them,
- * and stops each role that does not prevail over them (R7). A stopped role keeps its rows. A rival
- * is deleted once a known route has rejected or replaced one of the two chains.
+ * and stops each replica that does not prevail over them (R7). A stopped replica keeps its rows. A
+ * rival is deleted once a known route has rejected or replaced one of the two chains.
  */
 public final class ConflictGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictGuard.class);
@@ -33,13 +33,13 @@ public final class ConflictGuard {
 
   private final PeerContext context;
   private final NodeStore store;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final List<Configuration> rivals;
 
-  public ConflictGuard(PeerContext context, NodeStore store, RoleTable roles) {
+  public ConflictGuard(PeerContext context, NodeStore store, ReplicaTable replicas) {
     this.context = context;
     this.store = store;
-    this.roles = roles;
+    this.replicas = replicas;
     rivals =
         new ArrayList<>(store.getMessage(KEY, ConflictReport.parser()).getConfigurationsList());
   }
@@ -48,44 +48,48 @@ public final class ConflictGuard {
     return ImmutableList.copyOf(rivals);
   }
 
-  /** Returns whether a rival forbids {@code role} to vote. A sealed role only serves copies. */
-  public boolean isStopped(Role role) {
-    return !role.getStored().hasSuccessors()
-        && !listRivalRoutes(role, /* prevails= */ false).isEmpty();
+  /**
+   * Returns whether a rival forbids {@code replica} to vote. A sealed replica only serves copies.
+   */
+  public boolean isStopped(Replica replica) {
+    return !replica.getStored().hasSuccessors()
+        && !listRivalRoutes(replica, /* prevails= */ false).isEmpty();
   }
 
-  /** Returns the routes that the successors of {@code role} have to reject. */
-  public List<Route> listRejectableRoutes(Role role) {
-    return listRivalRoutes(role, /* prevails= */ true);
+  /** Returns the routes that the successors of {@code replica} have to reject. */
+  public List<Route> listRejectableRoutes(Replica replica) {
+    return listRivalRoutes(replica, /* prevails= */ true);
   }
 
-  private List<Route> listRivalRoutes(Role role, boolean prevails) {
+  private List<Route> listRivalRoutes(Replica replica, boolean prevails) {
     List<Route> routes = new ArrayList<>(0);
     for (Configuration rival : rivals) {
-      if (Branches.isConflict(role.getRoute().wire(), rival.getRoute())
-          && Participants.prevailsOver(role.getConfiguration(), rival) == prevails) {
+      if (Branches.isConflict(replica.getRoute().wire(), rival.getRoute())
+          && Participants.prevailsOver(replica.getConfiguration(), rival) == prevails) {
         routes.add(rival.getRoute());
       }
     }
     return routes;
   }
 
-  /** Suspends {@code role} if it {@linkplain #isStopped is stopped}. */
-  public void stopRoleIfInConflict(Role role) {
-    if (role.isActing() && !role.getStored().getRetired() && isStopped(role)) {
+  /** Suspends {@code replica} if it {@linkplain #isStopped is stopped}. */
+  public void stopReplicaIfInConflict(Replica replica) {
+    if (replica.isActing() && !replica.getStored().getRetired() && isStopped(replica)) {
       context.countEvent("conflict_stops");
       LOGGER.warn(
           "Stopping {}, because its branch {} conflicts with another one",
-          role,
-          Branches.formatBranch(role.getRoute().wire()));
-      roles.suspendRole(role);
+          replica,
+          Branches.formatBranch(replica.getRoute().wire()));
+      replicas.suspendReplica(replica);
     }
   }
 
-  /** Returns the latest configurations in the roles and pointers that conflict with the route. */
+  /**
+   * Returns the latest configurations in the replicas and pointers that conflict with the route.
+   */
   List<Configuration> listOwnConfigurations(Route rival) {
     List<Configuration> latest = new ArrayList<>();
-    for (RoleState state : roles.listStates()) {
+    for (RoleState state : replicas.listStates()) {
       for (Configuration own :
           Iterables.concat(
               ImmutableList.of(state.getConfiguration()),
@@ -109,7 +113,7 @@ public final class ConflictGuard {
     if (rivals.size() < MAX_RIVAL_COUNT && addIfLatest(rivals, reported)) {
       context.countEvent("conflicts_stored");
       writeRivals();
-      roles.getRoles().forEach(this::stopRoleIfInConflict);
+      replicas.getReplicas().forEach(this::stopReplicaIfInConflict);
     }
     return true;
   }

@@ -37,9 +37,9 @@ public final class ConflictReporter {
   public ConflictReporter(ShardContext context) {
     this.context = context;
     routes = context.peer().routes();
-    guard = context.roles().getConflicts();
+    guard = context.replicas().getConflicts();
     routes.setConflictPolicy(this::handleOfferedRoute);
-    context.roles().addListener(guard::stopRoleIfInConflict);
+    context.replicas().addListener(guard::stopReplicaIfInConflict);
   }
 
   public void handleTick() {
@@ -64,7 +64,7 @@ public final class ConflictReporter {
     if (!hasRival && report.getConfigurationsCount() > 0) {
       // This node may know the route that has resolved the conflict.
       context
-          .roles()
+          .replicas()
           .getForks()
           .sendChosenRoutes(sender, report.getConfigurations(0).getRoute().getShard());
     }

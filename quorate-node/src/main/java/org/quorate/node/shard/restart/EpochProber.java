@@ -8,8 +8,8 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
@@ -33,12 +33,12 @@ public final class EpochProber {
   static final long INTERVAL_MILLIS = 1_500;
 
   private final ShardContext context;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private long probedInterval;
 
   public EpochProber(ShardContext context) {
     this.context = context;
-    this.roles = context.roles();
+    this.replicas = context.replicas();
   }
 
   /**
@@ -57,15 +57,16 @@ public final class EpochProber {
       return;
     }
     probedInterval = interval;
-    for (Role role : roles.getRoles()) {
-      ShardRoute replacing = roles.getForks().findReplacingRoute(role);
-      if (replacing != null && (!role.isActing() || role.isInherited())) {
-        sendProbes(role, replacing.owners());
-      } else if (role.getConfiguration().getFormerOwnersCount() > 0 && isProber(role, interval)) {
+    for (Replica replica : replicas.getReplicas()) {
+      ShardRoute replacing = replicas.getForks().findReplacingRoute(replica);
+      if (replacing != null && (!replica.isActing() || replica.isInherited())) {
+        sendProbes(replica, replacing.owners());
+      } else if (replica.getConfiguration().getFormerOwnersCount() > 0
+          && isProber(replica, interval)) {
         // This includes current owners, because idle heartbeats are too rare for their wait.
         List<Peer> peers =
-            Lists.transform(role.getConfiguration().getFormerOwnersList(), Peer::decode);
-        sendProbes(role, peers);
+            Lists.transform(replica.getConfiguration().getFormerOwnersList(), Peer::decode);
+        sendProbes(replica, peers);
       }
     }
   }
@@ -81,7 +82,7 @@ public final class EpochProber {
       deleteForksIfNamed(probe);
       return;
     }
-    Handoff handoff = roles.findSealingHandoff(id);
+    Handoff handoff = replicas.findSealingHandoff(id);
     if (handoff != null) {
       context.peer().send(sender, Message.newBuilder().setHandoff(handoff));
     }
@@ -92,7 +93,7 @@ public final class EpochProber {
             : Branches.getRoleId(route.wire());
     if (known.equals(id)) {
       if (route != null && probe.getHasQuorum()) {
-        roles.getForks().deleteForks(route.wire());
+        replicas.getForks().deleteForks(route.wire());
       }
       return;
     }
@@ -120,23 +121,23 @@ public final class EpochProber {
   }
 
   private void answerForkedOwner(Peer sender, RoleId id) {
-    Role role = roles.findRole(id);
-    int index = role == null ? -1 : Configurations.findOwnerIndex(role.getOwners(), sender);
-    if (role == null || index < 0 || !hasIntactCopy(role)) {
+    Replica replica = replicas.findReplica(id);
+    int index = replica == null ? -1 : Configurations.findOwnerIndex(replica.getOwners(), sender);
+    if (replica == null || index < 0 || !hasIntactCopy(replica)) {
       return;
     }
     EpochProbe.Builder reply =
         createProbe(id)
             .setIsReply(true)
-            .setNamedIncarnation(role.getConfiguration().getIncarnations(index))
-            .setWitnessed(role.getWitnessed().getMarks(index));
+            .setNamedIncarnation(replica.getConfiguration().getIncarnations(index))
+            .setWitnessed(replica.getObservedWrites().getMarks(index));
     context.peer().send(sender, Message.newBuilder().setEpochProbe(reply));
   }
 
   /**
    * An owner that was absent from a chosen configuration may have joined a fork since, and that
    * configuration may have no quorum without it. If it passes both rollback checks, it has lost no
-   * vote there, and takes the role like any owner that has missed the handoff.
+   * vote there, and takes the replica like any owner that has missed the handoff.
    */
   private void deleteForksIfNamed(EpochProbe reply) {
     RoleId id = reply.getRole();
@@ -147,42 +148,45 @@ public final class EpochProber {
         && isBlockedByFork(id)
         && context.lineage().isTrusted(named)
         && !context.lineage().isContradicted(named, reply.getWitnessed())) {
-      roles.getForks().deleteForks(route.wire().toBuilder().setShard(id.getShard()).build());
+      replicas.getForks().deleteForks(route.wire().toBuilder().setShard(id.getShard()).build());
     }
   }
 
   private boolean isBlockedByFork(RoleId id) {
-    return roles.getPhase(id) == RolePhase.ROLE_ABSENT && roles.getForks().hasFork(id.getShard());
+    return replicas.getPhase(id) == RolePhase.ROLE_ABSENT
+        && replicas.getForks().hasFork(id.getShard());
   }
 
-  private boolean hasIntactCopy(Role role) {
-    return role.getStored().getActivated()
-        && role.getStored().getLostRegionsCount() == 0
-        && !role.isFenced()
-        && context.lineage().isTrusted(role.getNamedIncarnation())
-        && !roles.getForks().isFork(role.getStored());
+  private boolean hasIntactCopy(Replica replica) {
+    return replica.getStored().getActivated()
+        && replica.getStored().getLostRegionsCount() == 0
+        && !replica.isFenced()
+        && context.lineage().isTrusted(replica.getNamedIncarnation())
+        && !replicas.getForks().isFork(replica.getStored());
   }
 
-  private void sendProbes(Role role, List<Peer> peers) {
+  private void sendProbes(Replica replica, List<Peer> peers) {
     for (Peer peer : peers) {
       if (!context.isSelf(peer)) {
-        context.peer().send(peer, Message.newBuilder().setEpochProbe(createProbe(role.getId())));
+        context.peer().send(peer, Message.newBuilder().setEpochProbe(createProbe(replica.getId())));
       }
     }
   }
 
   private EpochProbe.Builder createProbe(RoleId id) {
-    Role role = roles.findRole(id);
+    Replica replica = replicas.findReplica(id);
     return EpochProbe.newBuilder()
         .setRole(id)
         .setHasQuorum(
-            role != null && role.isActive() && role.countActivatedOwners() >= role.getQuorumSize());
+            replica != null
+                && replica.isActive()
+                && replica.countActivatedOwners() >= replica.getQuorumSize());
   }
 
   /** The owners that have not failed probe in rotation. */
-  private static boolean isProber(Role role, long interval) {
-    Role.OwnerView own = role.getViews().get(role.getOwnerIndex());
-    List<Role.OwnerView> liveViews = new ArrayList<>(role.getViews());
+  private static boolean isProber(Replica replica, long interval) {
+    Replica.OwnerView own = replica.getViews().get(replica.getOwnerIndex());
+    List<Replica.OwnerView> liveViews = new ArrayList<>(replica.getViews());
     liveViews.removeIf(view -> view != own && view.isFailed());
     return liveViews.get(LongMath.mod(interval, liveViews.size())) == own;
   }

@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the state of a fork out of the chosen chain (R7). A fork's roles stop as soon as the chosen
- * route is known, and are deleted once that route is known to have a quorum, or to name this node
- * and have an intact copy. The {@code RowCollector} then sets their records aside.
+ * Keeps the state of a fork out of the chosen chain (R7). A fork's replicas stop as soon as the
+ * chosen route is known, and are deleted once that route is known to have a quorum, or to name this
+ * node and have an intact copy. The {@code RowCollector} then sets their records aside.
  */
 public final class ForkGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(ForkGuard.class);
@@ -38,15 +38,16 @@ public final class ForkGuard {
   private final NodeStore store;
 
   private final StartLineage lineage;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final Set<Long> discardedShards;
 
-  public ForkGuard(PeerContext context, NodeStore store, StartLineage lineage, RoleTable roles) {
+  public ForkGuard(
+      PeerContext context, NodeStore store, StartLineage lineage, ReplicaTable replicas) {
     this.context = context;
     this.store = store;
 
     this.lineage = lineage;
-    this.roles = roles;
+    this.replicas = replicas;
     discardedShards =
         new TreeSet<>(store.getMessage(KEY, DiscardedShards.parser()).getShardsList());
   }
@@ -63,27 +64,29 @@ public final class ForkGuard {
             successor -> context.routes().isFork(successor.getRoute()));
   }
 
-  /** Returns whether a role or a pointer of a known fork overlaps {@code shard}. */
+  /** Returns whether a replica or a pointer of a known fork overlaps {@code shard}. */
   public boolean hasFork(long shard) {
-    return Iterables.any(roles.listStates(), state -> isOverlappingFork(state, shard));
+    return Iterables.any(replicas.listStates(), state -> isOverlappingFork(state, shard));
   }
 
   private boolean isOverlappingFork(RoleState state, long shard) {
     return Shards.overlaps(state.getConfiguration().getRoute().getShard(), shard) && isFork(state);
   }
 
-  /** Returns a route that has replaced {@code role} by handoffs that it has not seen, or null. */
-  @Nullable ShardRoute findReplacingRoute(Role role) {
-    long shard = role.getShard();
-    // RoleResumer looks up the shard's point, whose route may contain neither end after splits.
+  /**
+   * Returns a route that has replaced {@code replica} by handoffs that it has not seen, or null.
+   */
+  @Nullable ShardRoute findReplacingRoute(Replica replica) {
+    long shard = replica.getShard();
+    // ReplicaResumer looks up the shard's point, whose route may contain neither end after splits.
     for (long position :
         new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1, Shards.computePoint(shard)}) {
       ShardRoute route = context.routes().findRoute(position);
       if (route != null
-          && !route.equals(role.getRoute())
-          && (isFork(role.getStored())
-              || (!role.getStored().hasSuccessors()
-                  && route.getEpoch() > role.getId().getEpoch()))) {
+          && !route.equals(replica.getRoute())
+          && (isFork(replica.getStored())
+              || (!replica.getStored().hasSuccessors()
+                  && route.getEpoch() > replica.getId().getEpoch()))) {
         return route;
       }
     }
@@ -101,9 +104,9 @@ public final class ForkGuard {
     }
   }
 
-  /** Deletes the roles and rows of the forks of {@code chosen}. */
+  /** Deletes the replicas and rows of the forks of {@code chosen}. */
   public void deleteForks(Route chosen) {
-    for (RoleState state : roles.listStates()) {
+    for (RoleState state : replicas.listStates()) {
       Route route = state.getConfiguration().getRoute();
       if (isOverlappingFork(state, chosen.getShard())) {
         context.countEvent("forks_deleted");
@@ -112,51 +115,53 @@ public final class ForkGuard {
             Epochs.computeDisplayedEpoch(route.getEpoch()),
             Shards.formatPrefix(route.getShard()));
         discardRows(route);
-        roles.deleteState(state);
+        replicas.deleteState(state);
       }
     }
   }
 
   /**
-   * Returns whether the rows of {@code role} may have commits that the chain of {@code later} never
-   * made, although the routes show no fork: an earlier release has served in the resumed role, or
-   * {@code later} has dropped the entry of its branch. A successor that names this node rules that
-   * out.
+   * Returns whether the rows of {@code replica} may have commits that the chain of {@code later}
+   * never made, although the routes show no fork: an earlier release has served in the resumed
+   * replica, or {@code later} has dropped the entry of its branch. A successor that names this node
+   * rules that out.
    */
-  public boolean mayHaveDiverged(Role role, Route later) {
-    List<Resumption> resumptions = role.getRoute().wire().getResumptionsList();
-    return Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(role.getId().getEpoch())
-        && ((role.getStored().getServedAfterResumption() && !isPreviousStartNamed(role))
+  public boolean mayHaveDiverged(Replica replica, Route later) {
+    List<Resumption> resumptions = replica.getRoute().wire().getResumptionsList();
+    return Epochs.getGeneration(later.getEpoch())
+            == Epochs.getGeneration(replica.getId().getEpoch())
+        && ((replica.getStored().getServedAfterResumption() && !isPreviousStartNamed(replica))
             // Its co-owners may have resumed from older copies, and reused its versions.
-            || lineage.isAdoptedBeforeUpgrade(role.getNamedIncarnation())
+            || lineage.isAdoptedBeforeUpgrade(replica.getNamedIncarnation())
             || (!resumptions.isEmpty()
                 && !later.getResumptionsList().contains(Iterables.getLast(resumptions))))
-        && !hasChosenRoleAfter(role.getShard(), role.getId().getEpoch());
+        && !hasChosenReplicaAfter(replica.getShard(), replica.getId().getEpoch());
   }
 
   /**
-   * Returns whether {@code role} may have diverged from a later known route, or has yet to replace
-   * the rows of a fork.
+   * Returns whether {@code replica} may have diverged from a later known route, or has yet to
+   * replace the rows of a fork.
    */
-  public boolean mayHaveDivergedRows(Role role) {
-    if (!role.getStored().getActivated() && isDiscarded(role.getShard())) {
+  public boolean mayHaveDivergedRows(Replica replica) {
+    if (!replica.getStored().getActivated() && isDiscarded(replica.getShard())) {
       return true;
     }
-    ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
+    ShardRoute route = context.routes().findRoute(Shards.getStart(replica.getShard()));
     return route != null
-        && route.getEpoch() > role.getId().getEpoch()
-        && mayHaveDiverged(role, route.wire());
+        && route.getEpoch() > replica.getId().getEpoch()
+        && mayHaveDiverged(replica, route.wire());
   }
 
-  /** Discards the rows of {@code role}, which is about to retire, if they may have diverged. */
-  public void handleRetirement(Role role) {
-    ShardRoute route = context.routes().findRoute(Shards.getStart(role.getShard()));
-    if (isFork(role.getStored())) {
-      discardRows(role.getRoute().wire());
-    } else if (mayHaveDiverged(role, (route == null ? role.getRoute() : route).wire())) {
+  /** Discards the rows of {@code replica}, which is about to retire, if they may have diverged. */
+  public void handleRetirement(Replica replica) {
+    ShardRoute route = context.routes().findRoute(Shards.getStart(replica.getShard()));
+    if (isFork(replica.getStored())) {
+      discardRows(replica.getRoute().wire());
+    } else if (mayHaveDiverged(replica, (route == null ? replica.getRoute() : route).wire())) {
       LOGGER.warn(
-          "The network has replaced {} after it resumed here, so its records are set aside", role);
-      addDiscardedShard(role.getShard());
+          "The network has replaced {} after it resumed here, so its records are set aside",
+          replica);
+      addDiscardedShard(replica.getShard());
     }
   }
 
@@ -164,14 +169,14 @@ public final class ForkGuard {
   public void discardRows(Route fork) {
     long resumedEpoch =
         fork.getResumptionsList().stream().mapToLong(Resumption::getEpoch).max().orElse(0);
-    if (!hasChosenRoleAfter(fork.getShard(), resumedEpoch)) {
+    if (!hasChosenReplicaAfter(fork.getShard(), resumedEpoch)) {
       addDiscardedShard(fork.getShard());
     }
   }
 
-  /** Like {@link #discardRows}, but the roles of earlier generations protect no row. */
+  /** Like {@link #discardRows}, but the replicas of earlier generations protect no row. */
   public void discardRevivedRows(Route revived) {
-    if (!hasChosenRoleAfter(revived.getShard(), revived.getEpoch())) {
+    if (!hasChosenReplicaAfter(revived.getShard(), revived.getEpoch())) {
       addDiscardedShard(revived.getShard());
     }
   }
@@ -189,22 +194,22 @@ public final class ForkGuard {
   }
 
   /** An older start proves nothing, because a later one may have served in a fork. */
-  private boolean isPreviousStartNamed(Role role) {
+  private boolean isPreviousStartNamed(Replica replica) {
     return Iterables.any(
-        role.getStored().getSuccessors().getConfigurationsList(),
+        replica.getStored().getSuccessors().getConfigurationsList(),
         successor -> Iterables.any(successor.getIncarnationsList(), lineage::isPreviousStart));
   }
 
-  private boolean hasChosenRoleAfter(long shard, long epoch) {
+  private boolean hasChosenReplicaAfter(long shard, long epoch) {
     return Iterables.any(
-        roles.findOverlappingRoles(shard),
-        role ->
-            role.getId().getEpoch() > epoch
-                && (role.isActing() || role.getStored().getActivated())
-                && !isFork(role.getStored()));
+        replicas.findOverlappingReplicas(shard),
+        replica ->
+            replica.getId().getEpoch() > epoch
+                && (replica.isActing() || replica.getStored().getActivated())
+                && !isFork(replica.getStored()));
   }
 
-  /** Has the rows of {@code shard} set aside, except those of an activated role. */
+  /** Has the rows of {@code shard} set aside, except those of an activated replica. */
   void addDiscardedShard(long shard) {
     if (discardedShards.add(shard)) {
       writeShards();

@@ -81,14 +81,15 @@ final class LossCheck {
     pendingCount--;
     hasFoundCopy |=
         reply != null
-            && Iterables.any(reply.getStatusReply().getRolesList(), role -> isCopy(role, route));
+            && Iterables.any(
+                reply.getStatusReply().getRolesList(), replica -> isCopy(replica, route));
     if (pendingCount == 0) {
       onEnd.accept(getResult());
     }
   }
 
-  private boolean isCopy(StatusReply.Role role, ShardRoute lostRoute) {
-    Route held = role.getConfiguration().getRoute();
+  private boolean isCopy(StatusReply.Role replica, ShardRoute lostRoute) {
+    Route held = replica.getConfiguration().getRoute();
     return Shards.overlaps(held.getShard(), shard)
         && Epochs.getGeneration(held.getEpoch()) >= Epochs.getGeneration(lostRoute.getEpoch());
   }

@@ -2,7 +2,7 @@ package org.quorate.node.shard.restart;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
@@ -20,7 +20,7 @@ public final class ReceiptLocks {
   private ReceiptLocks() {}
 
   /**
-   * Answers in the active role of the request's position, and tells the sender of a later route.
+   * Answers in the active replica of the request's position, and tells the sender of a later route.
    */
   public static void handleRequest(ShardContext context, Peer sender, Message message) {
     ReceiptLockRequest request = message.getReceiptLockRequest();
@@ -29,7 +29,7 @@ public final class ReceiptLocks {
         position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
     PeerContext peer = context.peer();
     request.getRevivedRoutesList().forEach(peer.routes()::addRoute);
-    Role role = context.roles().findActiveRole(position);
+    Replica replica = context.replicas().findActiveReplica(position);
     ShardRoute known = peer.routes().findRoute(position);
     if (known != null && known.getEpoch() > request.getEpoch()) {
       peer.sendReply(
@@ -37,14 +37,15 @@ public final class ReceiptLocks {
           message,
           Message.newBuilder().setRouteUpdate(RouteUpdate.newBuilder().addRoutes(known.wire())));
     }
-    if (role == null) {
+    if (replica == null) {
       return;
     }
-    ReceiptLockReply.Builder reply = ReceiptLockReply.newBuilder().setVoter(role.getVoter());
+    ReceiptLockReply.Builder reply = ReceiptLockReply.newBuilder().setVoter(replica.getVoter());
     for (LiveRow row :
         context
             .rows()
-            .getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
+            .getPendingRows(
+                Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))) {
       if (Keys.isReceiptKey(row.getKey())) {
         row.getLocks().forEach(lock -> reply.addAttemptIds(lock.getAttemptId()));
       }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.copy.RecoveryPull;
 import org.quorate.node.state.Region;
@@ -17,21 +17,21 @@ import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.RowRegion;
 
 /**
- * Merges the state of each answering co-owner into a suspended role (R7). If this store has lost a
- * vote that no peer witnessed, another member of that vote's quorum supplies it.
+ * Merges the state of each answering co-owner into a suspended replica (R7). If this store has lost
+ * a vote that no peer witnessed, another member of that vote's quorum supplies it.
  */
 final class ResumptionMerge {
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final Runnable onMerged;
   private final BitSet mergedOwners = new BitSet();
   private final Map<Integer, RecoveryPull> pullsByOwnerIndex = new TreeMap<>();
   private final List<RoleState> mergedStates = new ArrayList<>();
   private long intactMajorityMillis = Long.MAX_VALUE;
 
-  ResumptionMerge(ShardContext context, Role role, Runnable onMerged) {
+  ResumptionMerge(ShardContext context, Replica replica, Runnable onMerged) {
     this.context = context;
-    this.role = role;
+    this.replica = replica;
     this.onMerged = onMerged;
   }
 
@@ -41,8 +41,8 @@ final class ResumptionMerge {
       RecoveryPull pull =
           new RecoveryPull(
               context,
-              role.getOwners().get(ownerIndex),
-              role.getId(),
+              replica.getOwners().get(ownerIndex),
+              replica.getId(),
               state -> finishPull(ownerIndex, state));
       pullsByOwnerIndex.put(ownerIndex, pull);
       pull.start();
@@ -59,10 +59,10 @@ final class ResumptionMerge {
    * resumption.
    */
   boolean hasRepairedLostRegions() {
-    if (context.lineage().needsEveryOwner(role.getNamedIncarnation()) && !hasMergedAllOwners()) {
+    if (context.lineage().needsEveryOwner(replica.getNamedIncarnation()) && !hasMergedAllOwners()) {
       return false;
     }
-    for (RowRegion encoded : role.getStored().getLostRegionsList()) {
+    for (RowRegion encoded : replica.getStored().getLostRegionsList()) {
       Region lost = Region.decode(encoded);
       long intactCount =
           mergedStates.stream()
@@ -72,7 +72,7 @@ final class ResumptionMerge {
                           .map(Region::decode)
                           .noneMatch(lost::overlaps))
               .count();
-      if (intactCount < role.getQuorumSize()) {
+      if (intactCount < replica.getQuorumSize()) {
         return false;
       }
     }
@@ -88,17 +88,19 @@ final class ResumptionMerge {
   }
 
   private boolean hasMergedAllOwners() {
-    return IntStream.range(0, role.getViews().size())
+    return IntStream.range(0, replica.getViews().size())
         .allMatch(
             index ->
-                index == role.getOwnerIndex() || mergedOwners.get(index) || isRoleAbsent(index));
+                index == replica.getOwnerIndex()
+                    || mergedOwners.get(index)
+                    || isReplicaAbsent(index));
   }
 
-  /** Returns whether a later incarnation of the owner answers, and its store lacks the role. */
-  private boolean isRoleAbsent(int ownerIndex) {
-    Role.OwnerView view = role.getViews().get(ownerIndex);
+  /** Returns whether a later incarnation of the owner answers, and its store lacks the replica. */
+  private boolean isReplicaAbsent(int ownerIndex) {
+    Replica.OwnerView view = replica.getViews().get(ownerIndex);
     return view.phase == RolePhase.ROLE_ABSENT
-        && view.incarnation != role.getConfiguration().getIncarnations(ownerIndex);
+        && view.incarnation != replica.getConfiguration().getIncarnations(ownerIndex);
   }
 
   void close() {
@@ -107,32 +109,32 @@ final class ResumptionMerge {
 
   private void finishPull(int ownerIndex, @Nullable RoleState source) {
     pullsByOwnerIndex.remove(ownerIndex);
-    if (source == null || role.getStored().getRetired()) {
+    if (source == null || replica.getStored().getRetired()) {
       return;
     }
     RoleState.Builder merged =
-        role.getStored().toBuilder()
+        replica.getStored().toBuilder()
             .setReportedEpoch(
-                Math.max(role.getStored().getReportedEpoch(), source.getReportedEpoch()))
+                Math.max(replica.getStored().getReportedEpoch(), source.getReportedEpoch()))
             .setPromisedBallot(
-                Math.max(role.getStored().getPromisedBallot(), source.getPromisedBallot()));
+                Math.max(replica.getStored().getPromisedBallot(), source.getPromisedBallot()));
     if (source.hasAccepted() && source.getAcceptedBallot() > merged.getAcceptedBallot()) {
       merged.setAcceptedBallot(source.getAcceptedBallot()).setAccepted(source.getAccepted());
     }
-    context.roles().updateState(role, merged);
+    context.replicas().updateState(replica, merged);
     if (source.hasSuccessors()) {
       context
-          .roles()
+          .replicas()
           .learnHandoff(
               Handoff.newBuilder()
-                  .setPredecessor(role.getConfiguration())
+                  .setPredecessor(replica.getConfiguration())
                   .setSuccessors(source.getSuccessors())
                   .build());
     }
     mergedOwners.set(ownerIndex);
     mergedStates.add(source);
     if (1 + mergedStates.stream().filter(state -> state.getLostRegionsCount() == 0).count()
-        >= role.getQuorumSize()) {
+        >= replica.getQuorumSize()) {
       intactMajorityMillis = Math.min(intactMajorityMillis, context.getMonotonicMillis());
     }
     onMerged.run();

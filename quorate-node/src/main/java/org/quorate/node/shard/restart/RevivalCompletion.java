@@ -3,7 +3,7 @@ package org.quorate.node.shard.restart;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RowStore;
@@ -31,28 +31,28 @@ import org.quorate.protocol.wire.Route;
 public final class RevivalCompletion {
   private final ShardContext context;
 
-  /** The roles whose step has started. */
-  private final Set<Role> startedRoles = new HashSet<>();
+  /** The replicas whose step has started. */
+  private final Set<Replica> startedReplicas = new HashSet<>();
 
   RevivalCompletion(ShardContext context) {
     this.context = context;
-    context.roles().addListener(this::handleRoleChange);
+    context.replicas().addListener(this::handleReplicaChange);
     context
         .rows()
         .setVersionFloors(
             position -> {
-              Role role = context.roles().findLatestRole(position);
-              return role == null ? 0 : role.getRoute().wire().getVersionFloor();
+              Replica replica = context.replicas().findLatestReplica(position);
+              return replica == null ? 0 : replica.getRoute().wire().getVersionFloor();
             });
   }
 
-  /** Records in the successor of {@code role} that the step of {@code role} has ended. */
+  /** Records in the successor of {@code replica} that the step of {@code replica} has ended. */
   public static void advanceSuccessor(
-      Role role, Route.Builder route, Configuration.Builder configuration) {
+      Replica replica, Route.Builder route, Configuration.Builder configuration) {
     PendingRevival pending = configuration.getPendingRevival();
     if (pending.getTakesLostWrites()) {
       configuration.setPendingRevival(pending.toBuilder().setTakesLostWrites(false));
-      VersionFloors.replaceFloor(route, role.getHandoff().getNextVersionFloor());
+      VersionFloors.replaceFloor(route, replica.getHandoff().getNextVersionFloor());
     } else {
       configuration.clearPendingRevival();
       route.clearLostEpoch();
@@ -61,30 +61,30 @@ public final class RevivalCompletion {
 
   /** Answers a FINISH request for the {@code revived} route. */
   Result pollCompletion(Route revived) {
-    Role role = context.roles().findLatestRole(Shards.getStart(revived.getShard()));
-    if (role == null
-        || !role.isActing()
-        || Epochs.getGeneration(role.getId().getEpoch())
+    Replica replica = context.replicas().findLatestReplica(Shards.getStart(revived.getShard()));
+    if (replica == null
+        || !replica.isActing()
+        || Epochs.getGeneration(replica.getId().getEpoch())
             != Epochs.getGeneration(revived.getEpoch())) {
       return Result.FAILED;
     }
-    if (!role.isActive()) {
+    if (!replica.isActive()) {
       return Result.PENDING;
     }
-    if (role.getConfiguration().getPendingRevival().getTakesLostWrites()
-        && startedRoles.add(role)) {
-      chooseFloor(role);
+    if (replica.getConfiguration().getPendingRevival().getTakesLostWrites()
+        && startedReplicas.add(replica)) {
+      chooseFloor(replica);
     }
-    return role.getConfiguration().hasPendingRevival() ? Result.PENDING : Result.DONE;
+    return replica.getConfiguration().hasPendingRevival() ? Result.PENDING : Result.DONE;
   }
 
-  private void chooseFloor(Role role) {
-    PendingRevival pending = role.getConfiguration().getPendingRevival();
+  private void chooseFloor(Replica replica) {
+    PendingRevival pending = replica.getConfiguration().getPendingRevival();
     LongAccumulator highestVersion = new LongAccumulator(Math::max, pending.getHighestKnownFloor());
     LongAccumulator latestTimestamp = new LongAccumulator(Math::max, 0);
     new RecordScan(
             context,
-            role.getShard(),
+            replica.getShard(),
             record -> {
               latestTimestamp.accumulate(record.getTimestamp());
               if (record.getVersion() < VersionFloors.MIN_IGNORED_VERSION) {
@@ -92,7 +92,8 @@ public final class RevivalCompletion {
               }
             },
             () ->
-                role.getHandoff()
+                replica
+                    .getHandoff()
                     .requestVersionFloor(
                         VersionFloors.computeRevivalFloor(
                             pending,
@@ -102,22 +103,23 @@ public final class RevivalCompletion {
         .start();
   }
 
-  private void handleRoleChange(Role role) {
-    long floor = role.getRoute().wire().getVersionFloor();
-    if (floor > 0 && role == context.roles().findLatestRole(Shards.getStart(role.getShard()))) {
-      raiseLocks(role);
+  private void handleReplicaChange(Replica replica) {
+    long floor = replica.getRoute().wire().getVersionFloor();
+    if (floor > 0
+        && replica == context.replicas().findLatestReplica(Shards.getStart(replica.getShard()))) {
+      raiseLocks(replica);
     }
-    Configuration configuration = role.getConfiguration();
-    if (!role.isActive()) {
-      startedRoles.remove(role);
+    Configuration configuration = replica.getConfiguration();
+    if (!replica.isActive()) {
+      startedReplicas.remove(replica);
     } else if (configuration.hasPendingRevival()
         && !configuration.getPendingRevival().getTakesLostWrites()
-        && startedRoles.add(role)) {
+        && startedReplicas.add(replica)) {
       new RecordScan(
               context,
-              role.getShard(),
-              record -> raiseRecord(role, record),
-              () -> role.getHandoff().requestVersionFloor(floor))
+              replica.getShard(),
+              record -> raiseRecord(replica, record),
+              () -> replica.getHandoff().requestVersionFloor(floor))
           .start();
     }
   }
@@ -126,17 +128,18 @@ public final class RevivalCompletion {
    * Moves the write locks above the floor, so that each still applies if its attempt has committed.
    * A source of the revival has copies of them, and raises those when it becomes an owner.
    */
-  private void raiseLocks(Role role) {
+  private void raiseLocks(Replica replica) {
     RowStore rows = context.rows();
     for (LiveRow row :
-        rows.getPendingRows(Shards.getStart(role.getShard()), Shards.getEnd(role.getShard()))) {
-      rows.getLockTable().raiseVersions(row, role.getRoute().wire());
+        rows.getPendingRows(
+            Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))) {
+      rows.getLockTable().raiseVersions(row, replica.getRoute().wire());
     }
   }
 
-  private void raiseRecord(Role role, Record record) {
-    if (role.isActive()) {
-      long version = VersionFloors.raiseVersion(record.getVersion(), role.getRoute().wire());
+  private void raiseRecord(Replica replica, Record record) {
+    if (replica.isActive()) {
+      long version = VersionFloors.raiseVersion(record.getVersion(), replica.getRoute().wire());
       context.rows().mergeRecord(record.toBuilder().setVersion(version).build());
     }
   }

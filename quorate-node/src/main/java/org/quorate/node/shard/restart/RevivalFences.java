@@ -7,9 +7,9 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ReplicaState;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
@@ -20,10 +20,12 @@ import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 
 /**
- * Stops the roles that a revival replaces from voting, and keeps their rows while it needs them.
+ * Stops the replicas that a revival replaces from voting, and keeps their rows while it needs them.
  */
 public final class RevivalFences {
-  /** How long a fenced role outlasts its last use, unless the revived shard gains owners first. */
+  /**
+   * How long a fenced replica outlasts its last use, unless the revived shard gains owners first.
+   */
   private static final long FENCE_HOLD_MILLIS = 600_000;
 
   /**
@@ -32,41 +34,41 @@ public final class RevivalFences {
   private static final int HELD_EPOCH_COUNT = 4;
 
   private final PeerContext context;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
 
-  public RevivalFences(PeerContext context, RoleTable roles) {
+  public RevivalFences(PeerContext context, ReplicaTable replicas) {
     this.context = context;
-    this.roles = roles;
+    this.replicas = replicas;
   }
 
   /**
-   * Returns the role that holds the state of {@code id} or is fenced for it, or null.
+   * Returns the replica that holds the state of {@code id} or is fenced for it, or null.
    *
-   * @param isRecovery whether the role may be in any phase, because no quorum is counted
+   * @param isRecovery whether the replica may be in any phase, because no quorum is counted
    */
-  public @Nullable Role findSourceRole(RoleId id, boolean isRecovery) {
-    Role own = roles.findRole(id);
+  public @Nullable Replica findSourceReplica(RoleId id, boolean isRecovery) {
+    Replica own = replicas.findReplica(id);
     if (own != null) {
       return own.holdsState() || isRecovery ? own : null;
     }
-    for (Role role : roles.getRoles()) {
-      for (Fence fence : role.getStored().getFencesList()) {
+    for (Replica replica : replicas.getReplicas()) {
+      for (Fence fence : replica.getStored().getFencesList()) {
         if (fence.getRoute().getShard() == id.getShard()
             && fence.getRoute().getEpoch() == id.getEpoch()) {
-          role.renewFence(context.getMonotonicMillis());
-          return role;
+          replica.renewFence(context.getMonotonicMillis());
+          return replica;
         }
       }
     }
     return null;
   }
 
-  /** Returns whether this node has a role of a later generation in the shard of {@code id}. */
-  public boolean hasRevivedRole(RoleId id) {
+  /** Returns whether this node has a replica of a later generation in the shard of {@code id}. */
+  public boolean hasRevivedReplica(RoleId id) {
     return Iterables.any(
-        roles.findOverlappingRoles(id.getShard()),
-        role ->
-            Epochs.getGeneration(role.getId().getEpoch()) > Epochs.getGeneration(id.getEpoch()));
+        replicas.findOverlappingReplicas(id.getShard()),
+        replica ->
+            Epochs.getGeneration(replica.getId().getEpoch()) > Epochs.getGeneration(id.getEpoch()));
   }
 
   /** Returns the known routes of later generations at the two ends of the shard of {@code id}. */
@@ -93,25 +95,25 @@ public final class RevivalFences {
   }
 
   /**
-   * Returns whether {@code role} knows only of unopened revivals, which have neither fenced nor
+   * Returns whether {@code replica} knows only of unopened revivals, which have neither fenced nor
    * rejected it. It may have later commits than they have, so it does not retire. With a quorum it
    * elects a successor, which conflicts with them.
    */
-  public boolean isContestingRevival(Role role) {
-    List<Route> revived = findRevivedRoutes(role.getId());
+  public boolean isContestingRevival(Replica replica) {
+    List<Route> revived = findRevivedRoutes(replica.getId());
     return !revived.isEmpty()
         && Iterables.all(revived, Route::hasLostEpoch)
-        && role.getStored().getFencesCount() == 0
-        && role.getState() != ReplicaState.REJECTED
-        && !role.getRoute().wire().hasLostEpoch();
+        && replica.getStored().getFencesCount() == 0
+        && replica.getState() != ReplicaState.REJECTED
+        && !replica.getRoute().wire().hasLostEpoch();
   }
 
   /** Like {@link #isContestingRevival}, but false if a revival knew a later epoch of the chain. */
-  boolean isContestingInLostEpoch(Role role) {
-    return isContestingRevival(role)
+  boolean isContestingInLostEpoch(Replica replica) {
+    return isContestingRevival(replica)
         && Iterables.all(
-            findRevivedRoutes(role.getId()),
-            route -> role.getId().getEpoch() >= route.getLostEpoch());
+            findRevivedRoutes(replica.getId()),
+            route -> replica.getId().getEpoch() >= route.getLostEpoch());
   }
 
   /**
@@ -129,21 +131,21 @@ public final class RevivalFences {
                     && !context.routes().isOutsideChain(fence.getRoute()));
   }
 
-  /** Stores {@code fence} in place of those that it overlaps, and stops the role from voting. */
-  void fenceRole(Role role, Fence fence) {
-    storeFence(role, fence);
-    role.renewFence(context.getMonotonicMillis());
-    roles.applyFences(role);
+  /** Stores {@code fence} in place of those that it overlaps, and stops the replica from voting. */
+  void fenceReplica(Replica replica, Fence fence) {
+    storeFence(replica, fence);
+    replica.renewFence(context.getMonotonicMillis());
+    replicas.applyFences(replica);
   }
 
-  private void storeFence(Role role, Fence fence) {
-    RoleState.Builder state = role.getStored().toBuilder().clearFences().addFences(fence);
-    for (Fence other : role.getStored().getFencesList()) {
+  private void storeFence(Replica replica, Fence fence) {
+    RoleState.Builder state = replica.getStored().toBuilder().clearFences().addFences(fence);
+    for (Fence other : replica.getStored().getFencesList()) {
       if (!Shards.overlaps(other.getRoute().getShard(), fence.getRoute().getShard())) {
         state.addFences(other);
       }
     }
-    roles.updateState(role, state);
+    replicas.updateState(replica, state);
   }
 
   /**
@@ -151,28 +153,28 @@ public final class RevivalFences {
    * precedes. That copy may add versions that their revival has not merged, and will use again.
    */
   public void invalidateFences(long shard, long sourceEpoch) {
-    for (Role role : roles.findOverlappingRoles(shard)) {
-      for (Fence fence : role.getStored().getFencesList()) {
+    for (Replica replica : replicas.findOverlappingReplicas(shard)) {
+      for (Fence fence : replica.getStored().getFencesList()) {
         if (!fence.getMerged()
             && !fence.getInvalidated()
             && sourceEpoch < fence.getRoute().getEpoch()
             && Shards.overlaps(fence.getRoute().getShard(), shard)) {
-          storeFence(role, fence.toBuilder().setInvalidated(true).build());
+          storeFence(replica, fence.toBuilder().setInvalidated(true).build());
         }
       }
     }
   }
 
-  /** Returns whether {@code role} has a fence for {@code revived} that is not invalidated. */
-  static boolean hasValidFence(Role role, Route revived) {
+  /** Returns whether {@code replica} has a fence for {@code revived} that is not invalidated. */
+  static boolean hasValidFence(Replica replica, Route revived) {
     return Iterables.any(
-        role.getStored().getFencesList(),
+        replica.getStored().getFencesList(),
         fence -> fence.getRoute().equals(revived) && !fence.getInvalidated());
   }
 
-  /** Returns whether the fence of a role or a pointer shows that the lost chain has a quorum. */
+  /** Returns whether the fence of a replica or a pointer shows that the lost chain has a quorum. */
   boolean isOvertaken(Route revived) {
-    for (RoleState state : roles.listStates()) {
+    for (RoleState state : replicas.listStates()) {
       for (Fence fence : state.getFencesList()) {
         if (fence.getRoute().equals(revived)
             && (fence.getInvalidated() || hasLostChainContinued(fence))) {
@@ -184,26 +186,27 @@ public final class RevivalFences {
   }
 
   private boolean hasLostChainContinued(Fence fence) {
-    long knownEpoch = roles.getKnownEpoch(Shards.getStart(fence.getRoute().getShard()));
+    long knownEpoch = replicas.getKnownEpoch(Shards.getStart(fence.getRoute().getShard()));
     return fence.getLostEpoch() > 0
         && knownEpoch > fence.getLostEpoch()
         && Epochs.getGeneration(knownEpoch) == Epochs.getGeneration(fence.getLostEpoch());
   }
 
   /**
-   * Returns whether a revival may still need the rows of {@code role}: it is unfinished, or has not
-   * yet been active at a majority of more owners than its first one. A revival needs nothing if
+   * Returns whether a revival may still need the rows of {@code replica}: it is unfinished, or has
+   * not yet been active at a majority of more owners than its first one. A revival needs nothing if
    * another has replaced it, or if the lost chain has continued.
    */
-  public boolean isHeldForRevival(Role role, boolean isDraining) {
-    for (Fence fence : role.getStored().getFencesList()) {
+  public boolean isHeldForRevival(Replica replica, boolean isDraining) {
+    for (Fence fence : replica.getStored().getFencesList()) {
       Route revived = fence.getRoute();
       long position = Shards.getStart(revived.getShard());
-      if ((roles.getKnownEpoch(position) < revived.getEpoch() + (isDraining ? 0 : HELD_EPOCH_COUNT)
+      if ((replicas.getKnownEpoch(position)
+                  < revived.getEpoch() + (isDraining ? 0 : HELD_EPOCH_COUNT)
               || (!isDraining && hasSoleOwner(position, revived)))
           && !hasLostChainContinued(fence)
           && !context.routes().isOutsideChain(revived)) {
-        return context.getMonotonicMillis() - role.getFencedMillis() < FENCE_HOLD_MILLIS
+        return context.getMonotonicMillis() - replica.getFencedMillis() < FENCE_HOLD_MILLIS
             || isAwaitingFloor(position, revived);
       }
     }

@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.shard.Configurations;
-import org.quorate.node.shard.Role;
-import org.quorate.node.shard.RoleTable;
+import org.quorate.node.shard.Replica;
+import org.quorate.node.shard.ReplicaTable;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.shard.copy.CopyManager;
 import org.quorate.node.shard.copy.RecoveryPull;
@@ -43,7 +43,7 @@ public final class RevivalService {
   private static final long CONFIRM_TIMEOUT_MILLIS = 30_000;
 
   private final ShardContext context;
-  private final RoleTable roles;
+  private final ReplicaTable replicas;
   private final CopyManager copies;
   private final RevivalCompletion completion;
   private final Map<Route, Result> mergeResults = new BoundedMap<>(MAX_MERGE_COUNT);
@@ -51,12 +51,14 @@ public final class RevivalService {
 
   public RevivalService(ShardContext context, CopyManager copies) {
     this.context = context;
-    this.roles = context.roles();
+    this.replicas = context.replicas();
     this.copies = copies;
     this.completion = new RevivalCompletion(context);
   }
 
-  /** Returns the shards that this node is merging as their new owner, possibly without a role. */
+  /**
+   * Returns the shards that this node is merging as their new owner, possibly without a replica.
+   */
   public Iterable<Long> getMergingShards() {
     return Iterables.transform(
         Maps.filterValues(mergeResults, Result.PENDING::equals).keySet(), Route::getShard);
@@ -78,7 +80,7 @@ public final class RevivalService {
         switch (request.getStep()) {
           case CHECK -> pollLossCheck(request);
           case FENCE ->
-              isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceRoles(request);
+              isDivergedPeer(request) ? stopForks(request.getLostRoute()) : fenceReplicas(request);
           case VERIFY -> pollVerification(request);
           case ACTIVATE -> pollActivation(request);
           case CONFIRM -> confirmMerge(request.getConfiguration());
@@ -104,29 +106,29 @@ public final class RevivalService {
   }
 
   private Result requestOpening(Configuration configuration) {
-    Role role = roles.findRole(Configurations.getRoleId(configuration));
-    if (role == null) {
+    Replica replica = replicas.findReplica(Configurations.getRoleId(configuration));
+    if (replica == null) {
       return Result.FAILED;
     }
-    if (role.getConfiguration().getAwaitsImport()) {
-      role.getHandoff().requestOpening();
+    if (replica.getConfiguration().getAwaitsImport()) {
+      replica.getHandoff().requestOpening();
     }
     return Result.PENDING;
   }
 
-  /** An active role proves that a majority of its predecessor has stopped voting. */
+  /** An active replica proves that a majority of its predecessor has stopped voting. */
   private Result requestImportMark(Route route, long exportMillis) {
-    Role role = roles.findActiveRole(Shards.getStart(route.getShard()));
-    if (role == null || !Shards.containsShard(role.getShard(), route.getShard())) {
+    Replica replica = replicas.findActiveReplica(Shards.getStart(route.getShard()));
+    if (replica == null || !Shards.containsShard(replica.getShard(), route.getShard())) {
       return Result.FAILED;
     }
     long watermarkMillis = route.getImportWatermarkMillis();
     context.peer().clock().raiseIdFloor(exportMillis);
     // A watermark never falls, so one client's clock must not put it into the future.
     if (watermarkMillis <= context.peer().clock().getIdMillis()) {
-      role.getHandoff().requestImportWatermark(watermarkMillis);
+      replica.getHandoff().requestImportWatermark(watermarkMillis);
     }
-    return role.getImportWatermarkMillis() >= watermarkMillis ? Result.DONE : Result.PENDING;
+    return replica.getImportWatermarkMillis() >= watermarkMillis ? Result.DONE : Result.PENDING;
   }
 
   private Result pollLossCheck(ReviveRequest request) {
@@ -143,27 +145,27 @@ public final class RevivalService {
     return result;
   }
 
-  /** A role without a valid fence shows that the lost chain has appointed this node since. */
+  /** A replica without a valid fence shows that the lost chain has appointed this node since. */
   private Result pollVerification(ReviveRequest request) {
     Route route = request.getConfiguration().getRoute();
     boolean hasValidFences =
         Iterables.all(
-            roles.findOverlappingRoles(route.getShard()),
-            role -> RevivalFences.hasValidFence(role, route));
+            replicas.findOverlappingReplicas(route.getShard()),
+            replica -> RevivalFences.hasValidFence(replica, route));
     return hasValidFences || checkRevival(route) != Result.DONE
         ? pollLossCheck(request)
         : Result.OWNER_RUNNING;
   }
 
   private Result checkRevival(Route route) {
-    if (roles.getKnownEpoch(Shards.getStart(route.getShard())) >= route.getEpoch()) {
+    if (replicas.getKnownEpoch(Shards.getStart(route.getShard())) >= route.getEpoch()) {
       return Result.SUPERSEDED;
     }
-    for (Role role : roles.findOverlappingRoles(route.getShard())) {
-      if (role.mayElect() && role.countActivatedOwners() >= role.getQuorumSize()) {
+    for (Replica replica : replicas.findOverlappingReplicas(route.getShard())) {
+      if (replica.mayElect() && replica.countActivatedOwners() >= replica.getQuorumSize()) {
         return Result.HAS_QUORUM;
       }
-      for (Fence fence : role.getStored().getFencesList()) {
+      for (Fence fence : replica.getStored().getFencesList()) {
         Route other = fence.getRoute();
         if (Shards.overlaps(other.getShard(), route.getShard())
             && other.getEpoch() >= route.getEpoch()
@@ -172,10 +174,10 @@ public final class RevivalService {
         }
       }
     }
-    return roles.getFences().isOvertaken(route) ? Result.OWNER_RUNNING : Result.DONE;
+    return replicas.getFences().isOvertaken(route) ? Result.OWNER_RUNNING : Result.DONE;
   }
 
-  private Result fenceRoles(ReviveRequest request) {
+  private Result fenceReplicas(ReviveRequest request) {
     Route route = request.getConfiguration().getRoute();
     Result result = checkRevival(route);
     if (result == Result.DONE) {
@@ -184,7 +186,7 @@ public final class RevivalService {
       long lostEpoch =
           Math.max(
               request.getLostRoute().getEpoch(),
-              roles.getKnownEpoch(Shards.getStart(route.getShard())));
+              replicas.getKnownEpoch(Shards.getStart(route.getShard())));
       Fence fence =
           Fence.newBuilder()
               .setRoute(route)
@@ -192,8 +194,8 @@ public final class RevivalService {
               .setUnknownFloorCount(
                   request.getConfiguration().getPendingRevival().getUnknownFloorCount())
               .build();
-      for (Role role : roles.findOverlappingRoles(route.getShard())) {
-        roles.getFences().fenceRole(role, fence);
+      for (Replica replica : replicas.findOverlappingReplicas(route.getShard())) {
+        replicas.getFences().fenceReplica(replica, fence);
       }
     }
     return result;
@@ -209,10 +211,10 @@ public final class RevivalService {
    */
   private Result stopForks(Route chosen) {
     context.peer().routes().addRoute(chosen);
-    for (Role role : roles.findOverlappingRoles(chosen.getShard())) {
-      if (roles.getForks().isFork(role.getStored())
-          || Branches.isConflict(role.getRoute().wire(), chosen)) {
-        roles.rejectRole(role);
+    for (Replica replica : replicas.findOverlappingReplicas(chosen.getShard())) {
+      if (replicas.getForks().isFork(replica.getStored())
+          || Branches.isConflict(replica.getRoute().wire(), chosen)) {
+        replicas.rejectReplica(replica);
       }
     }
     return Result.DONE;
@@ -226,9 +228,9 @@ public final class RevivalService {
             .setMerged(true)
             .setUnknownFloorCount(configuration.getPendingRevival().getUnknownFloorCount())
             .build();
-    for (Role role : roles.findOverlappingRoles(route.getShard())) {
-      if (RevivalFences.hasValidFence(role, route)) {
-        roles.getFences().fenceRole(role, fence);
+    for (Replica replica : replicas.findOverlappingReplicas(route.getShard())) {
+      if (RevivalFences.hasValidFence(replica, route)) {
+        replicas.getFences().fenceReplica(replica, fence);
       }
     }
     context.peer().routes().addRoute(route);
@@ -257,18 +259,19 @@ public final class RevivalService {
   }
 
   /**
-   * Returns whether no rows without a role would enter the shard that {@code route} creates empty,
-   * and otherwise has them set aside. They are outdated, and an import would not replace them.
+   * Returns whether no rows without a replica would enter the shard that {@code route} creates
+   * empty, and otherwise has them set aside. They are outdated, and an import would not replace
+   * them.
    */
   private boolean pollRowRemoval(Route route) {
     long shard = route.getShard();
-    if (checkRevival(route) != Result.DONE || !roles.findOverlappingRoles(shard).isEmpty()) {
+    if (checkRevival(route) != Result.DONE || !replicas.findOverlappingReplicas(shard).isEmpty()) {
       return true;
     }
     if (!context.rows().isEmpty(shard)) {
-      roles.getForks().addDiscardedShard(shard);
+      replicas.getForks().addDiscardedShard(shard);
     }
-    return !roles.getForks().isDiscarded(shard);
+    return !replicas.getForks().isDiscarded(shard);
   }
 
   /** Merges one source after another, so that each sends only what the earlier ones lacked. */
@@ -320,14 +323,14 @@ public final class RevivalService {
       ReviveRequest request, List<Peer> sources, long latestTimestamp, Result lossResult) {
     Configuration configuration = addMergedTimestamp(request.getConfiguration(), latestTimestamp);
     Route route = configuration.getRoute();
-    Result result = lossResult == Result.DONE ? fenceRoles(request) : lossResult;
+    Result result = lossResult == Result.DONE ? fenceReplicas(request) : lossResult;
     if (result != Result.DONE) {
       mergeResults.put(route, result);
       return;
     }
     // Stands in for the read marks of the lost owners.
     context.readMarks().raiseFloor(context.peer().clock().getTimestamp());
-    roles.createRevivedRole(
+    replicas.createRevivedReplica(
         configuration,
         () -> {
           context.peer().countEvent("shards_revived");

@@ -101,7 +101,7 @@ public final class StartLineage {
         .build();
   }
 
-  /** Records that this start resumes a role, after which co-owners witness its marks. */
+  /** Records that this start resumes a replica, after which co-owners witness its marks. */
   void recordResumption() {
     int index = starts.size() - 1;
     starts.set(index, starts.get(index).toBuilder().setResumed(true).build());
@@ -120,8 +120,8 @@ public final class StartLineage {
   }
 
   /**
-   * Returns whether the roles of {@code other} may resume: no rollback check has failed since, and
-   * no earlier release made their latest adoption.
+   * Returns whether the replicas of {@code other} may resume: no rollback check has failed since,
+   * and no earlier release made their latest adoption.
    */
   public boolean isTrusted(long other) {
     Lineage.Start start = findStart(other);
@@ -136,7 +136,7 @@ public final class StartLineage {
     return start != null && start.getLocation() != 0 && start.getLocation() != location;
   }
 
-  /** Returns whether the roles of {@code other} may lack any vote, being suspect or adopted. */
+  /** Returns whether the replicas of {@code other} may lack any vote, being suspect or adopted. */
   public boolean needsEveryOwner(long other) {
     Lineage.Start start = findStart(other);
     return start != null && (start.getSuspect() || start.getAdopted());
@@ -172,9 +172,9 @@ public final class StartLineage {
   }
 
   /**
-   * Forbids resuming the roles that may lack writes, because this store lacks {@code witnessed}.
+   * Forbids resuming the replicas that may lack writes, because this store lacks {@code witnessed}.
    * The starts after the witnessed one followed the rollback. Unless one of them has resumed a
-   * role, they got their state from other owners.
+   * replica, they got their state from other owners.
    */
   void distrustStartsBeforeRollback(WriteMark witnessed) {
     Lineage.Start start = findStart(witnessed.getIncarnation());
@@ -187,7 +187,7 @@ public final class StartLineage {
   }
 
   /**
-   * Forbids resuming the roles of the first {@code startCount} starts, after later restarts too.
+   * Forbids resuming the replicas of the first {@code startCount} starts, after later restarts too.
    */
   private void distrustStarts(int startCount) {
     for (int index = 0; index < startCount; index++) {
@@ -197,7 +197,7 @@ public final class StartLineage {
     writeStarts();
   }
 
-  /** Evicts the oldest starts that no stored role names, until one more fits. */
+  /** Evicts the oldest starts that no stored replica names, until one more fits. */
   private void evictStarts() {
     Set<Long> namedIncarnations = new HashSet<>();
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {

@@ -29,7 +29,7 @@ import org.quorate.protocol.wire.StatusReply;
 import org.quorate.protocol.wire.StatusRequest;
 
 /**
- * Finds the rows of retired roles of earlier incarnations. A later route proves only that its
+ * Finds the rows of retired replicas of earlier incarnations. A later route proves only that its
  * owners once had those rows: their stores may have been lost or restored since. The rows are
  * therefore unconfirmed until an owner of a later epoch reports a quorum to this incarnation.
  */
@@ -55,7 +55,7 @@ final class FormerCopies {
     List<Configuration> copies = new ArrayList<>();
     Supplier<List<LiveRow>> pendingRows =
         Suppliers.memoize(() -> context.rows().getPendingRows(0, Shards.POSITION_LIMIT));
-    for (RoleState state : context.roles().listStates()) {
+    for (RoleState state : context.replicas().listStates()) {
       if (state.getRetired() && isOfEarlierIncarnation(state)) {
         Configuration configuration = state.getConfiguration();
         addCopies(configuration, configuration.getRoute().getShard(), pendingRows, copies);
@@ -87,14 +87,14 @@ final class FormerCopies {
     }
     positions.forEach(this::queryOwners);
     long position = positions.get(context.peer().environment().random().nextInt(positions.size()));
-    long knownEpoch = context.roles().getKnownEpoch(position);
+    long knownEpoch = context.replicas().getKnownEpoch(position);
     context
         .directory()
         .resolveRoute(
             position,
             knownEpoch,
             () -> {
-              if (context.roles().getKnownEpoch(position) > knownEpoch) {
+              if (context.replicas().getKnownEpoch(position) > knownEpoch) {
                 queryOwners(position);
               }
             });
@@ -127,7 +127,7 @@ final class FormerCopies {
   /** Returns the confirmed routes and the own ones that are responsible for rows of the route. */
   private List<Route> listLaterRoutes(Route retired) {
     List<Route> routes = new ArrayList<>(confirmedRoutes.values());
-    for (RoleState state : context.roles().listStates()) {
+    for (RoleState state : context.replicas().listStates()) {
       if (state.getActivated()) {
         routes.add(state.getConfiguration().getRoute());
       }
@@ -172,11 +172,11 @@ final class FormerCopies {
     if (reply == null) {
       return;
     }
-    for (StatusReply.Role role : reply.getStatusReply().getRolesList()) {
-      Route route = role.getConfiguration().getRoute();
-      int ownerCount = Configurations.decodeOwners(role.getConfiguration()).size();
-      if (role.getPhase() == RolePhase.ROLE_ACTIVE
-          && role.getActiveOwnerCount() >= Shards.getQuorumSize(ownerCount)
+    for (StatusReply.Role replica : reply.getStatusReply().getRolesList()) {
+      Route route = replica.getConfiguration().getRoute();
+      int ownerCount = Configurations.decodeOwners(replica.getConfiguration()).size();
+      if (replica.getPhase() == RolePhase.ROLE_ACTIVE
+          && replica.getActiveOwnerCount() >= Shards.getQuorumSize(ownerCount)
           && !context.peer().routes().isOutsideChain(route)) {
         // The route may be of a revival that has omitted the rows, which are then archived.
         context.peer().routes().addRoute(route);

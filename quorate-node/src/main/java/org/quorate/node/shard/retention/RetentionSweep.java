@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.Region;
@@ -19,7 +19,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.SettlementReply;
 
 /**
- * Establishes how far a role's second watermark may rise (R10).
+ * Establishes how far a replica's second watermark may rise (R10).
  *
  * <p>No owner grants a lock to an ID below its shard's first watermark, and an active owner has
  * merged a sealed majority of the last epoch. For each older attempt that can ever commit in the
@@ -34,7 +34,7 @@ public final class RetentionSweep {
   private static final int RETRY_DIVISOR = 512;
 
   private final ShardContext context;
-  private final Role role;
+  private final Replica replica;
   private final long goalMillis;
 
   /** No ID below {@link #settledMillis} has a lock at a position below this one. */
@@ -47,10 +47,10 @@ public final class RetentionSweep {
 
   private Timer retryTimer = Timer.NONE;
 
-  public RetentionSweep(ShardContext context, Role role) {
+  public RetentionSweep(ShardContext context, Replica replica) {
     this.context = context;
-    this.role = role;
-    Configuration configuration = role.getConfiguration();
+    this.replica = replica;
+    Configuration configuration = replica.getConfiguration();
     settledMillis = configuration.getLockWatermarkMillis();
     goalMillis =
         Math.min(
@@ -64,12 +64,12 @@ public final class RetentionSweep {
     long position = message.getSettlementRequest().getPosition();
     checkArgument(
         position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
-    Role role = context.roles().findActiveRole(position);
-    if (role == null || context.store().isBacklogged()) {
+    Replica replica = context.replicas().findActiveReplica(position);
+    if (replica == null || context.store().isBacklogged()) {
       return;
     }
-    long settledMillis = role.getConfiguration().getLockWatermarkMillis();
-    long shard = role.getShard();
+    long settledMillis = replica.getConfiguration().getLockWatermarkMillis();
+    long shard = replica.getShard();
     for (LiveRow row :
         context.rows().getPendingRows(Shards.getStart(shard), Shards.getEnd(shard))) {
       for (RecordLock lock : row.getLocks()) {
@@ -78,10 +78,10 @@ public final class RetentionSweep {
     }
     SettlementReply.Builder reply =
         SettlementReply.newBuilder()
-            .setVoter(role.getVoter())
+            .setVoter(replica.getVoter())
             .setShard(shard)
             .setSettledMillis(settledMillis)
-            .setDeleteWatermarkMillis(role.getConfiguration().getDeleteWatermarkMillis());
+            .setDeleteWatermarkMillis(replica.getConfiguration().getDeleteWatermarkMillis());
     // The ends of the earlier locks have to survive a power loss.
     context
         .store()
@@ -94,7 +94,7 @@ public final class RetentionSweep {
 
   /** Returns the second watermark for the next configuration. */
   public long getDeleteWatermarkMillis() {
-    return isComplete() ? settledMillis : role.getConfiguration().getDeleteWatermarkMillis();
+    return isComplete() ? settledMillis : replica.getConfiguration().getDeleteWatermarkMillis();
   }
 
   /** Returns whether raising the second watermark is worth a handoff of its own. */
@@ -102,7 +102,7 @@ public final class RetentionSweep {
     if (!isComplete()) {
       return false;
     }
-    Region expired = Region.coverShard(role.getShard()).withOutcomesUpTo(settledMillis);
+    Region expired = Region.coverShard(replica.getShard()).withOutcomesUpTo(settledMillis);
     return context.rows().getTable().sumRegion(expired).getRowCount() > 0
         || Iterables.any(
             context.rows().getPendingRows(expired.start(), expired.end()),
@@ -114,7 +114,7 @@ public final class RetentionSweep {
   public void startIfDue() {
     if (query == null
         && !isComplete()
-        && goalMillis > role.getConfiguration().getDeleteWatermarkMillis()) {
+        && goalMillis > replica.getConfiguration().getDeleteWatermarkMillis()) {
       query = new SettlementQuery(context.peer(), nextPosition, goalMillis, this::handleReplies);
       query.start();
     }
@@ -141,7 +141,7 @@ public final class RetentionSweep {
     long provenMillis = replies.get(0).getDeleteWatermarkMillis();
     if (provenMillis >= goalMillis) {
       // That shard's own sweep has asked all shards.
-      settledMillis = Math.min(provenMillis, role.getConfiguration().getLockWatermarkMillis());
+      settledMillis = Math.min(provenMillis, replica.getConfiguration().getLockWatermarkMillis());
       nextPosition = Shards.POSITION_LIMIT;
     } else {
       replies.forEach(reply -> settledMillis = Math.min(settledMillis, reply.getSettledMillis()));

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.quorate.node.shard.BackgroundBudget;
-import org.quorate.node.shard.Role;
+import org.quorate.node.shard.Replica;
 import org.quorate.node.shard.ShardContext;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.RecordTable;
@@ -31,7 +31,7 @@ import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RoleState;
 
 /**
- * Deletes rows that no role or copy needs, and decision records below the second watermark. It
+ * Deletes rows that no replica or copy needs, and decision records below the second watermark. It
  * first archives the records that the chosen owners are not known to have.
  */
 public final class RowCollector {
@@ -86,12 +86,12 @@ public final class RowCollector {
     unverifiedRows = new UnverifiedRows(context);
   }
 
-  /** Protects the rows that no role covers, after damage that may have removed roles. */
+  /** Protects the rows that no replica covers, after damage that may have removed replicas. */
   public void markOrphanedRows() {
     unverifiedRows.markOrphanedRows();
   }
 
-  /** Returns the prefixes with rows that have lost their role, and have no other known owner. */
+  /** Returns the prefixes with rows that have lost their replica, and have no other known owner. */
   public List<Long> listOrphanedShards() {
     List<Long> shards = new ArrayList<>(unverifiedRows.listOrphanedShards());
     shards.retainAll(unverifiedRows.listKeptShards());
@@ -116,7 +116,7 @@ public final class RowCollector {
    * Keeps the shards that an earlier incarnation handed off, as when it quit, and deletes others.
    */
   public void start() {
-    for (RoleState state : context.roles().listStates()) {
+    for (RoleState state : context.replicas().listStates()) {
       if (state.getRetired()) {
         retainRecords(state.getConfiguration().getRoute().getShard());
       }
@@ -134,7 +134,9 @@ public final class RowCollector {
     }
   }
 
-  /** Protects the rows of a role of {@code shard} that has retired, from the current pass too. */
+  /**
+   * Protects the rows of a replica of {@code shard} that has retired, from the current pass too.
+   */
   public void handleRetirement(long shard) {
     unverifiedRows.requestConfirmations();
     keptShards =
@@ -150,7 +152,7 @@ public final class RowCollector {
    */
   private void retainRecords(long shard) {
     long point = Shards.computePoint(shard);
-    long distance = context.roles().getSelf().computePosition() ^ point;
+    long distance = context.replicas().getSelf().computePosition() ^ point;
     ShardRoute route = context.peer().routes().findRoute(point);
     boolean isLarge =
         context.rows().getTable().sumRegion(Region.coverShard(shard)).getRowCount()
@@ -322,7 +324,7 @@ public final class RowCollector {
   }
 
   private long findDeleteWatermark(long position) {
-    Role active = context.roles().findActiveRole(position);
+    Replica active = context.replicas().findActiveReplica(position);
     return active == null ? 0 : active.getConfiguration().getDeleteWatermarkMillis();
   }
 
@@ -411,17 +413,18 @@ public final class RowCollector {
   private Iterable<Long> getNeededShards() {
     return Iterables.concat(
         getUsedShards(),
-        Iterables.filter(retainedShards, shard -> !context.roles().getForks().isDiscarded(shard)));
+        Iterables.filter(
+            retainedShards, shard -> !context.replicas().getForks().isDiscarded(shard)));
   }
 
   private Iterable<Long> getUsedShards() {
-    Iterable<Role> roles =
+    Iterable<Replica> replicas =
         Iterables.filter(
-            context.roles().getRoles(),
-            role ->
-                role.getStored().getActivated()
-                    || !context.roles().getForks().isDiscarded(role.getShard()));
+            context.replicas().getReplicas(),
+            replica ->
+                replica.getStored().getActivated()
+                    || !context.replicas().getForks().isDiscarded(replica.getShard()));
     return Iterables.concat(
-        Iterables.transform(roles, Role::getShard), copiedShards.get(), keptShards);
+        Iterables.transform(replicas, Replica::getShard), copiedShards.get(), keptShards);
   }
 }

@@ -21,8 +21,9 @@ import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 
 /**
- * Finds the rows without a role that the chosen owners are not known to have. The absence of a role
- * proves nothing, so such rows are kept until a route shows other owners, and are then archived.
+ * Finds the rows without a replica that the chosen owners are not known to have. The absence of a
+ * replica proves nothing, so such rows are kept until a route shows other owners, and are then
+ * archived.
  */
 final class UnverifiedRows {
   private static final ByteString KEY = NodeStore.createMetadataKey("orphaned-shards");
@@ -32,7 +33,7 @@ final class UnverifiedRows {
 
   private final ShardContext context;
 
-  /** The prefixes with rows whose role damage to the store may have removed. Durable. */
+  /** The prefixes with rows whose replica damage to the store may have removed. Durable. */
   private final Set<Long> orphanedShards;
 
   /** The shards that have to be empty before a copy starts. */
@@ -47,10 +48,10 @@ final class UnverifiedRows {
         new TreeSet<>(context.store().getMessage(KEY, DiscardedShards.parser()).getShardsList());
   }
 
-  /** Marks the rows that no role covers. Runs in the task that deletes the reports of damage. */
+  /** Marks the rows that no replica covers. Runs in the task that deletes the reports of damage. */
   void markOrphanedRows() {
     for (long shard = 1L << ORPHAN_DEPTH; shard < 2L << ORPHAN_DEPTH; shard++) {
-      if (matchesEitherEnd(shard, position -> !hasActivatedRole(position)) && hasRows(shard)) {
+      if (matchesEitherEnd(shard, position -> !hasActivatedReplica(position)) && hasRows(shard)) {
         orphanedShards.add(shard);
       }
     }
@@ -91,7 +92,7 @@ final class UnverifiedRows {
     for (RoleState pointer : listPointers()) {
       long shard = getRoute(pointer).getShard();
       if (matchesEitherEnd(shard, position -> lacksLaterRoute(pointer, position))
-          && !context.roles().getForks().isDiscarded(shard)
+          && !context.replicas().getForks().isDiscarded(shard)
           && hasRows(shard)) {
         shards.add(shard);
       }
@@ -102,15 +103,15 @@ final class UnverifiedRows {
   }
 
   /**
-   * Returns the copies of retired roles that may be the last ones, and that a revival can merge.
+   * Returns the copies of retired replicas that may be the last ones, and that a revival can merge.
    */
   List<Configuration> listFormerCopies() {
     List<Configuration> copies = formerCopies.listUnconfirmedCopies();
     copies.removeIf(
         copy -> {
           Route route = copy.getRoute();
-          long knownEpoch = context.roles().getKnownEpoch(Shards.getStart(route.getShard()));
-          return context.roles().getForks().isDiscarded(route.getShard())
+          long knownEpoch = context.replicas().getKnownEpoch(Shards.getStart(route.getShard()));
+          return context.replicas().getForks().isDiscarded(route.getShard())
               || Epochs.getGeneration(knownEpoch) > Epochs.getGeneration(route.getEpoch());
         });
     return copies;
@@ -130,10 +131,13 @@ final class UnverifiedRows {
     formerCopies.requestConfirmations();
   }
 
-  /** Returns whether the row at {@code position}, which no role needs, has to be archived. */
+  /** Returns whether the row at {@code position}, which no replica needs, has to be archived. */
   boolean requiresArchive(long position) {
     if (orphanedShards.contains(Shards.getShardAt(position, ORPHAN_DEPTH))
-        || context.roles().getForks().isDiscarded(Shards.getShardAt(position, Shards.MAX_DEPTH))) {
+        || context
+            .replicas()
+            .getForks()
+            .isDiscarded(Shards.getShardAt(position, Shards.MAX_DEPTH))) {
       return true;
     }
     RoleState latest = RoleState.getDefaultInstance();
@@ -154,7 +158,7 @@ final class UnverifiedRows {
   boolean hasRowsToArchive() {
     return !orphanedShards.isEmpty()
         || !formerCopies.listUnconfirmedCopies().isEmpty()
-        || context.roles().getForks().isDiscarded(Shards.ROOT)
+        || context.replicas().getForks().isDiscarded(Shards.ROOT)
         || Iterables.any(
             Iterables.transform(listPointers(), pointer -> getRoute(pointer).getShard()),
             shard -> matchesEitherEnd(shard, this::requiresArchive) && hasRows(shard));
@@ -167,36 +171,39 @@ final class UnverifiedRows {
       for (long position : new long[] {Shards.getStart(shard), Shards.getEnd(shard) - 1}) {
         context
             .directory()
-            .resolveRoute(position, context.roles().getKnownEpoch(position), () -> {});
+            .resolveRoute(position, context.replicas().getKnownEpoch(position), () -> {});
       }
     }
   }
 
   private boolean lacksOtherOwners(long position) {
     ShardRoute route = context.peer().routes().findRoute(position);
-    return !hasActivatedRole(position)
+    return !hasActivatedReplica(position)
         && (route == null
-            || Configurations.findOwnerIndex(route.owners(), context.roles().getSelf()) >= 0);
+            || Configurations.findOwnerIndex(route.owners(), context.replicas().getSelf()) >= 0);
   }
 
-  /** A role also retires because a co-owner has, which does not say whether a revival was why. */
+  /**
+   * A replica also retires because a co-owner has, which does not say whether a revival was why.
+   */
   private boolean lacksLaterRoute(RoleState pointer, long position) {
-    return context.roles().getKnownEpoch(position) <= getRoute(pointer).getEpoch();
+    return context.replicas().getKnownEpoch(position) <= getRoute(pointer).getEpoch();
   }
 
   private boolean isOmittedByRevival(RoleState pointer, long position) {
-    long generation = Epochs.getGeneration(context.roles().getKnownEpoch(position));
+    long generation = Epochs.getGeneration(context.replicas().getKnownEpoch(position));
     return !context
-        .roles()
+        .replicas()
         .getFences()
         .includesGeneration(pointer, generation, Shards.getShardAt(position, Shards.MAX_DEPTH));
   }
 
-  private boolean hasActivatedRole(long position) {
+  private boolean hasActivatedReplica(long position) {
     return Iterables.any(
-        context.roles().getRoles(),
-        role ->
-            role.getStored().getActivated() && Shards.containsPosition(role.getShard(), position));
+        context.replicas().getReplicas(),
+        replica ->
+            replica.getStored().getActivated()
+                && Shards.containsPosition(replica.getShard(), position));
   }
 
   private boolean hasRows(long shard) {
@@ -206,7 +213,7 @@ final class UnverifiedRows {
   }
 
   private Iterable<RoleState> listPointers() {
-    return Iterables.filter(context.roles().listStates(), RoleState::getRetired);
+    return Iterables.filter(context.replicas().listStates(), RoleState::getRetired);
   }
 
   private void writeShards() {

@@ -1,4 +1,4 @@
-/** Advances the retention watermarks (R10), and deletes the rows that no role needs. */
+/** Advances the retention watermarks (R10), and deletes the rows that no replica needs. */
 @NullMarked
 package org.quorate.node.shard.retention;
 

@@ -9,9 +9,9 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.ObservedWriteSequences;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
-import org.quorate.protocol.wire.WitnessedMarks;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -90,8 +90,8 @@ final class RollbackWitnesses {
 
   private static long readWitnessedSequence(SimulatedNode witness, Route route, int ownerIndex) {
     ByteString key = NodeStore.Table.WITNESSES.createKey(route.getShard(), route.getEpoch());
-    WitnessedMarks marks =
-        NodeStore.parseValue(WitnessedMarks.parser(), witness.captureDisk().getValue(key));
+    ObservedWriteSequences marks =
+        NodeStore.parseValue(ObservedWriteSequences.parser(), witness.captureDisk().getValue(key));
     return ownerIndex < marks.getMarksCount() ? marks.getMarks(ownerIndex).getSequence() : 0;
   }
 }

@@ -9,7 +9,7 @@ import org.quorate.protocol.runtime.Environment;
  * Counts the eligible nodes. The table has every node of the buckets near this one. For each
  * farther bucket, a peer in it supplies the count, which it has added up in the same way.
  */
-final class NetworkCensus {
+final class NetworkSizeEstimator {
   private static final long MIN_INTERVAL_MILLIS = 2_000;
   private static final long MAX_INTERVAL_MILLIS = 180_000;
 
@@ -32,7 +32,7 @@ final class NetworkCensus {
   private long roundMillis;
   private long intervalMillis = MIN_INTERVAL_MILLIS;
 
-  NetworkCensus(
+  NetworkSizeEstimator(
       Environment environment,
       RoutingTable table,
       PeerQueries queries,

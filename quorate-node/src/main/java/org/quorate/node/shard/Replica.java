@@ -19,22 +19,22 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.ObservedWriteSequences;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Successors;
 import org.quorate.protocol.wire.Voter;
-import org.quorate.protocol.wire.WitnessedMarks;
 import org.quorate.protocol.wire.WriteMark;
 
 /** This node's part in one configuration, and what it has heard from the other owners. */
-public final class Role {
+public final class Replica {
   /** What this node knows of one owner in this configuration. */
   public static final class OwnerView {
     public RolePhase phase = RolePhase.ROLE_ABSENT;
     public long incarnation;
 
-    /** Shared by all roles, once the {@code FailureDetector} has seen this one. */
+    /** Shared by all replicas, once the {@code FailureDetector} has seen this one. */
     public PeerHealth health = new PeerHealth(0);
 
     /** One bit for each owner that this owner suspects. */
@@ -52,8 +52,8 @@ public final class Role {
     /** When the owner last replied with its witnessed mark; negative infinity if never. */
     public long repliedMillis = Long.MIN_VALUE / 2;
 
-    /** True if the owner's latest reply has said that it does not have this role. */
-    public boolean lacksRole;
+    /** True if the owner's latest reply has said that it does not have this replica. */
+    public boolean lacksReplica;
 
     /** Returns whether this node has given up on the owner; others may still reach it. */
     public boolean isFailed() {
@@ -87,14 +87,14 @@ public final class Role {
   private boolean isRejected;
 
   private Voter voter;
-  private WitnessedMarks witnessed;
+  private ObservedWriteSequences observedWrites;
   private @Nullable Region missingOutcomes;
   private long fencedMillis;
   private long requestCount;
 
-  Role(
+  Replica(
       RoleState stored,
-      WitnessedMarks witnessed,
+      ObservedWriteSequences observedWrites,
       int ownerIndex,
       long incarnation,
       long nowMillis,
@@ -119,7 +119,7 @@ public final class Role {
             .setIndex(ownerIndex)
             .setCount(ownerCount)
             .build();
-    WitnessedMarks.Builder marks = witnessed.toBuilder();
+    ObservedWriteSequences.Builder marks = observedWrites.toBuilder();
     for (int index = 0; index < ownerCount; index++) {
       OwnerView view = new OwnerView();
       view.incarnation = stored.getConfiguration().getIncarnations(index);
@@ -129,7 +129,7 @@ public final class Role {
         marks.addMarks(WriteMark.getDefaultInstance());
       }
     }
-    this.witnessed = marks.build();
+    this.observedWrites = marks.build();
     this.state = computeState();
   }
 
@@ -161,20 +161,20 @@ public final class Role {
     return handoff;
   }
 
-  /** Returns the latest row written for this role; it may not be durable yet. */
+  /** Returns the latest row written for this replica; it may not be durable yet. */
   public RoleState getStored() {
     return stored;
   }
 
   /**
-   * R7: returns whether the configuration names an earlier incarnation, so that the role never
+   * R7: returns whether the configuration names an earlier incarnation, so that the replica never
    * serves.
    */
   public boolean isInherited() {
     return isInherited;
   }
 
-  /** R7: returns false from a restart, suspension, fence or rejection until the role resumes. */
+  /** R7: returns false from a restart, suspension, fence or rejection until the replica resumes. */
   public boolean isActing() {
     return isActing;
   }
@@ -184,15 +184,15 @@ public final class Role {
     return missingOutcomes;
   }
 
-  public WitnessedMarks getWitnessed() {
-    return witnessed;
+  public ObservedWriteSequences getObservedWrites() {
+    return observedWrites;
   }
 
-  void setWitnessedMark(int ownerIndex, WriteMark mark) {
-    witnessed = witnessed.toBuilder().setMarks(ownerIndex, mark).build();
+  void setObservedWrite(int ownerIndex, WriteMark mark) {
+    observedWrites = observedWrites.toBuilder().setMarks(ownerIndex, mark).build();
   }
 
-  /** Records that this role was fenced, or has served a revival. */
+  /** Records that this replica was fenced, or has served a revival. */
   public void renewFence(long nowMillis) {
     fencedMillis = nowMillis;
   }
@@ -379,7 +379,7 @@ public final class Role {
   }
 
   /** Like {@link #holdsState}, with the old outcomes too. */
-  public boolean holdsWholeState() {
+  public boolean isBackfillComplete() {
     return holdsState() && missingOutcomes == null;
   }
 
@@ -439,19 +439,19 @@ public final class Role {
   }
 
   /** Like {@link #countActivatedOwners}, without those that lack the old outcomes. */
-  public int countWholeOwners() {
-    return (holdsWholeState() ? 1 : 0)
+  public int countBackfilledOwners() {
+    return (isBackfillComplete() ? 1 : 0)
         + Iterables.size(
             Iterables.filter(
                 views, view -> view.isActivated() && !view.isFailed() && !view.lacksOutcomes));
   }
 
-  /** Returns whether a revival forbids acting. A sealed role may still serve its successors. */
+  /** Returns whether a revival forbids acting. A sealed replica may still serve its successors. */
   public boolean isFenced() {
     return stored.getFencesCount() > 0 && !(stored.getActivated() && stored.hasSuccessors());
   }
 
-  /** Returns the change that sealed this role, or null. */
+  /** Returns the change that sealed this replica, or null. */
   public @Nullable Handoff getSealingHandoff() {
     return stored.hasSuccessors()
         ? Handoff.newBuilder()

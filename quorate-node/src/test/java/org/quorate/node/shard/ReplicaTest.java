@@ -18,12 +18,12 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
+import org.quorate.protocol.wire.ObservedWriteSequences;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
-import org.quorate.protocol.wire.WitnessedMarks;
 
-class RoleTest {
+class ReplicaTest {
   private static final long NAMED_INCARNATION = 1;
 
   enum Event {
@@ -37,7 +37,7 @@ class RoleTest {
     RETIRE
   }
 
-  private Role role = createRole(createJoiningRow(), NAMED_INCARNATION);
+  private Replica replica = createReplica(createJoiningRow(), NAMED_INCARNATION);
 
   /** A dash is no change. {@link #enterState} shows how each state was reached. */
   @ParameterizedTest(name = "{0}")
@@ -66,9 +66,9 @@ class RoleTest {
       }
       applyEvent(event);
       ReplicaState next = expected.equals("-") ? state : ReplicaState.valueOf(expected);
-      assertThat(role.getState()).as("after %s", event).isEqualTo(next);
-      assertThat(role.isActive()).isEqualTo(next == ReplicaState.ACTIVE);
-      assertThat(role.mayElect())
+      assertThat(replica.getState()).as("after %s", event).isEqualTo(next);
+      assertThat(replica.isActive()).isEqualTo(next == ReplicaState.ACTIVE);
+      assertThat(replica.mayElect())
           .isEqualTo(next == ReplicaState.ACTIVE || next == ReplicaState.ELECTING);
     }
   }
@@ -78,17 +78,17 @@ class RoleTest {
   void resumesInStateBeforeSuspension(ReplicaState state) {
     enterState(state);
 
-    role.suspend();
-    role.resume();
+    replica.suspend();
+    replica.resume();
 
-    assertThat(role.getState()).isEqualTo(state);
+    assertThat(replica.getState()).isEqualTo(state);
   }
 
   @Test
   void staysJoiningUntilActivationIsDurable() {
-    role.startActivation(/* deferredOutcomes= */ null, /* deferredBytes= */ 0);
+    replica.startActivation(/* deferredOutcomes= */ null, /* deferredBytes= */ 0);
 
-    assertThat(role.getState()).isEqualTo(ReplicaState.JOINING);
+    assertThat(replica.getState()).isEqualTo(ReplicaState.JOINING);
   }
 
   @Test
@@ -96,7 +96,7 @@ class RoleTest {
     applyEvent(Event.SEAL);
     applyEvent(Event.ACTIVATE);
 
-    assertThat(role.getState()).isEqualTo(ReplicaState.SEALED);
+    assertThat(replica.getState()).isEqualTo(ReplicaState.SEALED);
   }
 
   private void enterState(ReplicaState state) {
@@ -111,27 +111,27 @@ class RoleTest {
           case REJECTED -> List.of(Event.ACTIVATE, Event.REJECT);
           case RETIRED -> List.of(Event.ACTIVATE, Event.SEAL, Event.RETIRE);
         };
-    role = createRole(createJoiningRow(), NAMED_INCARNATION);
+    replica = createReplica(createJoiningRow(), NAMED_INCARNATION);
     events.forEach(this::applyEvent);
-    assertThat(role.getState()).isEqualTo(state);
+    assertThat(replica.getState()).isEqualTo(state);
   }
 
   private void applyEvent(Event event) {
     switch (event) {
       case ACTIVATE -> {
-        role.startActivation(/* deferredOutcomes= */ null, /* deferredBytes= */ 0);
-        role.finishActivation();
+        replica.startActivation(/* deferredOutcomes= */ null, /* deferredBytes= */ 0);
+        replica.finishActivation();
       }
-      case SEAL -> role.seal(Successors.getDefaultInstance());
-      case SUSPEND -> role.suspend();
+      case SEAL -> replica.seal(Successors.getDefaultInstance());
+      case SUSPEND -> replica.suspend();
       case FENCE -> {
-        role.setStored(role.getStored().toBuilder().addFences(Fence.getDefaultInstance()));
-        role.applyFences();
+        replica.setStored(replica.getStored().toBuilder().addFences(Fence.getDefaultInstance()));
+        replica.applyFences();
       }
-      case REJECT -> role.reject();
-      case RESUME -> role.resume();
-      case RESTART -> role = createRole(role.getStored(), NAMED_INCARNATION + 1);
-      case RETIRE -> role.retire();
+      case REJECT -> replica.reject();
+      case RESUME -> replica.resume();
+      case RESTART -> replica = createReplica(replica.getStored(), NAMED_INCARNATION + 1);
+      case RETIRE -> replica.retire();
     }
   }
 
@@ -146,10 +146,10 @@ class RoleTest {
         .build();
   }
 
-  private static Role createRole(RoleState stored, long incarnation) {
-    return new Role(
+  private static Replica createReplica(RoleState stored, long incarnation) {
+    return new Replica(
         stored,
-        WitnessedMarks.getDefaultInstance(),
+        ObservedWriteSequences.getDefaultInstance(),
         /* ownerIndex= */ 0,
         incarnation,
         /* nowMillis= */ 0,

@@ -31,28 +31,28 @@ import org.quorate.protocol.transaction.ForeignIds;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Handoff;
+import org.quorate.protocol.wire.ObservedWriteSequences;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Successors;
-import org.quorate.protocol.wire.WitnessedMarks;
 import org.quorate.protocol.wire.WriteMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The roles of this node, and their durable transitions: create, activate, seal, retire.
+ * The replicas of this node, and their durable transitions: create, activate, seal, retire.
  *
- * <p>Invariant: a role that was retired is never created again, because its votes are forgotten.
- * The latest retired role of each shard stays as a forwarding pointer and enforces that.
+ * <p>Invariant: a replica that was retired is never created again, because its votes are forgotten.
+ * The latest retired replica of each shard stays as a forwarding pointer and enforces that.
  */
-public final class RoleTable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RoleTable.class);
+public final class ReplicaTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaTable.class);
 
   public static final long FIRST_EPOCH = 1;
 
-  /** A role with more lost regions counts its whole shard as lost. */
+  /** A replica with more lost regions counts its whole shard as lost. */
   private static final int MAX_LOST_REGION_COUNT = 256;
 
   private final PeerContext context;
@@ -65,13 +65,13 @@ public final class RoleTable {
   private final ForeignIds foreignIds;
   private final Map<Long, RoleState> pointersByShard = new HashMap<>();
 
-  private final List<Consumer<Role>> listeners = new ArrayList<>();
+  private final List<Consumer<Replica>> listeners = new ArrayList<>();
 
   /** Highest epoch first. Replaced on each change, so that callers can iterate while it changes. */
-  private ImmutableList<Role> roles = ImmutableList.of();
+  private ImmutableList<Replica> replicas = ImmutableList.of();
 
-  /** Loads the stored roles, all of them suspended. */
-  public RoleTable(
+  /** Loads the stored replicas, all of them suspended. */
+  public ReplicaTable(
       PeerContext context, NodeStore store, StartLineage lineage, Peer self, IdScope idScope) {
     this.foreignIds = new ForeignIds(idScope);
     this.context = context;
@@ -86,13 +86,13 @@ public final class RoleTable {
       if (state.getRetired()) {
         pointersByShard.put(state.getConfiguration().getRoute().getShard(), state);
       } else {
-        addRole(state);
+        addReplica(state);
       }
     }
   }
 
   /** Writes the only configuration that is made from nothing (R4). */
-  public static void createFirstRole(
+  public static void createFirstReplica(
       NodeStore store,
       Peer self,
       long incarnation,
@@ -116,18 +116,20 @@ public final class RoleTable {
         store, RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build());
   }
 
-  /** Lets the stored roles resume without the rows that they have lost, on an operator's word. */
+  /**
+   * Lets the stored replicas resume without the rows that they have lost, on an operator's word.
+   */
   public static void acceptLostRegions(NodeStore store) {
     for (RoleState state : store.loadTable(NodeStore.Table.ROLES, RoleState.parser())) {
       writeState(store, state.toBuilder().clearLostRegions().build());
     }
   }
 
-  /** Records in each stored role which of {@code lostRegions} are in its shard. */
+  /** Records in each stored replica which of {@code lostRegions} are in its shard. */
   public void recordLostRegions(List<Region> lostRegions) {
-    for (Role role : roles) {
-      Region shard = Region.coverShard(role.getShard());
-      RoleState.Builder state = role.getStored().toBuilder();
+    for (Replica replica : replicas) {
+      Region shard = Region.coverShard(replica.getShard());
+      RoleState.Builder state = replica.getStored().toBuilder();
       lostRegions.stream()
           .filter(shard::overlaps)
           .map(Region::encode)
@@ -135,14 +137,14 @@ public final class RoleTable {
       if (state.getLostRegionsCount() > MAX_LOST_REGION_COUNT) {
         state.clearLostRegions().addLostRegions(shard.encode());
       }
-      if (role.getStored().getActivated() && state.getLostRegionsCount() > 0) {
-        updateState(role, state);
+      if (replica.getStored().getActivated() && state.getLostRegionsCount() > 0) {
+        updateState(replica, state);
       }
     }
   }
 
-  /** Adds a listener that is told when a role is created or changes its phase. */
-  public void addListener(Consumer<Role> listener) {
+  /** Adds a listener that is told when a replica is created or changes its phase. */
+  public void addListener(Consumer<Replica> listener) {
     listeners.add(listener);
   }
 
@@ -167,81 +169,89 @@ public final class RoleTable {
     return conflicts;
   }
 
-  /** Returns the states of the roles and of the forwarding pointers. */
+  /** Returns the states of the replicas and of the forwarding pointers. */
   public List<RoleState> listStates() {
     return ImmutableList.copyOf(
         Iterables.concat(
-            Iterables.transform(roles, role -> role.getStored()), pointersByShard.values()));
+            Iterables.transform(replicas, replica -> replica.getStored()),
+            pointersByShard.values()));
   }
 
-  /** Returns the roles that are not retired. */
-  public List<Role> getRoles() {
-    return roles;
+  /** Returns the replicas that are not retired. */
+  public List<Replica> getReplicas() {
+    return replicas;
   }
 
-  /** Returns the role in which this node votes on {@code position}, or null. */
-  public @Nullable Role findActiveRole(long position) {
-    for (int index = 0; index < roles.size(); index++) {
-      Role role = roles.get(index);
-      if (Shards.containsPosition(role.getShard(), position) && role.isActive()) {
-        return role;
+  /** Returns the replica in which this node votes on {@code position}, or null. */
+  public @Nullable Replica findActiveReplica(long position) {
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      if (Shards.containsPosition(replica.getShard(), position) && replica.isActive()) {
+        return replica;
       }
     }
     return null;
   }
 
-  /** Like {@link #findActiveRole}, but null if the role has yet to copy the outcome {@code key}. */
-  public @Nullable Role findVotingRole(ByteString key, long position) {
-    Role role = findActiveRole(position);
-    return role == null || role.lacksKey(key) ? null : role;
-  }
-
-  /** Returns the role of the highest epoch, in any phase, that covers {@code position}, or null. */
-  public @Nullable Role findLatestRole(long position) {
-    return Iterables.find(roles, role -> Shards.containsPosition(role.getShard(), position), null);
+  /**
+   * Like {@link #findActiveReplica}, but null if the replica has yet to copy the outcome {@code
+   * key}.
+   */
+  public @Nullable Replica findVotingReplica(ByteString key, long position) {
+    Replica replica = findActiveReplica(position);
+    return replica == null || replica.lacksKey(key) ? null : replica;
   }
 
   /**
-   * Like {@link #findLatestRole}, but returns null while the rows of a fork are being deleted. A
+   * Returns the replica of the highest epoch, in any phase, that covers {@code position}, or null.
+   */
+  public @Nullable Replica findLatestReplica(long position) {
+    return Iterables.find(
+        replicas, replica -> Shards.containsPosition(replica.getShard(), position), null);
+  }
+
+  /**
+   * Like {@link #findLatestReplica}, but returns null while the rows of a fork are being deleted. A
    * new row would keep the shard from becoming empty, and so from being copied.
    */
-  public @Nullable Role findWritableRole(long position) {
-    Role role = findLatestRole(position);
-    return role == null || (!role.getStored().getActivated() && forks.isDiscarded(role.getShard()))
+  public @Nullable Replica findWritableReplica(long position) {
+    Replica replica = findLatestReplica(position);
+    return replica == null
+            || (!replica.getStored().getActivated() && forks.isDiscarded(replica.getShard()))
         ? null
-        : role;
+        : replica;
   }
 
-  /** Returns the role {@code id} unless it is absent or retired. */
-  public @Nullable Role findRole(RoleId id) {
-    for (Role role : roles) {
-      if (role.getId().getShard() == id.getShard()
-          && role.getId().getEpoch() == id.getEpoch()
-          && role.getId().getBranch() == id.getBranch()) {
-        return role;
+  /** Returns the replica {@code id} unless it is absent or retired. */
+  public @Nullable Replica findReplica(RoleId id) {
+    for (Replica replica : replicas) {
+      if (replica.getId().getShard() == id.getShard()
+          && replica.getId().getEpoch() == id.getEpoch()
+          && replica.getId().getBranch() == id.getBranch()) {
+        return replica;
       }
     }
     return null;
   }
 
   /**
-   * Returns a retired role through which the revival {@code id} reads the rows of a forwarding
+   * Returns a retired replica through which the revival {@code id} reads the rows of a forwarding
    * pointer. Returns null if there is none, or if {@code id} is not the first of its generation.
    */
-  public @Nullable Role createRevivalSource(RoleId id) {
+  public @Nullable Replica createRevivalSource(RoleId id) {
     for (RoleState pointer : pointersByShard.values()) {
       Configuration configuration = pointer.getConfiguration();
       Route route = configuration.getRoute();
       if (Epochs.isRevivalEpoch(id.getEpoch())
           && route.getEpoch() < id.getEpoch()
           && Shards.overlaps(route.getShard(), id.getShard())) {
-        return new Role(
+        return new Replica(
             pointer.toBuilder()
                 .clearDeferredOutcomes()
                 .setConfiguration(
                     configuration.toBuilder().setRoute(route.toBuilder().setShard(id.getShard())))
                 .build(),
-            WitnessedMarks.getDefaultInstance(),
+            ObservedWriteSequences.getDefaultInstance(),
             Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self),
             lineage.getIncarnation(),
             context.getMonotonicMillis(),
@@ -251,9 +261,9 @@ public final class RoleTable {
     return null;
   }
 
-  public List<Role> findOverlappingRoles(long shard) {
+  public List<Replica> findOverlappingReplicas(long shard) {
     return ImmutableList.copyOf(
-        Iterables.filter(roles, role -> Shards.overlaps(role.getShard(), shard)));
+        Iterables.filter(replicas, replica -> Shards.overlaps(replica.getShard(), shard)));
   }
 
   /** Returns the epoch of the best known route of {@code position}, or 0. */
@@ -263,25 +273,25 @@ public final class RoleTable {
   }
 
   /**
-   * Creates the only role of a revived configuration. Its route outranks all earlier ones, so it
-   * becomes known only once the role and the merged rows are durable.
+   * Creates the only replica of a revived configuration. Its route outranks all earlier ones, so it
+   * becomes known only once the replica and the merged rows are durable.
    */
-  public void createRevivedRole(Configuration configuration, Runnable onActive) {
+  public void createRevivedReplica(Configuration configuration, Runnable onActive) {
     RoleState state =
         RoleState.newBuilder().setConfiguration(configuration).setActivated(true).build();
     writeState(store, state);
     store.sync(
         () -> {
           context.routes().addRoute(configuration.getRoute());
-          notifyListeners(addRole(state));
+          notifyListeners(addReplica(state));
           onActive.run();
         });
   }
 
   public RolePhase getPhase(RoleId id) {
-    Role role = findRole(id);
-    if (role != null) {
-      return role.getPhase();
+    Replica replica = findReplica(id);
+    if (replica != null) {
+      return replica.getPhase();
     }
     return isRetired(id) && !mayBeOfUnknownRevival(id)
         ? RolePhase.ROLE_RETIRED
@@ -289,8 +299,8 @@ public final class RoleTable {
   }
 
   /**
-   * Like {@link #getPhase}, but a role is absent if an unopened revival may be the only reason for
-   * its retirement. A co-owner that hears of a retirement retires its own role.
+   * Like {@link #getPhase}, but a replica is absent if an unopened revival may be the only reason
+   * for its retirement. A co-owner that hears of a retirement retires its own replica.
    */
   public RolePhase getReportedPhase(RoleId id) {
     RolePhase phase = getPhase(id);
@@ -299,11 +309,11 @@ public final class RoleTable {
     }
     RoleState pointer = requireNonNull(pointersByShard.get(id.getShard()));
     ShardRoute known = context.routes().findRoute(Shards.getStart(id.getShard()));
-    boolean isOutlived =
+    boolean isSuperseded =
         known != null && RevivalIds.getLastOpenEpoch(known.wire()) >= id.getEpoch() + 2;
     boolean wasInRevival =
         pointer.getFencesCount() > 0 || pointer.getConfiguration().getRoute().hasLostEpoch();
-    return wasInRevival && !isOutlived ? RolePhase.ROLE_ABSENT : phase;
+    return wasInRevival && !isSuperseded ? RolePhase.ROLE_ABSENT : phase;
   }
 
   /** Only the route of {@code id} shows whether the revival of a later pointer has replaced it. */
@@ -316,11 +326,11 @@ public final class RoleTable {
 
   /** Returns the change that ended the configuration {@code id}, if this node knows it. */
   public @Nullable Handoff findSealingHandoff(RoleId id) {
-    Role role = findRole(id);
-    if (role != null) {
-      return role.getSealingHandoff();
+    Replica replica = findReplica(id);
+    if (replica != null) {
+      return replica.getSealingHandoff();
     }
-    for (Role successor : roles) {
+    for (Replica successor : replicas) {
       Handoff origin = successor.getStored().getOrigin();
       if (successor.getId().getEpoch() == id.getEpoch() + 1
           && Configurations.getRoleId(origin.getPredecessor()).equals(id)) {
@@ -337,14 +347,14 @@ public final class RoleTable {
   }
 
   /**
-   * Seals the predecessor and creates the roles of the successors, as far as they name this node.
-   * The seal takes effect at once, and is durable after the next sync.
+   * Seals the predecessor and creates the replicas of the successors, as far as they name this
+   * node. The seal takes effect at once, and is durable after the next sync.
    *
    * @return false if {@code handoff} belongs to a fork or a conflicting chain, and was ignored
    */
   public boolean learnHandoff(Handoff handoff) {
     Configuration predecessor = handoff.getPredecessor();
-    Role sealed = findRole(Configurations.getRoleId(predecessor));
+    Replica sealed = findReplica(Configurations.getRoleId(predecessor));
     Configurations.decodeOwners(predecessor);
     Configurations.checkSuccessors(predecessor, handoff.getSuccessors());
     if (forks.isFork(predecessor, handoff.getSuccessors())
@@ -354,15 +364,15 @@ public final class RoleTable {
       return false;
     }
     addRoutes(predecessor, handoff.getSuccessors());
-    List<Role> changed = new ArrayList<>();
+    List<Replica> changed = new ArrayList<>();
     if (sealed != null && !sealed.getStored().hasSuccessors()) {
       sealed.seal(handoff.getSuccessors());
-      writeRole(sealed);
+      writeReplica(sealed);
       changed.add(sealed);
     }
     for (Configuration successor : handoff.getSuccessors().getConfigurationsList()) {
-      Role created =
-          createRole(RoleState.newBuilder().setConfiguration(successor).setOrigin(handoff));
+      Replica created =
+          createReplica(RoleState.newBuilder().setConfiguration(successor).setOrigin(handoff));
       if (created != null) {
 
         changed.add(created);
@@ -375,152 +385,154 @@ public final class RoleTable {
     return true;
   }
 
-  /** Makes a joining role active, once what it has merged is durable. */
-  public void activateRole(Role role, @Nullable Region deferredOutcomes, long deferredBytes) {
-    role.startActivation(deferredOutcomes, deferredBytes);
-    writeRole(role);
+  /** Makes a joining replica active, once what it has merged is durable. */
+  public void activateReplica(
+      Replica replica, @Nullable Region deferredOutcomes, long deferredBytes) {
+    replica.startActivation(deferredOutcomes, deferredBytes);
+    writeReplica(replica);
     store.sync(
         () -> {
-          role.finishActivation();
-          if (!role.getStored().getRetired()) {
+          replica.finishActivation();
+          if (!replica.getStored().getRetired()) {
             context.countEvent("roles_activated");
             LOGGER.info(
                 "Active in {} with {} owners{}",
-                role,
-                role.getOwners().size(),
+                replica,
+                replica.getOwners().size(),
                 deferredOutcomes == null ? "" : ", without its old outcomes");
-            notifyListeners(role);
+            notifyListeners(replica);
           }
         });
   }
 
-  /** Lets {@code role} vote on its deferred outcomes, once their copy is durable. */
-  public void finishBackfill(Role role) {
-    updateState(role, role.getStored().toBuilder().clearDeferredOutcomes());
+  /** Lets {@code replica} vote on its deferred outcomes, once their copy is durable. */
+  public void finishBackfill(Replica replica) {
+    updateState(replica, replica.getStored().toBuilder().clearDeferredOutcomes());
     store.sync(
         () -> {
-          role.finishBackfill();
+          replica.finishBackfill();
           context.countEvent("outcome_backfills");
-          LOGGER.info("Copied the old outcomes of {}", role);
+          LOGGER.info("Copied the old outcomes of {}", replica);
         });
   }
 
-  public void suspendRole(Role role) {
-    role.suspend();
-    notifyListeners(role);
+  public void suspendReplica(Replica replica) {
+    replica.suspend();
+    notifyListeners(replica);
   }
 
-  public void applyFences(Role role) {
-    role.applyFences();
-    notifyListeners(role);
+  public void applyFences(Replica replica) {
+    replica.applyFences();
+    notifyListeners(replica);
   }
 
-  public void rejectRole(Role role) {
-    role.reject();
-    notifyListeners(role);
+  public void rejectReplica(Replica replica) {
+    replica.reject();
+    notifyListeners(replica);
   }
 
-  public void resumeRole(Role role) {
-    role.resume();
-    notifyListeners(role);
+  public void resumeReplica(Replica replica) {
+    replica.resume();
+    notifyListeners(replica);
   }
 
-  /** Gives up a role whose state no successor needs any more. */
-  public void retireRole(Role role) {
-    if (role.getStored().getRetired()) {
+  /** Gives up a replica whose state no successor needs any more. */
+  public void retireReplica(Replica replica) {
+    if (replica.getStored().getRetired()) {
       return;
     }
     context.countEvent("roles_retired");
-    forks.handleRetirement(role);
-    removeRole(role);
-    RoleState pointer = pointersByShard.get(role.getShard());
-    boolean isLatest = !isRetired(role.getId());
-    role.retire();
-    writeRole(role);
+    forks.handleRetirement(replica);
+    removeReplica(replica);
+    RoleState pointer = pointersByShard.get(replica.getShard());
+    boolean isLatest = !isRetired(replica.getId());
+    replica.retire();
+    writeReplica(replica);
     if (isLatest) {
-      pointersByShard.put(role.getShard(), role.getStored());
+      pointersByShard.put(replica.getShard(), replica.getStored());
     }
-    RoleState obsolete = isLatest ? pointer : role.getStored();
+    RoleState obsolete = isLatest ? pointer : replica.getStored();
     if (obsolete != null) {
       store.delete(
           createKey(NodeStore.Table.ROLES, Configurations.getRoleId(obsolete.getConfiguration())));
     }
-    notifyListeners(role);
+    notifyListeners(replica);
   }
 
-  /** Deletes a role or a pointer of a fork, whose epoch the chosen chain may still use. */
+  /** Deletes a replica or a pointer of a fork, whose epoch the chosen chain may still use. */
   public void deleteState(RoleState state) {
     RoleId id = Configurations.getRoleId(state.getConfiguration());
     store.delete(createKey(NodeStore.Table.ROLES, id));
-    Role role = findRole(id);
-    if (role == null) {
+    Replica replica = findReplica(id);
+    if (replica == null) {
       pointersByShard.remove(id.getShard());
     } else {
-      removeRole(role);
-      role.setStored(state.toBuilder().setRetired(true));
-      notifyListeners(role);
+      removeReplica(replica);
+      replica.setStored(state.toBuilder().setRetired(true));
+      notifyListeners(replica);
     }
   }
 
-  private void removeRole(Role role) {
-    roles = ImmutableList.copyOf(Iterables.filter(roles, other -> other != role));
-    store.delete(createKey(NodeStore.Table.WITNESSES, role.getId()));
+  private void removeReplica(Replica replica) {
+    replicas = ImmutableList.copyOf(Iterables.filter(replicas, other -> other != replica));
+    store.delete(createKey(NodeStore.Table.WITNESSES, replica.getId()));
   }
 
-  public void updateState(Role role, RoleState.Builder state) {
-    role.setStored(state);
-    writeRole(role);
+  public void updateState(Replica replica, RoleState.Builder state) {
+    replica.setStored(state);
+    writeReplica(replica);
   }
 
-  private void writeRole(Role role) {
-    writeState(store, role.getStored());
+  private void writeReplica(Replica replica) {
+    writeState(store, replica.getStored());
   }
 
   /** Records how far an owner's writes have come. It becomes durable with no sync of its own. */
-  public void recordWitnessedMark(Role role, int ownerIndex, WriteMark mark) {
-    WriteMark known = role.getWitnessed().getMarks(ownerIndex);
+  public void recordObservedWrite(Replica replica, int ownerIndex, WriteMark mark) {
+    WriteMark known = replica.getObservedWrites().getMarks(ownerIndex);
     if (mark.getSequence() >= known.getSequence() && !mark.equals(known)) {
-      role.setWitnessedMark(ownerIndex, mark);
-      store.putMessage(createKey(NodeStore.Table.WITNESSES, role.getId()), role.getWitnessed());
+      replica.setObservedWrite(ownerIndex, mark);
+      store.putMessage(
+          createKey(NodeStore.Table.WITNESSES, replica.getId()), replica.getObservedWrites());
     }
   }
 
-  private @Nullable Role createRole(RoleState.Builder state) {
+  private @Nullable Replica createReplica(RoleState.Builder state) {
     Configuration configuration = state.getConfiguration();
     RoleId id = Configurations.getRoleId(configuration);
     int index = Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self);
-    Role predecessor = findRole(Configurations.getRoleId(state.getOrigin().getPredecessor()));
+    Replica predecessor = findReplica(Configurations.getRoleId(state.getOrigin().getPredecessor()));
     if (index < 0
         || getPhase(id) != RolePhase.ROLE_ABSENT
         || (fences.isReplacedByRevival(id)
             && (predecessor == null || !fences.isContestingRevival(predecessor)))
         || !lineage.contains(configuration.getIncarnations(index))
-        // A resumption of the role would pass the rows of the fork to its co-owners.
+        // A resumption of the replica would pass the rows of the fork to its co-owners.
         || forks.hasFork(id.getShard())
-        // A role of a fork may occupy the storage key.
+        // A replica of a fork may occupy the storage key.
         || store
             .getMessage(createKey(NodeStore.Table.ROLES, id), RoleState.parser())
             .hasConfiguration()) {
       return null;
     }
-    Role role = addRole(state.build());
-    writeRole(role);
-    return role;
+    Replica replica = addReplica(state.build());
+    writeReplica(replica);
+    return replica;
   }
 
-  private Role addRole(RoleState state) {
+  private Replica addReplica(RoleState state) {
     Configuration configuration = state.getConfiguration();
     int index = Configurations.findOwnerIndex(Configurations.decodeOwners(configuration), self);
     checkState(
         index >= 0,
         "the store has a role of another identity than %s, so the file named identity was damaged or deleted; restore it, or start with an empty data directory",
         self);
-    WitnessedMarks witnessed =
+    ObservedWriteSequences witnessed =
         store.getMessage(
             createKey(NodeStore.Table.WITNESSES, Configurations.getRoleId(configuration)),
-            WitnessedMarks.parser());
-    Role role =
-        new Role(
+            ObservedWriteSequences.parser());
+    Replica replica =
+        new Replica(
             state,
             witnessed,
             index,
@@ -528,11 +540,11 @@ public final class RoleTable {
             context.getMonotonicMillis(),
             foreignIds);
 
-    roles =
+    replicas =
         ImmutableList.sortedCopyOf(
-            Comparator.comparingLong((Role other) -> -other.getId().getEpoch()),
-            Iterables.concat(roles, ImmutableList.of(role)));
-    return role;
+            Comparator.comparingLong((Replica other) -> -other.getId().getEpoch()),
+            Iterables.concat(replicas, ImmutableList.of(replica)));
+    return replica;
   }
 
   private boolean isRetired(RoleId id) {
@@ -547,8 +559,8 @@ public final class RoleTable {
     }
   }
 
-  private void notifyListeners(Role role) {
-    listeners.forEach(listener -> listener.accept(role));
+  private void notifyListeners(Replica replica) {
+    listeners.forEach(listener -> listener.accept(replica));
   }
 
   private static void writeState(NodeStore store, RoleState state) {

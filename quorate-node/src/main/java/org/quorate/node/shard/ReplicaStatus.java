@@ -5,7 +5,7 @@ import java.util.Map;
 import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.shard.handoff.HandoffDriver;
 import org.quorate.node.shard.handoff.SplitRule;
-import org.quorate.node.shard.restart.RoleResumer;
+import org.quorate.node.shard.restart.ReplicaResumer;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
@@ -14,13 +14,14 @@ import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.StatusReply;
 
-/** Describes this node's roles, and the warnings about them, in a status reply. */
-record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, HandoffDriver> drivers) {
+/** Describes this node's replicas, and the warnings about them, in a status reply. */
+record ReplicaStatus(
+    ShardContext context, ReplicaResumer resumer, Map<RoleId, HandoffDriver> drivers) {
   /** A quitting node stays this long, to learn whether a co-owner is quitting too. */
   private static final long QUIT_NOTICE_MILLIS = 1_000;
 
-  void describeRoles(StatusReply.Builder status) {
-    Peer self = context.roles().getSelf();
+  void describeReplicas(StatusReply.Builder status) {
+    Peer self = context.replicas().getSelf();
     for (PeerInfo neighbor :
         context
             .directory()
@@ -30,41 +31,42 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
       }
     }
     boolean requiresAdoption = false;
-    for (Role role : context.roles().getRoles()) {
+    for (Replica replica : context.replicas().getReplicas()) {
       StatusReply.Role.Builder description =
           StatusReply.Role.newBuilder()
-              .setConfiguration(role.getConfiguration())
-              .setPhase(role.getPhase())
-              .setActivated(role.getStored().getActivated())
-              .setMayHaveDiverged(context.roles().getForks().mayHaveDivergedRows(role))
+              .setConfiguration(replica.getConfiguration())
+              .setPhase(replica.getPhase())
+              .setActivated(replica.getStored().getActivated())
+              .setMayHaveDiverged(context.replicas().getForks().mayHaveDivergedRows(replica))
               .setUnwritable(!context.availability().isWritable())
-              .setLacksOutcomes(role.getMissingOutcomes() != null)
-              .setReplaceable(isReplaceable(role))
-              .addAllFences(role.getStored().getFencesList())
-              .setActiveOwnerCount(role.countActivatedOwners());
-      if (role.getStored().hasOrigin() && !role.getStored().getActivated()) {
-        description.addAdjacentRoutes(role.getStored().getOrigin().getPredecessor().getRoute());
+              .setLacksOutcomes(replica.getMissingOutcomes() != null)
+              .setReplaceable(isReplaceable(replica))
+              .addAllFences(replica.getStored().getFencesList())
+              .setActiveOwnerCount(replica.countActivatedOwners());
+      if (replica.getStored().hasOrigin() && !replica.getStored().getActivated()) {
+        description.addAdjacentRoutes(replica.getStored().getOrigin().getPredecessor().getRoute());
       }
-      for (Configuration successor : role.getStored().getSuccessors().getConfigurationsList()) {
+      for (Configuration successor : replica.getStored().getSuccessors().getConfigurationsList()) {
         description.addAdjacentRoutes(successor.getRoute());
       }
-      if (role.isFenced() && !context.roles().getFences().isReplacedByRevival(role.getId())) {
+      if (replica.isFenced()
+          && !context.replicas().getFences().isReplacedByRevival(replica.getId())) {
         status.addWarnings(
             "A revival has stopped "
-                + role
+                + replica
                 + " here. If \"quorate recover --invite FILE\" was interrupted and"
                 + " the shard has no quorum, run it again.");
       }
-      addClosureWarning(role, status);
-      if (role.getStored().getLostRegionsCount() > 0) {
+      addClosureWarning(replica, status);
+      if (replica.getStored().getLostRegionsCount() > 0) {
         status.addWarnings(
             "Damage to the store has removed rows of "
-                + role
+                + replica
                 + ", so this node does not vote there until a majority of the"
                 + " owners has supplied them. If an owner is gone for good, or too few can supply them,"
                 + " revive the shard with \"quorate recover --invite FILE\".");
       }
-      HandoffDriver driver = drivers.get(role.getId());
+      HandoffDriver driver = drivers.get(replica.getId());
       if (driver != null) {
         SplitRule.Size size = driver.estimateSize();
         description
@@ -74,7 +76,7 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
             .setRecordBytes(size.byteCount());
       }
       status.addRoles(description);
-      requiresAdoption |= resumer.requiresAdoption(role);
+      requiresAdoption |= resumer.requiresAdoption(replica);
     }
     if (requiresAdoption) {
       status.addWarnings(
@@ -84,61 +86,64 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
               + " invites must stay valid, run \"quorate recover --invite FILE\" instead.");
     }
     context
-        .roles()
+        .replicas()
         .getConflicts()
         .listRivals()
         .forEach(rival -> status.addRivalRoutes(rival.getRoute()));
   }
 
-  private void addClosureWarning(Role role, StatusReply.Builder status) {
-    if (context.roles().getForks().isFork(role.getStored())) {
+  private void addClosureWarning(Replica replica, StatusReply.Builder status) {
+    if (context.replicas().getForks().isFork(replica.getStored())) {
       status.addWarnings(
           "Restored nodes forked "
-              + role
+              + replica
               + " from the network, or an adoption has replaced it, so it is stopped here. Its records are set aside once the"
               + " network's own configuration has a quorum.");
-    } else if (context.roles().getConflicts().isStopped(role)) {
+    } else if (context.replicas().getConflicts().isStopped(replica)) {
       status.addWarnings(
           "This node has branch "
-              + Branches.formatBranch(role.getRoute().wire())
+              + Branches.formatBranch(replica.getRoute().wire())
               + " of "
-              + role
+              + replica
               + ", which conflicts with another one, so it keeps its records and does not vote. Choose a branch with"
               + " \"quorate recover --invite FILE --keep BRANCH\".");
-    } else if (resumer.mayHaveRivalQuorum(role)
-        && role.countActivatedOwners() < role.getQuorumSize()) {
+    } else if (resumer.mayHaveRivalQuorum(replica)
+        && replica.countActivatedOwners() < replica.getQuorumSize()) {
       status.addWarnings(
           "This node may be a clone, because its address and its volume or machine have changed, so it does not vote in "
-              + role
+              + replica
               + " until more owners answer. If they are gone and no other copy of it runs, revive the shard with"
               + " \"quorate recover --invite FILE\".");
-    } else if (resumer.isDeferredByReport(role)) {
+    } else if (resumer.isDeferredByReport(replica)) {
       status.addWarnings(
           "A client or node has named a later epoch than "
-              + role
+              + replica
               + ", so this store is outdated and does not vote there. Start the later owners. If they are"
               + " gone, or the whole network was restored, revive the shard with \"quorate recover --invite FILE\".");
-    } else if (awaitsEveryOwner(role)) {
+    } else if (awaitsEveryOwner(replica)) {
       status.addWarnings(
-          (context.lineage().isAdopted(role.getNamedIncarnation())
+          (context.lineage().isAdopted(replica.getNamedIncarnation())
                   ? "This store was adopted"
                   : "The files of this store were restored, or their owner or mode was changed")
               + ", so it does not vote in "
-              + role
+              + replica
               + " until every owner answers. Start the missing owners. If they are gone, revive the"
               + " shard with \"quorate recover --invite FILE\".");
-    } else if (role.getConfiguration().getAwaitsOwners() && !role.getStored().hasSuccessors()) {
+    } else if (replica.getConfiguration().getAwaitsOwners()
+        && !replica.getStored().hasSuccessors()) {
       status.addWarnings(
           "This network serves no request until it has three owners. " + describeMissingOwners());
-    } else if (role.getConfiguration().hasPendingRevival() && !role.getStored().hasSuccessors()) {
+    } else if (replica.getConfiguration().hasPendingRevival()
+        && !replica.getStored().hasSuccessors()) {
       status.addWarnings(
           "The revival of "
-              + role
+              + replica
               + " has not finished, so the shard is closed. Unless \"quorate recover --invite FILE\" is running, run it again.");
-    } else if (role.getConfiguration().getAwaitsImport() && !role.getStored().hasSuccessors()) {
+    } else if (replica.getConfiguration().getAwaitsImport()
+        && !replica.getStored().hasSuccessors()) {
       status.addWarnings(
           "After a restore or a revival with no copy, "
-              + role
+              + replica
               + " awaits an import. Import a full export, or run \"quorate recover --invite FILE --open\".");
     }
   }
@@ -154,30 +159,32 @@ record RoleStatus(ShardContext context, RoleResumer resumer, Map<RoleId, Handoff
         + ", or create a network with \"quorate init --single-node\".";
   }
 
-  private boolean awaitsEveryOwner(Role role) {
-    return !role.isActing()
-        && !role.isFenced()
-        && context.lineage().isTrusted(role.getNamedIncarnation())
-        && context.lineage().needsEveryOwner(role.getNamedIncarnation())
-        && role.countActivatedOwners() < role.getQuorumSize()
-        && Iterables.any(role.getViews(), Role.OwnerView::isFailed);
+  private boolean awaitsEveryOwner(Replica replica) {
+    return !replica.isActing()
+        && !replica.isFenced()
+        && context.lineage().isTrusted(replica.getNamedIncarnation())
+        && context.lineage().needsEveryOwner(replica.getNamedIncarnation())
+        && replica.countActivatedOwners() < replica.getQuorumSize()
+        && Iterables.any(replica.getViews(), Replica.OwnerView::isFailed);
   }
 
-  private boolean isReplaceable(Role role) {
-    HandoffDriver driver = drivers.get(role.getId());
+  private boolean isReplaceable(Replica replica) {
+    HandoffDriver driver = drivers.get(replica.getId());
     if (driver != null
         && context.availability().isQuitting()
         && context.availability().getDrainingMillis() >= QUIT_NOTICE_MILLIS
         && driver.canSpareQuittingOwner()) {
       return false;
     }
-    return (role.getStored().hasSuccessors() || role.countActivatedOwners() >= role.getQuorumSize())
+    return (replica.getStored().hasSuccessors()
+            || replica.countActivatedOwners() >= replica.getQuorumSize())
         && Iterables.any(
             context
                 .directory()
                 .getClosestEligiblePeers(
-                    Shards.computePoint(role.getShard()), Shards.OWNER_COUNT + 1),
+                    Shards.computePoint(replica.getShard()), Shards.OWNER_COUNT + 1),
             info ->
-                Configurations.findOwnerIndex(role.getOwners(), Peer.decode(info.getPeer())) < 0);
+                Configurations.findOwnerIndex(replica.getOwners(), Peer.decode(info.getPeer()))
+                    < 0);
   }
 }
