@@ -1,7 +1,9 @@
 package org.quorate.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -79,6 +81,15 @@ class ArchitectureTest {
             .toList();
 
     assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void nodePackagesHaveNoCycle() {
+    slices()
+        .matching("org.quorate.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(classes.that(resideInAPackage("org.quorate.node..")));
   }
 
   @Test

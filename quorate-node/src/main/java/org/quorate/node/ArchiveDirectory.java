@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import org.quorate.api.HashedKeys;
-import org.quorate.node.shard.retention.RecordArchive;
+import org.quorate.node.restore.RecordArchive;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.wire.Record;

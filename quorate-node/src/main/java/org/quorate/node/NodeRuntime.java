@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
-import org.quorate.node.shard.Configurations;
+import org.quorate.node.replica.Configurations;
 import org.quorate.node.state.NodeStore;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;

@@ -1,7 +1,7 @@
 package org.quorate.node;
 
 import java.util.function.Predicate;
-import org.quorate.node.shard.retention.RecordArchive;
+import org.quorate.node.restore.RecordArchive;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.BootstrapPeers;

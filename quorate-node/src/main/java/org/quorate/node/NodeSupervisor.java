@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.CredentialException;
 import org.quorate.api.Invite;
-import org.quorate.node.shard.DrainMode;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.node.storage.DamagedFileException;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;

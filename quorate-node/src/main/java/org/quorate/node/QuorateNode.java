@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
 import org.quorate.api.NodeAddress;
-import org.quorate.node.shard.DrainMode;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.node.storage.JdbcSqliteEngine;

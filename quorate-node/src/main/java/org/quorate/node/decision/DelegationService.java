@@ -20,7 +20,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.Write;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;

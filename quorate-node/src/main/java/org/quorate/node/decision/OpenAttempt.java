@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.Subscribers;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;

@@ -3,7 +3,7 @@ package org.quorate.node.decision;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.Branches;

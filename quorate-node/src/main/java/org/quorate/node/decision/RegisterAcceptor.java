@@ -7,7 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;

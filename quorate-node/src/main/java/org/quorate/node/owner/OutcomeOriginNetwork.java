@@ -1,8 +1,8 @@
 package org.quorate.node.owner;
 
 import java.util.function.Supplier;
-import org.quorate.node.shard.Replica;
-import org.quorate.node.shard.ReplicaTable;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.replica.ReplicaTable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.ForwardingNetwork;

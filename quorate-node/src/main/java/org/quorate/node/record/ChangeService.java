@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;

@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.AttemptRange;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.PinnedRows;

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.StoredRecord;
 import org.quorate.protocol.Keys;

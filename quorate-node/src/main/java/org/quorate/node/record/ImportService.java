@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.HashMap;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;

@@ -9,7 +9,7 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.PartitionScan;
 import org.quorate.node.state.Region;
 import org.quorate.protocol.BoundedMap;

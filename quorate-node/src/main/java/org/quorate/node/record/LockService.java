@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Keys;

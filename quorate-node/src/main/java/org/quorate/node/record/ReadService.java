@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.HeapLimits;

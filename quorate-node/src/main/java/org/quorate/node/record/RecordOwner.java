@@ -12,7 +12,7 @@ import java.util.Map;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.AttemptIds;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
-import org.quorate.node.shard.Replica;
+import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;

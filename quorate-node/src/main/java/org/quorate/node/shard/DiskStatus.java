@@ -1,5 +1,7 @@
 package org.quorate.node.shard;
 
+import org.quorate.node.replica.Availability;
+import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.Region;
 import org.quorate.node.state.RowTotals;
 import org.quorate.protocol.Shards;

@@ -1,4 +1,4 @@
-/** Shard management: replicas, heartbeats, handoff, restart, reconciliation and retention. */
+/** Assembles the services that manage replicas, and reports their status. */
 @NullMarked
 package org.quorate.node.shard;
 

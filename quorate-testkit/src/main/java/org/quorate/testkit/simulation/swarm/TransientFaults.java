@@ -3,7 +3,7 @@ package org.quorate.testkit.simulation.swarm;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
-import org.quorate.node.shard.DrainMode;
+import org.quorate.node.replica.DrainMode;
 import org.quorate.testkit.simulation.GrayFailure;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;

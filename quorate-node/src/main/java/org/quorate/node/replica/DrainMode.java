@@ -1,0 +1,11 @@
+package org.quorate.node.replica;
+
+/** Why a node asks to be replaced, from the shortest absence to the longest. */
+public enum DrainMode {
+  /** The process is stopping. A shard that can spare it waits a few seconds for its return. */
+  QUIT,
+  /** Every shard that another node can take is handed off. */
+  DRAIN,
+  /** A configuration also shrinks if no peer can replace the node. */
+  LEAVE
+}

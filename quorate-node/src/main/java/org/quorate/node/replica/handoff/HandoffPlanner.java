@@ -1,0 +1,571 @@
+package org.quorate.node.replica.handoff;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quorate.node.replica.Configurations;
+import org.quorate.node.replica.PeerHealth;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.replica.ShardContext;
+import org.quorate.node.replica.handoff.OwnerSelection.Candidate;
+import org.quorate.node.replica.handoff.OwnerSelection.Health;
+import org.quorate.node.replica.health.Capacity;
+import org.quorate.node.replica.health.FailureDetector;
+import org.quorate.node.replica.restart.EpochProber;
+import org.quorate.node.restore.RevivalCompletion;
+import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.wire.Configuration;
+import org.quorate.protocol.wire.PeerInfo;
+import org.quorate.protocol.wire.RolePhase;
+import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.Successors;
+
+/** Works out whether one active replica needs a successor, and which. */
+public final class HandoffPlanner {
+  private static final long EXCLUSION_MILLIS = 20_000;
+  private static final int MAX_CACHED_PEER_COUNT = 64;
+
+  /** A peer is no newcomer after this many eligibility delays: 20 minutes by default. */
+  private static final int PROVEN_DELAY_FACTOR = 40;
+
+  /**
+   * Proposed successors, with the predecessor's watermarks.
+   *
+   * @param mustCopy the peers that have to finish their copy before the successors are chosen
+   * @param skipped the owners that are kept only to fill the configuration
+   * @param newOwners the peers that are not owners yet
+   * @param evictedOwners the owners that are dropped because they are not live
+   * @param isRepair whether it concerns an owner that is not live or has restarted
+   * @param expectsRoom whether it is a move to peers that were chosen for their room
+   */
+  record Plan(
+      Successors successors,
+      Set<ByteString> mustCopy,
+      Set<ByteString> skipped,
+      List<Peer> newOwners,
+      List<Peer> evictedOwners,
+      boolean isRepair,
+      boolean expectsRoom) {
+    /** Returns whether {@code other} names the same incarnations. */
+    boolean hasSameOwners(Plan other) {
+      return successors
+          .getConfigurations(0)
+          .getIncarnationsList()
+          .equals(other.successors.getConfigurations(0).getIncarnationsList());
+    }
+  }
+
+  private record Located(Peer peer, long position) {}
+
+  private final ShardContext context;
+  private final Replica replica;
+  private final FailureDetector detector;
+  private final Capacity capacity;
+  private final SplitRule splits;
+  private final ReturnWindow window;
+  private final ImportMarkCheck markCheck;
+  private final long point;
+  private final Map<ByteString, Located> peersByEncoding = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
+  private final Map<ByteString, Long> excludedUntilMillis = new BoundedMap<>(MAX_CACHED_PEER_COUNT);
+  private boolean isMovePostponed;
+
+  /** Tests for the peers that a hedge does not wait for. Null except in {@link #createHedge}. */
+  private @Nullable Predicate<Peer> isSlow;
+
+  /** When the shard last had no quitting owner that it could spare. */
+  private long noQuitMillis = Long.MIN_VALUE / 2;
+
+  private long quorumLostMillis = Long.MIN_VALUE / 2;
+
+  /** When a plan last found no peer that could replace an owner whose grace period had ended. */
+  private long noSubstituteMillis = Long.MIN_VALUE / 2;
+
+  public HandoffPlanner(
+      ShardContext context, Replica replica, FailureDetector detector, Capacity capacity) {
+    this.detector = detector;
+    this.capacity = capacity;
+    this.splits = new SplitRule(context, replica);
+    this.window = new ReturnWindow(context, replica);
+    this.markCheck = new ImportMarkCheck(context, replica);
+    this.context = context;
+    this.replica = replica;
+    this.point = Shards.computePoint(replica.getShard());
+    splits.inheritSplitDelay();
+  }
+
+  long getPoint() {
+    return point;
+  }
+
+  /** Leaves a peer that failed to copy out of the plans for a while. */
+  void excludePeer(Peer peer) {
+    excludedUntilMillis.put(peer.publicKey(), context.getMonotonicMillis() + EXCLUSION_MILLIS);
+  }
+
+  /**
+   * Returns the plan, or null if nothing has to change.
+   *
+   * @param closest eligible peers near the shard's point
+   * @param isForced asks for a plan even if the owners stay the same
+   */
+  @Nullable Plan createPlan(List<PeerInfo> closest, boolean isForced) {
+    List<Candidate> owners = describeOwners();
+    if (replica.getConfiguration().hasPendingRevival()) {
+      boolean isRepair = Iterables.any(owners, this::isRenamed);
+      return isForced || isHandoffRequested() || isRepair
+          ? buildPlan(owners, isRepair, replica.getShard())
+          : null;
+    }
+    List<Candidate> candidates = new ArrayList<>(owners);
+    List<Candidate> outsiders = describeOutsiders(closest);
+    long failedMillis = measureFailure(owners);
+    if (outsiders.isEmpty() && isSlow == null && failedMillis >= FailureDetector.GRACE_MILLIS) {
+      noSubstituteMillis = context.getMonotonicMillis();
+    }
+    boolean awaitsReturn =
+        canSpareQuittingOwner()
+            && context.getMonotonicMillis() - noQuitMillis < FailureDetector.GRACE_MILLIS;
+    // A restarted owner rejoins in seconds, and a move's copy can take minutes.
+    boolean rejoinsFirst =
+        Iterables.all(owners, Candidate::isLive) && Iterables.any(owners, this::isRenamed);
+    if (!rejoinsFirst && !awaitsReturn && !isInGrace(owners, failedMillis)) {
+      candidates.addAll(outsiders);
+    }
+    long provenMillis =
+        LongMath.saturatedMultiply(context.genesis().getEligibilityMillis(), PROVEN_DELAY_FACTOR);
+    boolean isHealthy = Iterables.all(owners, Candidate::isLive);
+    List<Candidate> selected =
+        new OwnerSelection(
+                isHealthy && window.isOpen() ? restrictToOriginalOwners(candidates) : candidates,
+                provenMillis)
+            // A slow substitute is a replacement, so it is no reason to shrink (R4).
+            .selectOwners(isSlow == null ? failedMillis : 0);
+    boolean isRenamed = Iterables.any(owners, this::isRenamed);
+    boolean isSame = keepsOwners(selected);
+    isMovePostponed =
+        isSame && !keepsOwners(new OwnerSelection(candidates, 0).selectOwners(failedMillis));
+    // Owners outside the shard move first. Otherwise they would inherit every descendant of it.
+    boolean maySplit =
+        isHealthy
+            && (isSame
+                || (selected.size() == owners.size()
+                    && countInShard(owners) >= replica.getQuorumSize()));
+    replica
+        .getHandoff()
+        .setSplitDueMillis(
+            maySplit && isSplitDue(candidates)
+                ? Math.min(replica.getHandoff().getSplitDueMillis(), context.getMonotonicMillis())
+                : Long.MAX_VALUE);
+    if (hasSplitDelayElapsed()) {
+      return buildPlan(owners, isRenamed, 2 * replica.getShard(), 2 * replica.getShard() + 1);
+    }
+    return isForced || isHandoffRequested() || !isSame || isRenamed
+        ? buildPlan(selected, isRenamed || !isHealthy, replica.getShard())
+        : null;
+  }
+
+  private boolean keepsOwners(List<Candidate> selected) {
+    return selected.size() == replica.getViews().size()
+        && Iterables.all(selected, Candidate::isOwner);
+  }
+
+  /**
+   * Returns a plan with the same owners, which names the running incarnation of each one that has
+   * the replica. It needs no lookup and no staging, because their disks are the staged copies.
+   */
+  Plan createRenamingPlan() {
+    return buildPlan(
+        describeOwners(
+            index ->
+                index != replica.getOwnerIndex()
+                    && replica.getViews().get(index).phase == RolePhase.ROLE_ABSENT),
+        /* isRepair= */ true,
+        replica.getShard());
+  }
+
+  /**
+   * Returns a repair that needs no copy at the peers that {@code isSlowPeer} matches, or null. A
+   * slow owner keeps its old incarnation if nobody replaces it, and rejoins in a later epoch.
+   */
+  @Nullable Plan createHedge(List<PeerInfo> closest, Predicate<Peer> isSlowPeer) {
+    isSlow = isSlowPeer;
+    Plan plan = createPlan(closest, /* isForced= */ false);
+    isSlow = null;
+    return plan != null
+            && plan.isRepair()
+            && !plan.mustCopy().isEmpty()
+            && plan.successors().getConfigurations(0).getIncarnationsCount()
+                == replica.getViews().size()
+        ? plan
+        : null;
+  }
+
+  /** Returns whether every owner is live under its name, and no change is pending. */
+  boolean hasFinalOwners() {
+    if (!canSpareQuittingOwner()) {
+      noQuitMillis = context.getMonotonicMillis();
+    }
+    if (FailureDetector.countSpareOwners(replica) < 0) {
+      quorumLostMillis = context.getMonotonicMillis();
+      return false;
+    }
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (classifyOwner(index) != Health.LIVE || isRenamed(index)) {
+        return false;
+      }
+    }
+    boolean isSplitPostponed =
+        replica.getHandoff().getSplitDueMillis() != Long.MAX_VALUE && !hasSplitDelayElapsed();
+    return !isMovePostponed && !isSplitPostponed && !isHandoffRequested();
+  }
+
+  /** Returns what a shard that is not at its target waits for. */
+  String describeWait() {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      String owner = "owner " + replica.getOwners().get(index).formatAddress();
+      if (classifyOwner(index) == Health.FAILED) {
+        return owner + " has a failing disk, or its co-owners cannot reach it";
+      } else if (isRenamed(index)) {
+        return owner + " has restarted or moved, and has yet to rejoin";
+      } else if (classifyOwner(index) != Health.LIVE) {
+        return owner + " has asked to be replaced";
+      }
+    }
+    if (FailureDetector.countSpareOwners(replica) < 0) {
+      return "owner " + context.replicas().getSelf().formatAddress() + " reaches no quorum";
+    }
+    if (!isMovePostponed) {
+      return "a handoff is due";
+    }
+    return window.isOpen()
+        ? "a move to closer nodes waits for failed nodes to return"
+        : "a move to closer nodes waits for them to have more uptime";
+  }
+
+  /** See {@link ImportMarkCheck}. */
+  void checkImportMark() {
+    markCheck.startReadIfDue();
+  }
+
+  private boolean isHandoffRequested() {
+    return replica.getHandoff().isOpenRequested()
+        || replica.getHandoff().getNextVersionFloor() > 0
+        || replica.isImportMarkRequested()
+        || markCheck.isMarkAbsent()
+        || !context.replicas().getConflicts().listRejectableRoutes(replica).isEmpty();
+  }
+
+  /** Returns a value that changes when a shard with {@link #hasFinalOwners} may need a plan. */
+  long computeInputHash() {
+    long hash = 31 * context.directory().getOfferChangeCount() + context.directory().getNodeCount();
+    hash = 31 * hash + splits.countChangedSamples();
+    excludedUntilMillis.values().removeIf(millis -> millis <= context.getMonotonicMillis());
+    hash = 31 * hash + excludedUntilMillis.size();
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      hash = 2 * hash + (isSurplus(index) ? 1 : 0);
+    }
+    return hash;
+  }
+
+  /** Returns whether every owner that {@code plan} relies on is answering this node. */
+  boolean isFeasible(Plan plan) {
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      if (replica.getViews().get(index).health.hasMissedHeartbeat()
+          && plan.mustCopy().contains(replica.getOwners().get(index).publicKey())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether an owner that {@code plan} replaces for not being live is live again. */
+  boolean hasReturnedOwner(Plan plan) {
+    return Iterables.any(
+        plan.evictedOwners(),
+        owner ->
+            classifyOwner(Configurations.findOwnerIndex(replica.getOwners(), owner))
+                == Health.LIVE);
+  }
+
+  /** Returns whether an owner may soon have to be replaced. */
+  boolean expectsRepair() {
+    return detector.hasRecentDoubt(replica) && !context.peer().environment().load().isOverloaded();
+  }
+
+  /** Returns whether one of 7 owners is quitting, and all others are reliable. */
+  boolean canSpareQuittingOwner() {
+    boolean isAnyQuitting =
+        context.availability().isQuitting()
+            || Iterables.any(replica.getViews(), view -> view.health.isQuitting());
+    return isAnyQuitting && countReliableOwners() == Shards.OWNER_COUNT - 1;
+  }
+
+  private int countReliableOwners() {
+    int count = 0;
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      count +=
+          classifyOwner(index) == Health.LIVE
+                  && !replica.getViews().get(index).health.hasMissedHeartbeat()
+              ? 1
+              : 0;
+    }
+    return count;
+  }
+
+  SplitRule.Size estimateSize() {
+    return splits.estimateSize();
+  }
+
+  private boolean hasSplitDelayElapsed() {
+    return replica.getHandoff().getSplitDueMillis()
+        <= context.getMonotonicMillis()
+            - EpochProber.getSplitDelayMillis(replica.getRoute().wire());
+  }
+
+  private boolean isSplitDue(List<Candidate> candidates) {
+    return (!isMovePostponed
+            && Capacity.isOversized(replica.getShard(), context.directory().getNodeCount()))
+        || splits.isSplitDue(countInShard(candidates), candidates.size());
+  }
+
+  /** Time without a quorum does not count, because the owners that were cut off return together. */
+  private long measureFailure(List<Candidate> owners) {
+    long failedMillis = 0;
+    for (int index = 0; index < owners.size(); index++) {
+      if (owners.get(index).health() == Health.FAILED && index != replica.getOwnerIndex()) {
+        failedMillis =
+            Math.max(
+                failedMillis,
+                replica.getViews().get(index).health.getUselessMillis(detector.getTick()));
+      }
+    }
+    return Math.min(failedMillis, context.getMonotonicMillis() - quorumLostMillis);
+  }
+
+  /**
+   * Returns whether failed owners get time to return: one of 7, or any after a time with no quorum
+   * or no substitute. The end of a partition brings those back together with the failed owners.
+   */
+  private boolean isInGrace(List<Candidate> owners, long failedMillis) {
+
+    return Iterables.any(owners, owner -> owner.health() == Health.FAILED)
+        && ((failedMillis < FailureDetector.GRACE_MILLIS
+                && countReliableOwners() == Shards.OWNER_COUNT - 1)
+            || context.getMonotonicMillis() - Math.max(quorumLostMillis, noSubstituteMillis)
+                < FailureDetector.GRACE_MILLIS);
+  }
+
+  /** Leaves the original owners, and their substitutes as the first to be replaced. */
+  private List<Candidate> restrictToOriginalOwners(List<Candidate> candidates) {
+    List<Candidate> restricted = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      boolean isOriginal = window.isOriginalOwner(candidate.distance() ^ point);
+      if (isOriginal || candidate.isOwner()) {
+        restricted.add(candidate.withFull(!isOriginal));
+      }
+    }
+    return restricted;
+  }
+
+  private int countInShard(List<Candidate> peers) {
+    return Iterables.size(
+        Iterables.filter(
+            peers, peer -> Shards.containsPosition(replica.getShard(), peer.distance() ^ point)));
+  }
+
+  private List<Candidate> describeOutsiders(List<PeerInfo> closest) {
+    List<Candidate> outsiders = new ArrayList<>();
+    for (PeerInfo info : closest) {
+      Located located = locatePeer(info.getPeer());
+      int ownerIndex = Configurations.findOwnerIndex(replica.getOwners(), located.peer());
+      if (ownerIndex >= 0 && replica.getViews().get(ownerIndex).isFailed()) {
+        // An owner that moved and lost its store knows no co-owner to tell its new address.
+        context.addresses().recordAddress(replica.getOwners().get(ownerIndex), located.peer());
+      } else if (ownerIndex < 0 && !isExcluded(located.peer())) {
+        outsiders.add(
+            new Candidate(
+                located.peer(),
+                info.getIncarnation(),
+                located.position() ^ point,
+                Health.LIVE,
+                /* isOwner= */ false,
+                info.getUptimeSeconds() * 1_000L,
+                !capacity.hasRoom(info, replica.getShard())));
+      }
+    }
+    return outsiders;
+  }
+
+  /**
+   * An owner that failed to copy keeps its name, because a plan needs each new incarnation's copy.
+   */
+  private List<Candidate> describeOwners() {
+    return describeOwners(this::hasFailedToRejoin);
+  }
+
+  private List<Candidate> describeOwners(IntPredicate lacksCopy) {
+    List<Candidate> owners = new ArrayList<>();
+    for (int index = 0; index < replica.getViews().size(); index++) {
+      Replica.OwnerView view = replica.getViews().get(index);
+      Located located = locatePeer(replica.getConfiguration().getRoute().getOwners(index));
+      Health health = classifyOwner(index);
+      // A silent owner keeps its name: the last process heard may have been a copy of it.
+      boolean keepsName = health == Health.FAILED || view.isFailed() || lacksCopy.test(index);
+      owners.add(
+          new Candidate(
+              keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
+              keepsName ? replica.getConfiguration().getIncarnations(index) : getIncarnation(index),
+              located.position() ^ point,
+              health,
+              /* isOwner= */ true,
+              index == replica.getOwnerIndex()
+                  ? context.directory().getSelf().getUptimeSeconds() * 1_000L
+                  : view.health.getUptimeMillis(detector.getTick()),
+              isSurplus(index)
+                  && !Capacity.isOversized(
+                      replica.getShard(), context.directory().getNodeCount())));
+    }
+    return owners;
+  }
+
+  private Health classifyOwner(int index) {
+    boolean isSelf = index == replica.getOwnerIndex();
+    PeerHealth health = replica.getViews().get(index).health;
+    if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
+      return Health.LEAVING;
+    }
+    if (detector.hasFailed(replica, index)) {
+      return Health.FAILED;
+    }
+    return hasFailedToRejoin(index)
+            || (isSelf ? context.availability().isDraining() : health.isDraining())
+        ? Health.DRAINING
+        : Health.LIVE;
+  }
+
+  private boolean hasFailedToRejoin(int index) {
+    return isExcluded(replica.getOwners().get(index)) && isRenamed(index);
+  }
+
+  private boolean isSurplus(int index) {
+    return index == replica.getOwnerIndex()
+        ? capacity.getSurplusShard() == replica.getShard()
+        : replica.getViews().get(index).isSurplus;
+  }
+
+  private long getIncarnation(int index) {
+    return index == replica.getOwnerIndex()
+        ? context.lineage().getIncarnation()
+        : replica.getViews().get(index).incarnation;
+  }
+
+  /** A draining owner rejoins too, because it stays an owner while no peer can replace it. */
+  private boolean isRenamed(Candidate peer) {
+    return peer.isOwner()
+        && (peer.isLive() || (peer.health() == Health.DRAINING && !isExcluded(peer.peer())))
+        && isRenamed(Configurations.findOwnerIndex(replica.getOwners(), peer.peer()));
+  }
+
+  /** Returns whether an answering owner is suspended, or has a new incarnation or address. */
+  private boolean isRenamed(int index) {
+    Replica.OwnerView view = replica.getViews().get(index);
+    Peer named = replica.getOwners().get(index);
+    return !view.isFailed()
+        && (getIncarnation(index) != replica.getConfiguration().getIncarnations(index)
+            || view.phase == RolePhase.ROLE_SUSPENDED
+            || !context.addresses().resolveAddress(named).isIdenticalTo(named));
+  }
+
+  private Plan buildPlan(List<Candidate> owners, boolean isRepair, long... shards) {
+    List<Peer> newOwners =
+        ImmutableList.copyOf(
+            Iterables.transform(
+                Iterables.filter(owners, owner -> !owner.isOwner()), Candidate::peer));
+    // Such a plan may drop a running owner or raise the quorum, so no other owner may be dead.
+    boolean needsAll =
+        owners.size() != replica.getViews().size()
+            || (!newOwners.isEmpty() && Iterables.all(describeOwners(), Candidate::isLive));
+    Route.Builder route =
+        replica.getRoute().wire().toBuilder()
+            .clearOwners()
+            .setEpoch(replica.getId().getEpoch() + 1);
+    for (Route rival : context.replicas().getConflicts().listRejectableRoutes(replica)) {
+      Branches.addRejection(route, rival);
+    }
+    if (replica.isImportMarkRequested()) {
+      route.setImportWatermarkMillis(replica.getHandoff().getRequestedImportMillis());
+    } else if (markCheck.isMarkAbsent()) {
+      route.setImportWatermarkMillis(0);
+    }
+    Configuration.Builder configuration =
+        replica.getConfiguration().toBuilder().clearIncarnations();
+    configuration.setAwaitsImport(
+        configuration.getAwaitsImport() && !replica.getHandoff().isOpenRequested());
+    if (replica.getHandoff().getNextVersionFloor() > 0) {
+      RevivalCompletion.advanceSuccessor(replica, route, configuration);
+    }
+    Set<ByteString> mustCopy = new HashSet<>();
+    Set<ByteString> skipped = new HashSet<>();
+    for (Candidate owner : owners) {
+      route.addOwners(owner.peer().encode());
+      configuration.addIncarnations(owner.incarnation());
+      // Every incarnation that is new to the configuration shows that it runs and has a copy.
+      boolean isNew =
+          !replica.getConfiguration().getIncarnationsList().contains(owner.incarnation());
+      if (isNew || isRenamed(owner) || (needsAll && owner.isLive())) {
+        mustCopy.add(owner.peer().publicKey());
+      } else if (owner.health() == Health.FAILED) {
+        skipped.add(owner.peer().publicKey());
+      }
+    }
+    window.updateSuccessor(configuration, isRepair);
+    Successors.Builder successors = Successors.newBuilder();
+    for (long shard : shards) {
+      successors.addConfigurations(configuration.setRoute(route.setShard(shard)).build());
+    }
+    List<Peer> evictedOwners = new ArrayList<>();
+    for (Candidate owner : describeOwners()) {
+      if (!owner.isLive() && !Lists.transform(owners, Candidate::peer).contains(owner.peer())) {
+        evictedOwners.add(owner.peer());
+      }
+    }
+    return new Plan(
+        successors.build(),
+        mustCopy,
+        skipped,
+        newOwners,
+        evictedOwners,
+        isRepair,
+        !isRepair
+            && !window.isOpen()
+            && Iterables.all(owners, owner -> owner.isOwner() || !owner.isFull()));
+  }
+
+  private boolean isExcluded(Peer peer) {
+    return (isSlow != null && isSlow.test(peer))
+        || excludedUntilMillis.getOrDefault(peer.publicKey(), Long.MIN_VALUE)
+            > context.getMonotonicMillis();
+  }
+
+  private Located locatePeer(ByteString encoded) {
+    return peersByEncoding.computeIfAbsent(
+        encoded,
+        unused -> {
+          Peer peer = Peer.decode(encoded);
+          return new Located(peer, peer.computePosition());
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package org.quorate.node.replica.handoff;
+
+import org.quorate.node.replica.Configurations;
+import org.quorate.node.replica.Replica;
+import org.quorate.node.replica.ShardContext;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowTotals;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.Configuration;
+
+/** Measures the shard of one active replica, and decides whether its data or load outgrow it. */
+public final class SplitRule {
+
+  private static final long SAMPLE_INTERVAL_MILLIS = 10_000;
+  private static final int MIN_SPLIT_RECORD_COUNT = 16;
+  private static final long SPLIT_REQUESTS_PER_SECOND = 4_000;
+
+  /** A split adds load at first, so it is not worth it for a burst such as an import. */
+  private static final int SPLIT_BUSY_SAMPLE_COUNT = 12;
+
+  private static final long BUSY_REQUESTS_PER_SECOND = 1_000;
+  private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
+  private static final int BUSY_SPLIT_SIZE_FACTOR = 4;
+
+  /** Estimates for the users' records of a shard. */
+  public record Size(long recordCount, long byteCount) {}
+
+  private final ShardContext context;
+  private final Replica replica;
+  private Size size = new Size(0, 0);
+  private long sampledMillis = Long.MIN_VALUE / 2;
+  private long sampledRequestCount;
+  private long sampledSequence;
+  private long sampleCount;
+  private long requestsPerSecond;
+  private long growthBytesPerSecond;
+  private int busySampleCount;
+
+  SplitRule(ShardContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  /** Returns a number that rises with each sample that follows requests or writes. */
+  long countChangedSamples() {
+    if (sampledRequestCount != replica.getRequestCount()
+        || sampledSequence != context.store().getSyncedSequence()) {
+      estimateSize();
+    }
+    return sampleCount;
+  }
+
+  /** Returns the size at the latest sample. */
+  Size estimateSize() {
+    long nowMillis = context.getMonotonicMillis();
+    long elapsedMillis = nowMillis - sampledMillis;
+    if (elapsedMillis < SAMPLE_INTERVAL_MILLIS) {
+      return size;
+    }
+    requestsPerSecond = (replica.getRequestCount() - sampledRequestCount) * 1_000 / elapsedMillis;
+    busySampleCount = requestsPerSecond > SPLIT_REQUESTS_PER_SECOND ? busySampleCount + 1 : 0;
+    sampledRequestCount = replica.getRequestCount();
+    sampledMillis = nowMillis;
+    sampledSequence = context.store().getSyncedSequence();
+    sampleCount++;
+    RowTotals totals = sumRecords();
+    growthBytesPerSecond = (totals.getByteCount() - size.byteCount()) * 1_000 / elapsedMillis;
+    size = new Size(totals.getRowCount(), totals.getByteCount());
+    return size;
+  }
+
+  /**
+   * Continues the split delay of a predecessor with the same incarnations, whose probes count for
+   * this replica too. A child continues it only if its data outgrow it, because contact with a
+   * conflicting chain cannot have caused that.
+   */
+  void inheritSplitDelay() {
+    Configuration origin = replica.getStored().getOrigin().getPredecessor();
+    if (!origin.getIncarnationsList().equals(replica.getConfiguration().getIncarnationsList())) {
+      return;
+    }
+    Replica predecessor = context.replicas().findReplica(Configurations.getRoleId(origin));
+    if (predecessor != null
+        && (predecessor.getShard() == replica.getShard()
+            || sumRecords().getByteCount() > context.genesis().getSplitBytes())) {
+      replica.getHandoff().setSplitDueMillis(predecessor.getHandoff().getSplitDueMillis());
+    }
+  }
+
+  private RowTotals sumRecords() {
+    return context
+        .rows()
+        .getTable()
+        .sumRegion(Region.coverShard(replica.getShard()).withPeriod(Region.RECORD_PERIOD));
+  }
+
+  boolean isSplitDue(int peersInShard, int candidateCount) {
+    if (Shards.getDepth(replica.getShard()) == Shards.MAX_DEPTH) {
+      return false;
+    }
+    if (estimateSize().recordCount() < MIN_SPLIT_RECORD_COUNT) {
+      return false;
+    }
+    // Staging scans the shard and copies its changes from every owner, so it avoids busy times.
+    boolean isBusy =
+        requestsPerSecond > BUSY_REQUESTS_PER_SECOND
+            || growthBytesPerSecond > BUSY_BYTES_PER_SECOND;
+    int sizeFactor = isBusy ? BUSY_SPLIT_SIZE_FACTOR : 1;
+    // A split for load helps only where the children can get different owners.
+    return size.byteCount() / sizeFactor > context.genesis().getSplitBytes()
+        || (busySampleCount >= SPLIT_BUSY_SAMPLE_COUNT
+            && candidateCount > Shards.OWNER_COUNT
+            && replica.getShard() != Shards.ROOT
+            && peersInShard >= 2);
+  }
+}

@@ -1,0 +1,111 @@
+package org.quorate.node.restore;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.NodeStore;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowStore;
+import org.quorate.node.state.StoredRecord;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.CommitListReply;
+import org.quorate.protocol.wire.CommitListRequest;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+
+/** Lists this node's locks and recent commits, for the report of a revival. */
+final class CommitPages {
+  private static final int PAGE_ROW_COUNT = 4_096;
+  private static final int PAGE_BYTES = 64 * 1024;
+
+  private final CommitListRequest request;
+  private final CommitListReply.Builder reply = CommitListReply.newBuilder();
+  private int rowCount;
+  private int byteCount;
+
+  private CommitPages(CommitListRequest request) {
+    this.request = request;
+  }
+
+  /** Returns the page that {@code request} starts at. */
+  static CommitListReply readPage(RowStore rows, CommitListRequest request) {
+    int period = request.getPeriod();
+    long maxEnd = period == Region.RECORD_PERIOD ? findEndOfLocks(rows, request) : request.getEnd();
+    Region region = new Region(period, period + 1, request.getStart(), maxEnd);
+    CommitPages page = new CommitPages(request);
+    long end = rows.getTable().scanPage(region, page::isFull, page::addRecord);
+    if (period == Region.RECORD_PERIOD) {
+      rows.getPendingRows(request.getStart(), end).forEach(page::addLocks);
+    }
+    // An ID commits at any time within the retention period, so every period counts.
+    int minPeriod =
+        request.getMinTimestamp() >= Records.TIMESTAMP_LIMIT ? Region.PERIOD_LIMIT : period + 1;
+    List<Region> later =
+        rows.getTable().listPeriods(region.withPeriods(minPeriod, Region.PERIOD_LIMIT));
+    return page.reply
+        .setCoveredEnd(end)
+        .setNextPeriod(later.isEmpty() ? 0 : later.get(0).startPeriod())
+        .build();
+  }
+
+  /** Returns the position at which the locks from the start of {@code request} exceed a page. */
+  private static long findEndOfLocks(RowStore rows, CommitListRequest request) {
+    List<LiveRow> pending = rows.getPendingRows(request.getStart(), request.getEnd());
+    pending.sort(Comparator.comparingLong(LiveRow::getPosition));
+    long byteCount = 0;
+    for (LiveRow row : pending) {
+      byteCount += (long) row.getLocks().size() * (row.getKey().size() + Keys.TRANSACTION_ID_BYTES);
+      if (byteCount > PAGE_BYTES) {
+        return row.getPosition() + 1;
+      }
+    }
+    return request.getEnd();
+  }
+
+  private void addLocks(LiveRow row) {
+    for (RecordLock lock : row.getLocks()) {
+      addEntry(
+          lock.getTransactionId(),
+          Keys.isReceiptKey(row.getKey()) ? ByteString.EMPTY : row.getKey(),
+          lock.getCommitTimestamp(),
+          lock.getAttemptId());
+    }
+  }
+
+  private boolean isFull() {
+    return rowCount >= PAGE_ROW_COUNT || byteCount >= PAGE_BYTES;
+  }
+
+  private void addRecord(StoredRecord stored) {
+    rowCount++;
+    Record record = stored.parseRecord();
+    boolean isReceipt = Keys.isReceiptKey(record.getKey());
+    if (record.getTimestamp() < request.getMinTimestamp()) {
+      return;
+    }
+    if (!isReceipt) {
+      addEntry(ByteString.EMPTY, record.getKey(), record.getTimestamp(), record.getWriter());
+    } else if (!NodeStore.parseValue(Receipt.parser(), record.getValue()).getAborted()) {
+      addEntry(
+          Keys.getTransactionId(record.getKey()),
+          ByteString.EMPTY,
+          record.getTimestamp(),
+          record.getWriter());
+    }
+  }
+
+  private void addEntry(ByteString transactionId, ByteString key, long timestamp, long attemptId) {
+    CommitListReply.Entry entry =
+        CommitListReply.Entry.newBuilder()
+            .setTransactionId(transactionId)
+            .setKey(key)
+            .setTimestamp(timestamp)
+            .setAttemptId(attemptId)
+            .build();
+    reply.addEntries(entry);
+    byteCount += entry.getSerializedSize();
+  }
+}

@@ -1,0 +1,55 @@
+package org.quorate.node.restore;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import org.quorate.node.replica.Replica;
+import org.quorate.node.replica.ShardContext;
+import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.Peer;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReceiptLockReply;
+import org.quorate.protocol.wire.ReceiptLockRequest;
+import org.quorate.protocol.wire.RouteUpdate;
+
+/** Tells a revival which attempts of a decision shard may still deliver a write. */
+public final class ReceiptLocks {
+  private ReceiptLocks() {}
+
+  /**
+   * Answers in the active replica of the request's position, and tells the sender of a later route.
+   */
+  public static void handleRequest(ShardContext context, Peer sender, Message message) {
+    ReceiptLockRequest request = message.getReceiptLockRequest();
+    long position = request.getPosition();
+    checkArgument(
+        position >= 0 && position < Shards.POSITION_LIMIT, "invalid position %s", position);
+    PeerContext peer = context.peer();
+    request.getRevivedRoutesList().forEach(peer.routes()::addRoute);
+    Replica replica = context.replicas().findActiveReplica(position);
+    ShardRoute known = peer.routes().findRoute(position);
+    if (known != null && known.getEpoch() > request.getEpoch()) {
+      peer.sendReply(
+          sender,
+          message,
+          Message.newBuilder().setRouteUpdate(RouteUpdate.newBuilder().addRoutes(known.wire())));
+    }
+    if (replica == null) {
+      return;
+    }
+    ReceiptLockReply.Builder reply = ReceiptLockReply.newBuilder().setVoter(replica.getVoter());
+    for (LiveRow row :
+        context
+            .rows()
+            .getPendingRows(
+                Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))) {
+      if (Keys.isReceiptKey(row.getKey())) {
+        row.getLocks().forEach(lock -> reply.addAttemptIds(lock.getAttemptId()));
+      }
+    }
+    peer.sendReply(sender, message, Message.newBuilder().setReceiptLockReply(reply));
+  }
+}

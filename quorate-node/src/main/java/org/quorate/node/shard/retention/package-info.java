@@ -1,5 +1,0 @@
-/** Advances the retention watermarks (R10), and deletes the rows that no replica needs. */
-@NullMarked
-package org.quorate.node.shard.retention;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,110 @@
+package org.quorate.node.sync;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.quorate.node.state.AttemptRange;
+import org.quorate.node.state.LiveRow;
+import org.quorate.node.state.RecordCodec;
+import org.quorate.node.state.Region;
+import org.quorate.node.state.RowStore;
+import org.quorate.protocol.Shards;
+import org.quorate.protocol.wire.DeltaReply;
+import org.quorate.protocol.wire.DeltaRequest;
+import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Row;
+
+/** Divides the rows that changed since a cursor into the pages of a delta. */
+final class DeltaPages {
+  /** The rows at one stored position, which move in one page. */
+  private record Changes(Set<Region> committed, List<LiveRow> pending) {
+    Changes() {
+      this(new LinkedHashSet<>(2), new ArrayList<>());
+    }
+  }
+
+  private DeltaPages() {}
+
+  /** Adds the page that {@code request} starts at to {@code reply}. */
+  static void addChangedRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
+    addRows(store, request, reply);
+    if (request.getAcceptsOutlines()) {
+      DeltaOutlines.omitValues(reply);
+    }
+  }
+
+  private static void addRows(RowStore store, DeltaRequest request, DeltaReply.Builder reply) {
+    long end = Shards.getEnd(request.getShard());
+    NavigableMap<Long, Changes> changesByPosition = new TreeMap<>();
+    if (!request.getIsRecovery()) {
+      store
+          .getChangeLog()
+          .visitChanges(
+              request.getCursor(),
+              request.getStart(),
+              end,
+              changed ->
+                  changesByPosition
+                      .computeIfAbsent(changed.start(), unused -> new Changes())
+                      .committed()
+                      .add(changed));
+    }
+    if (request.hasHandoff() || request.getIsRecovery()) {
+
+      for (LiveRow row : store.getPendingRows(request.getStart(), end)) {
+        long position = RecordCodec.computeStoredPosition(row.getKey(), row.getPosition());
+        changesByPosition.computeIfAbsent(position, unused -> new Changes()).pending().add(row);
+      }
+    }
+    int byteCount = 0;
+    for (Map.Entry<Long, Changes> entry :
+        changesByPosition.tailMap(request.getStart()).entrySet()) {
+      if (byteCount > CopyServer.PAGE_BYTES) {
+        reply.setNextStart(entry.getKey());
+        return;
+      }
+      Map<ByteString, Row> rowsByKey = new LinkedHashMap<>();
+      for (Region changed : entry.getValue().committed()) {
+        store
+            .getTable()
+            .scanRegion(
+                changed,
+                stored -> {
+                  Record record = stored.parseRecord();
+                  rowsByKey.put(record.getKey(), Row.newBuilder().setRecord(record).build());
+                });
+      }
+      entry.getValue().pending().forEach(row -> rowsByKey.put(row.getKey(), row.toRow()));
+      long firstId =
+          entry.getKey() == request.getStart() && request.hasStartAttemptId()
+              ? request.getStartAttemptId()
+              : Long.MIN_VALUE;
+      AttemptRange attempts =
+          AttemptRange.fitRows(rowsByKey.values(), firstId, CopyServer.PAGE_BYTES);
+      for (Row row : rowsByKey.values()) {
+        Row part = attempts.filterRow(row);
+        reply.addRows(part);
+        byteCount += part.getSerializedSize();
+      }
+      Long nextId = attempts.nextId();
+      if (nextId != null) {
+        reply.setNextStart(entry.getKey()).setNextStartAttemptId(nextId);
+        return;
+      }
+    }
+  }
+
+  /** Returns the request for the page after {@code reply}, which has a next start. */
+  static DeltaRequest.Builder createNextRequest(DeltaRequest.Builder request, DeltaReply reply) {
+    request.setStart(reply.getNextStart()).clearStartAttemptId();
+    return reply.hasNextStartAttemptId()
+        ? request.setStartAttemptId(reply.getNextStartAttemptId())
+        : request;
+  }
+}
