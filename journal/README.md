@@ -30,6 +30,7 @@ Each file records one design decision: the problem, every option with its number
 - [A revived shard settles before it opens](revival-settlement.md)
 - [Repair that costs what changed](repair-cost.md)
 - [Faults that take a quarter of an aged network](regional-faults.md)
+- [Containing a regional failure](failure-containment.md)
 - [Choosing between two chains](conflicts.md)
 - [Restoring an export with its credentials](restore.md)
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -224,6 +225,24 @@ class LostShardScenarioTest extends ShardedScenario {
     victims.forEach(SimulatedNode::resume);
     keys.forEach(key -> awaitLocks(key, 0, nodeA));
     verifyRecord(1, "10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "undelivered-commit-locks-healthy-records",
+      withExceptions = AssertionError.class)
+  void servesRecordOfChosenCommitWhoseOtherRecordShardIsLost() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    startCommit(
+        client,
+        createRemoteId(client),
+        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build());
+    awaitMessage(Messages.CHANGE);
+    otherOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    runSeconds(5);
+
+    assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
   }
 
   private List<String> findNeighborKeys(int keyCount) {
