@@ -7,9 +7,9 @@ On 400 real nodes, 78.6% of the bookings whose records all had a quorum committe
 ## Method
 
 Each run has one fault of `regional`, at second 15: `simulate --scale 0.02 --nodes 50 --cpu-slowdown 10 --warm-up 1s --install-routes`,
-for 75 s with the kill and 90 s with the partition. Nodes are then about 40% busy. The CPU model charged only for messages; see the last section.
+for 75 s with the kill and 90 s with the partition. Nodes are then about 40% busy. The CPU model charged only for messages, except under "Scans of small periods".
 A temporary patch logged each attempt's unsatisfied keys and their predecessors. A booking counts under the cause on which it spent the most time.
-Each figure is one run, and none had a violation. Neither the full 240 s nor real processes were run.
+Each figure is one run, and none that finished had a violation. Neither the full 240 s nor real processes were run.
 
 ## Attribution
 
@@ -49,6 +49,18 @@ After the kill, the message cost of 70% of the nodes rose to twice that of all n
 - A fixed 4 s failed `UnpromptedAbortScenarioTest#settlesOrphanKnownOnlyToReplacedOwner`: it delayed the report of a single orphan.
 - `standard --scale 0.02 --duration 30s` had a p99 of 2.35 and 2.66 s before, and 2.48 and 2.69 s with the fifth row. With the chosen one, no attempt of seed 1 ended for silence.
 
+## Scans of small periods
+
+Once the CPU model charged for scanned rows, both 50 and 200 nodes limited admission before the kill, and collapsed after it. Nearly all those rows were read by `RecordTable.sumRegion`,
+for comparisons and for each poll of a staging round. A period with at most 256 outcomes is one leaf of its `DigestTree`, which spans several shards, so each sum over a shard read its rows.
+That is so in any network with few transactions, and in the simulator's aged stores, which have a hundredth of the real outcomes. A leaf now keeps the totals of 16 ranges until it changes.
+
+| Kill, with the changes above | Scans in 5 s before it, all nodes | Committed during it | From 10 s after it |
+|---|---|---|---|
+| 50 nodes, seed 2, stopped before its audit | 6.7 s | 2.2% | 0.6% |
+| The same with the cache | about 0.15 s | 94.1% | 91.5% |
+| 200 nodes under the same total load, seed 1, stopped before its audit | | 13.2% | 0.3% |
+
 ## Wrong guesses
 
 - **A new ID should avoid a lost decision shard.** A booking's ID is in the shard of one of its records, so a booking with all its quorums never has one.
@@ -57,8 +69,4 @@ After the kill, the message cost of 70% of the nodes rose to twice that of all n
 ## Unsolved
 
 - **[Commits that cannot reach a lost record shard](bugs/undelivered-commit-locks-healthy-records.md)** cause most of the remaining failures.
-- **Admission closes about 13 to 18 s after the nodes return.** Lock requests and votes double before that. The untested guess is the aborts of the IDs
-  that accumulated at the lost shards, whose timers all end 8 s after their report.
-- **Scans of small periods.** The CPU model now charges for scanned rows too. With that, 200 nodes at a slowdown of 10 limited admission even before the kill,
-  committed 13% during it, and had not recovered 30 s after it. On 50 nodes, nearly all scanned rows were those of `RecordTable.sumRegion`. A period with at most 256 outcomes
-  is one leaf of its `DigestTree`, which spans several shards, so each sum over a shard reads its rows. The simulator's aged stores have a hundredth of the real outcomes, and so have such periods.
+- **[Admission closes](bugs/returning-nodes-close-admission.md)** about 11 to 18 s after the nodes return.

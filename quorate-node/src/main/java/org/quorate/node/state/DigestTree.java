@@ -1,5 +1,6 @@
 package org.quorate.node.state;
 
+import com.google.common.collect.Range;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,8 +8,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Shards;
 
 /**
@@ -16,6 +19,7 @@ import org.quorate.protocol.Shards;
  * updates it, so two owners find their differences without reading the rows that are equal.
  */
 final class DigestTree {
+  private static final int MAX_CACHED_RANGE_COUNT = 16;
 
   /** Reads the rows that the tree has counted. */
   interface RowSource {
@@ -26,6 +30,9 @@ final class DigestTree {
   private static final class Node extends RowTotals {
     @Nullable Node lower;
     @Nullable Node upper;
+
+    /** The totals of ranges within a leaf, until its next change. */
+    @Nullable Map<Range<Long>, RowTotals> totalsByRange;
 
     boolean isLeaf() {
       return lower == null && upper == null;
@@ -143,18 +150,32 @@ final class DigestTree {
     if (start <= nodeStart && nodeEnd <= end) {
       totals.addTotals(node);
     } else if (node.isLeaf()) {
-      source.scanRows(
-          Math.max(start, nodeStart), Math.min(end, nodeEnd), row -> totals.addRow(row, 1));
+      totals.addTotals(sumLeafRange(node, Math.max(start, nodeStart), Math.min(end, nodeEnd)));
     } else {
       sumNode(node.lower, 2 * prefix, start, end, totals);
       sumNode(node.upper, 2 * prefix + 1, start, end, totals);
     }
   }
 
+  /** A small period is one leaf for several shards, and every comparison of a shard sums it. */
+  private RowTotals sumLeafRange(Node leaf, long start, long end) {
+    if (leaf.totalsByRange == null) {
+      leaf.totalsByRange = new BoundedMap<>(MAX_CACHED_RANGE_COUNT);
+    }
+    return leaf.totalsByRange.computeIfAbsent(
+        Range.closedOpen(start, end),
+        unused -> {
+          RowTotals totals = new RowTotals();
+          source.scanRows(start, end, row -> totals.addRow(row, 1));
+          return totals;
+        });
+  }
+
   private @Nullable Node updateNode(
       @Nullable Node existing, long prefix, long position, RowTotals change) {
     Node node = existing == null ? new Node() : existing;
     node.addTotals(change);
+    node.totalsByRange = null;
     if (node.rowCount == 0) {
       return null;
     }
