@@ -60,7 +60,7 @@ That is so in any network with few transactions, and in the simulator's aged sto
 | 50 nodes, seed 2, stopped before its audit | 6.7 s | 2.2% | 0.6% |
 | The same with the cache | about 0.15 s | 94.1% | 91.5% |
 | 200 nodes under the same total load, seed 1, stopped before its audit | | 13.2% | 0.3% |
-| The same with the cache | | 91.7% | 100%, with a p99 of 7.4 s |
+| The same with the cache | | 91.7% | 100%, with a p99 of 5.1 s |
 
 ## Wrong guesses
 
