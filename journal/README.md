@@ -19,7 +19,7 @@ Each file records one design decision: the problem, every option with its number
 - [Large values in pieces](large-values.md)
 - [Wrong clocks](clocks.md)
 - [Watch](watch.md)
-- [Explicit states for a call, an attempt and a lock](explicit-states.md)
+- [Explicit states for a call, an attempt, a lock, a replica and a handoff](explicit-states.md)
 
 ## Owners, restarts and recovery
 

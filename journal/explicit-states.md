@@ -1,4 +1,4 @@
-# Explicit states for a call, an attempt and a lock
+# Explicit states for a call, an attempt, a lock, a replica and a handoff
 
 ## Problem
 
@@ -37,3 +37,30 @@ now cancels the timer of an abort's first round, which used to expire with no ef
 
 Equal traces cover only what those runs reach. Listing the transitions found [five faults](bugs/superseded-step-runs-on.md)
 that no run had shown.
+
+## A replica, a handoff and a configuration's ID
+
+`Role`, now `Replica`, had 15 public mutable fields, which 11 other classes wrote. `node.shard` and its subpackages
+imported each other.
+
+| Option | Result |
+|---|---|
+| A replica's state in place of its flags | Not built. A suspended replica can still finish its merge or be sealed, and resumes in the state that those facts give. |
+| A state computed from the stored row and three private flags, and checked against a table at each change | Chosen. |
+| A `RESUMING` state | Not built. The merge before a resumption changes nothing that another class may do, so it stays in `ReplicaResumer`. |
+| An `ANNOUNCING` state for a handoff | Not built. The announcement is one step with no wait. The lookup before staging does wait, and became `LOOKING_UP`. |
+| `is_resumed` in `ConfigurationId` | Not built. It describes one acceptor, and acceptors that differ in it form a quorum. |
+| `ShardManager` in `node.replica` | It depends on every package that depends on `Replica`, so it stays above them, in `node.shard`. |
+
+Each step ran against its parent with the seeds 1 to 30 and the same four profiles.
+
+| Step | Runs with equal hashes | Cases in its table tests | Net lines in the core |
+|---|---|---|---|
+| `ConfigurationId` | 34 of 34 | 7 | +33 |
+| `ReplicaState` and `HandoffProgress` | 34 of 34 | 64 and 16 | +345 |
+| Names and packages | 34 of 34 | | +217 |
+
+The guess that the core would shrink was wrong. Accessors take more lines than public fields, and longer names wrap.
+
+An ID alone cannot say whether one configuration descends from another; that takes a route's resumptions. A read, a watch
+and an export therefore still keep their quorums' origins, and ask `RouteCache` whether a later route has replaced them.
