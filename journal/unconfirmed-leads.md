@@ -49,5 +49,4 @@ Every failure in [the seeds of 0.3.0](random-seeds.md) has a diagnosis. These ol
 - After a restore, a revival and an import, two retried IDs were refused although their effects had been imported.
 - An import confirms revocations at one shard's quorum, so a restored network of many nodes may briefly accept a revoked member.
 - An export of a restored network can hold a stale tombstone beside its recreated `/~/` key.
-- `FallbackClient` stays on UDP if large datagrams are dropped only on their way to it.
 - A modified member held a lock for 32.7 s with progress messages, in one simulated run.

@@ -13,6 +13,8 @@
 | Follow an answered probe with one of two chunks (chosen) | Calls do not wait for it. If it has no answer in 3 s and a small one then has, the client moves. A return to UDP needs its answer too. |
 
 Probes follow the start, a network change, silence and an unanswered call. A path that changes without one of those is not noticed until then.
-The probe tests only the direction to the node.
+
+**Open.** The probe tests only the direction to the node, and any one node's answer passes it. A model-run tester reproduced both gaps on real processes.
+Moving after every unavailable call would cover them, but one lost shard would then send all phones to the gateways.
 
 **Test.** `FallbackClientTest#usesGatewayWhilePathDropsLargeDatagrams`.

@@ -1,5 +1,7 @@
 package org.quorate.client.http;
 
+import org.quorate.client.UnavailableException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +97,19 @@ class FallbackClientTest extends NetworkTest {
 
     network.relay.setMaxDatagramBytes(1_100);
     client.handleNetworkChange();
+    assertThat(client.getRecord("calendar/drill").getString()).isEqualTo(value);
+  }
+
+  @Test
+  @ExpectedToFail(value = "fallback-ignores-path-mtu", withExceptions = UnavailableException.class)
+  void usesGatewayWhileOnlyLargeRepliesAreDropped() throws Exception {
+    FallbackClient client = connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
+    String value = "x".repeat(5_000);
+    client.runTransaction(transaction -> transaction.put("calendar/drill", value));
+
+    network.relay.setMaxReplyBytes(1_100);
+    client.handleNetworkChange();
+
     assertThat(client.getRecord("calendar/drill").getString()).isEqualTo(value);
   }
 

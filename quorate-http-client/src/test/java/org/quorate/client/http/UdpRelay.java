@@ -31,6 +31,7 @@ final class UdpRelay implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger targetPort = new AtomicInteger();
   private volatile boolean isBlocked;
+  private volatile int maxReplyBytes = Integer.MAX_VALUE;
   private volatile int maxDatagramBytes = Integer.MAX_VALUE;
 
   UdpRelay() throws IOException {}
@@ -62,7 +63,12 @@ final class UdpRelay implements AutoCloseable {
   /** Drops longer datagrams in both directions. */
   void setMaxDatagramBytes(int maxDatagramBytes) {
     this.maxDatagramBytes = maxDatagramBytes;
+setMaxReplyBytes(maxDatagramBytes);
   }
+
+void setMaxReplyBytes(int maxReplyBytes) {
+this.maxReplyBytes = maxReplyBytes;
+}
 
   /** Blocks one client now, the next one after it has sent 1 more datagram, and so on. */
   void blockInStages() {
@@ -104,7 +110,7 @@ final class UdpRelay implements AutoCloseable {
     while (true) {
       DatagramPacket packet = receivePacket(link.socket);
       if (link.isExempt
-          || (packet.getLength() <= maxDatagramBytes && link.remainingCount.get() > 0)) {
+          || (packet.getLength() <= maxReplyBytes && link.remainingCount.get() > 0)) {
         packet.setSocketAddress(client);
         socket.send(packet);
       }
