@@ -1,7 +1,5 @@
 package org.quorate.client.http;
 
-import org.quorate.client.UnavailableException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -39,6 +38,7 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
+import org.quorate.client.UnavailableException;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
@@ -103,7 +103,8 @@ class FallbackClientTest extends NetworkTest {
   @Test
   @ExpectedToFail(value = "fallback-ignores-path-mtu", withExceptions = UnavailableException.class)
   void usesGatewayWhileOnlyLargeRepliesAreDropped() throws Exception {
-    FallbackClient client = connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
+    FallbackClient client =
+        connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
     String value = "x".repeat(5_000);
     client.runTransaction(transaction -> transaction.put("calendar/drill", value));
 

@@ -63,12 +63,12 @@ final class UdpRelay implements AutoCloseable {
   /** Drops longer datagrams in both directions. */
   void setMaxDatagramBytes(int maxDatagramBytes) {
     this.maxDatagramBytes = maxDatagramBytes;
-setMaxReplyBytes(maxDatagramBytes);
+    setMaxReplyBytes(maxDatagramBytes);
   }
 
-void setMaxReplyBytes(int maxReplyBytes) {
-this.maxReplyBytes = maxReplyBytes;
-}
+  void setMaxReplyBytes(int maxReplyBytes) {
+    this.maxReplyBytes = maxReplyBytes;
+  }
 
   /** Blocks one client now, the next one after it has sent 1 more datagram, and so on. */
   void blockInStages() {
@@ -109,8 +109,7 @@ this.maxReplyBytes = maxReplyBytes;
   private Void forwardReplies(Link link, SocketAddress client) throws IOException {
     while (true) {
       DatagramPacket packet = receivePacket(link.socket);
-      if (link.isExempt
-          || (packet.getLength() <= maxReplyBytes && link.remainingCount.get() > 0)) {
+      if (link.isExempt || (packet.getLength() <= maxReplyBytes && link.remainingCount.get() > 0)) {
         packet.setSocketAddress(client);
         socket.send(packet);
       }

@@ -1,6 +1,7 @@
 package org.quorate.protocol.routing;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,11 +22,17 @@ import org.quorate.protocol.wire.Route;
 
 /** The newest known route of each shard. No reply of an earlier configuration counts (R3). */
 public final class RouteCache {
+  /** A shard without a new reply for this long counts as unavailable. */
+  public static final long STALL_MILLIS = 8_000;
+
   private static final int MAX_ROUTE_COUNT = 65_536;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
 
   private final Map<Long, ShardRoute> routesByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
   private final Map<Long, Long> outageMillisByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
+
+  /** When calls first and last found each shard silent, since a majority last replied. */
+  private final Map<Long, Range<Long>> silenceMillisByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
 
   /** The proper ancestors of the cached shards. */
   private final Set<Long> splitShards =
@@ -34,8 +41,7 @@ public final class RouteCache {
   /** A client leaves a revival that does not answer, because all its owners may be lost. */
   private BiPredicate<ShardRoute, Route> conflictPolicy =
       (cached, offered) ->
-          outageMillisByShard.containsKey(cached.getShard())
-              && RevivalIds.hasRevivalConflict(cached.wire(), offered);
+          isSilent(cached.getShard()) && RevivalIds.hasRevivalConflict(cached.wire(), offered);
 
   private int maxDepth;
   private long maxGeneration;
@@ -239,8 +245,23 @@ public final class RouteCache {
     outageMillisByShard.put(shard, nowMillis);
   }
 
+  /** Records that a call has retransmitted to {@code shard}, and no majority has replied. */
+  public void recordSilence(long shard, long nowMillis) {
+    silenceMillisByShard.merge(shard, Range.singleton(nowMillis), Range::span);
+  }
+
+  /** Returns whether one call or successive ones have found {@code shard} silent for too long. */
+  public boolean isSilent(long shard) {
+    Range<Long> silence = silenceMillisByShard.get(shard);
+    return outageMillisByShard.containsKey(shard)
+        || (silence != null && silence.upperEndpoint() - silence.lowerEndpoint() > STALL_MILLIS);
+  }
+
   /** Records that a majority of the owners of {@code shard} has replied. */
   public void clearOutage(long shard) {
+    if (!silenceMillisByShard.isEmpty()) {
+      silenceMillisByShard.remove(shard);
+    }
     if (!outageMillisByShard.isEmpty()) {
       outageMillisByShard.remove(shard);
     }

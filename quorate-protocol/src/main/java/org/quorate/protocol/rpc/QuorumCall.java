@@ -1,6 +1,7 @@
 package org.quorate.protocol.rpc;
 
 import static java.util.Objects.requireNonNull;
+import static org.quorate.protocol.routing.RouteCache.STALL_MILLIS;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -35,11 +36,8 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   /** Owners admit a member's lead of 30 s, of which slow links and skew may take 10 s. */
   private static final long MAX_ADMITTED_CLOCK_ERROR_MILLIS = 20_000;
 
-  /** A call with no new reply for this long counts as unavailable. */
-  private static final long STALL_MILLIS = 8_000;
-
   /**
-   * The same for a shard on which an earlier call has stalled, once a lookup has confirmed its
+   * The stall time of a shard on which an earlier call has stalled, once a lookup has confirmed its
    * route. See journal/recovery.md.
    */
   private static final long REPEATED_STALL_MILLIS = 1_500;
@@ -196,6 +194,9 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
 
   @Override
   protected final void releaseResources() {
+    if (getSendCount() > 1) {
+      recordSilentShards();
+    }
     uploadEntry.cancel();
     context.requester().unregisterHandler(requestId);
   }
@@ -439,6 +440,19 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         && !Iterables.any(target.getOwners(), rejections::isRejectedBy);
   }
 
+  /** Calls with a short timeout all end before their routes are in doubt. */
+  private void recordSilentShards() {
+    for (Target<T> target : targets.values()) {
+      ShardRoute route = target.route;
+      if (route != null && !target.hasReply() && !context.requester().hasRecentOverload()) {
+        context.routes().recordSilence(route.getShard(), context.getMonotonicMillis());
+        if (context.routes().isSilent(route.getShard()) && !route.equals(target.checkedRoute)) {
+          lookUpRoute(target, route);
+        }
+      }
+    }
+  }
+
   /** Starts the lookups that a call omits if it ends before its routes are in doubt. */
   protected final void lookUpUnansweredRoutes() {
     for (Target<T> target : targets.values()) {
@@ -461,6 +475,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
               sendRerouted();
             });
     if (route != null) {
+      context.routes().recordSilence(route.getShard(), context.getMonotonicMillis());
       context.requester().getShardLatencies().removeShard(route.getShard());
     }
   }

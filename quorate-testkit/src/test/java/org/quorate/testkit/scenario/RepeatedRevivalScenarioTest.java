@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
 import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.Configuration;
@@ -81,8 +83,9 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
     assertThat(cluster.sumCounters()).doesNotContainKey("conflicts_stored");
   }
 
-  @Test
-  void clientLeavesRevivalWhoseOwnersAreLost() {
+  @ParameterizedTest
+  @ValueSource(ints = {20, 5, 1})
+  void clientLeavesRevivalWhoseOwnersAreLost(int timeoutSeconds) {
     startFirstRevival(/* dropsStaging= */ false);
     cluster.setBootstrapNodes(List.of(nodeA, nodeB, nodeC));
     SimulatedClient client = addClient();
@@ -92,7 +95,10 @@ class RepeatedRevivalScenarioTest extends ConflictScenario {
     reviveShard(List.of(nodeC));
     assertCommitted(startCommit(createBlindPut("second")));
 
-    client.startSnapshot(List.of(KEY)).awaitResult();
+    client.setTimeout(Duration.ofSeconds(timeoutSeconds));
+    for (int callIndex = 0; callIndex < 20 / timeoutSeconds; callIndex++) {
+      client.startSnapshot(List.of(KEY)).awaitResult();
+    }
 
     assertThat(client.readSnapshot(List.of(KEY)).values())
         .extracting(VersionedValue::getString)
