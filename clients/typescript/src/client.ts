@@ -10,6 +10,8 @@ import {
 import { runInScope, runUnnested } from "./nesting.js";
 import { Execution, type Transaction } from "./transaction.js";
 import type {
+  ChangeOptions,
+  ChangePage,
   ListOptions,
   Outcome,
   RecordPage,
@@ -19,6 +21,8 @@ import type {
 } from "./types.js";
 import { Watches, type WatchOptions } from "./watch.js";
 import {
+  type ChangePageJson,
+  decodeChangePage,
   decodeSnapshot,
   encodeKeyRequest,
   encodeRequest,
@@ -81,6 +85,17 @@ export class QuorateClient {
     const records = decodeSnapshot(page);
     this.#watches.recordRead(records);
     return { records, cursor: page.cursor };
+  }
+
+  /**
+   * Reads one page of the keys that have changed after `cursor`. Needs the full invite. Each commit's
+   * keys are reported at least once, and a snapshot that follows the report includes the commit.
+   */
+  async readChangePage({ cursor, prefix }: ChangeOptions = {}): Promise<ChangePage> {
+    const request = { method: "POST", target: "changes", body: JSON.stringify({ cursor, prefix }) };
+    return decodeChangePage(
+      await this.#fetchWithRetries<ChangePageJson>(request, this.#computeDeadline()),
+    );
   }
 
   /** Returns the median of the nodes' clocks, whatever this device's clock says. */

@@ -28,6 +28,34 @@ export interface RecordPage {
   readonly cursor: string | null;
 }
 
+/** One report of the change feed. It has exactly one of these fields. */
+export interface ChangeEvent {
+  /** A key with a new version. */
+  readonly key?: string;
+  /** A deleted key under any prefix: 48 hex digits, whose last 32 start the key's SHA-256. */
+  readonly keyHash?: string;
+  /** A shard that may have lost reported commits. All of its keys follow. */
+  readonly reset?: string;
+  /** A shard without a quorum. A later poll reports its changes. */
+  readonly unavailable?: string;
+}
+
+/** One page of a poll of the change feed. It may be empty although more follow. */
+export interface ChangePage {
+  readonly changes: readonly ChangeEvent[];
+  /** The argument of the next call. Store it only after handling `changes`. */
+  readonly cursor: string;
+  /** Whether the poll has further pages. */
+  readonly hasMore: boolean;
+}
+
+export interface ChangeOptions {
+  /** The cursor of the previous page. Without one, every key is reported. */
+  readonly cursor?: string | null;
+  /** Selects the keys, but not the deletions. */
+  readonly prefix?: string;
+}
+
 export interface ListOptions {
   /** The most records, from 1 to the default of 1,000. */
   readonly limit?: number;

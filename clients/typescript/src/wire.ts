@@ -1,6 +1,14 @@
 // The gateway's JSON forms.
 
-import type { Addition, Snapshot, TransactionRequest, Value, VersionedValue } from "./types.js";
+import type {
+  Addition,
+  ChangeEvent,
+  ChangePage,
+  Snapshot,
+  TransactionRequest,
+  Value,
+  VersionedValue,
+} from "./types.js";
 
 interface RecordJson {
   key: string;
@@ -34,6 +42,19 @@ export function encodeKeyRequest(path: string, keys: readonly string[]): HttpReq
   return query.length <= MAX_QUERY_LENGTH
     ? { method: "GET", target: `${path}?${query}` }
     : { method: "POST", target: path, body: JSON.stringify({ keys }) };
+}
+
+export interface ChangePageJson {
+  readonly changes: readonly (Omit<ChangeEvent, "keyHash"> & { readonly key_hash?: string })[];
+  readonly cursor: string;
+  readonly has_more: boolean;
+}
+
+export function decodeChangePage(json: ChangePageJson): ChangePage {
+  const changes = json.changes.map(({ key_hash: keyHash, ...event }) =>
+    keyHash === undefined ? event : { keyHash },
+  );
+  return { changes, cursor: json.cursor, hasMore: json.has_more };
 }
 
 export function decodeSnapshot(json: SnapshotJson): Snapshot {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
+import { createHash } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
@@ -52,6 +53,30 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     assert.deepEqual([...first.records.keys(), ...second.records.keys()].sort(), keys);
     assert.equal(second.cursor, null);
     await assert.rejects(client.listRecords("item/"), /must end at its first/);
+  });
+
+  test("reads the change feed", async () => {
+    const client = network.createClient();
+    const prefix = "feed/é😀/";
+    await client.runTransaction((transaction) => {
+      transaction.put(`${prefix}drill`, "free");
+      transaction.put("feed/other", "free");
+      transaction.delete("feed/gone");
+    });
+    // A cursor stays 2 s behind the network time.
+    await new Promise((resolve) => setTimeout(resolve, 3_000));
+
+    const first = await client.readChangePage({ prefix, cursor: null });
+    const second = await client.readChangePage({ prefix, cursor: first.cursor });
+
+    const expectedHash = createHash("sha256").update("feed/gone").digest("hex").slice(0, 32);
+    assert.deepEqual(
+      first.changes.flatMap((event) => event.key ?? []),
+      [`${prefix}drill`],
+    );
+    assert.ok(first.changes.some((event) => event.keyHash?.endsWith(expectedHash)));
+    assert.deepEqual([first.hasMore, second.changes], [false, []]);
+    await assert.rejects(client.readChangePage({ cursor: first.cursor }), /does not cover/);
   });
 
   test("round-trips unusual keys, bytes and 64-bit integers", async () => {

@@ -63,6 +63,7 @@ public final class QuorateCommand {
           GetCommand.class,
           ListCommand.class,
           WatchCommand.class,
+          ChangesCommand.class,
           PutCommand.class,
           DeleteCommand.class,
           TxnCommand.class,

@@ -9,6 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangePage;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
@@ -107,6 +109,10 @@ public interface ClientTransport {
 
   /** Starts {@link RecordClient#listRecords}. */
   CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis);
+
+  /** Starts {@link RecordClient#readChangePage}. */
+  CompletableFuture<ChangePage> startChangeRead(
+      @Nullable ChangeCursor cursor, String prefix, long timeoutMillis);
 
   /**
    * Returns the tag of a new call. A repeated request finds the commit of the first one, and knows

@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangePage;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
@@ -96,6 +98,13 @@ final class FallbackTransport implements ClientTransport {
   public CompletableFuture<Map<String, VersionedValue>> startSnapshot(
       List<String> keys, long timeoutMillis) {
     return startCall((transport, millis) -> transport.startSnapshot(keys, millis), timeoutMillis);
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> startChangeRead(
+      @Nullable ChangeCursor cursor, String prefix, long timeoutMillis) {
+    return startCall(
+        (transport, millis) -> transport.startChangeRead(cursor, prefix, millis), timeoutMillis);
   }
 
   @Override

@@ -12,6 +12,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangeEvent;
+import org.quorate.api.ChangePage;
 import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.KeyLocation;
@@ -228,6 +231,27 @@ public interface RecordClient extends AutoCloseable {
   /** Starts {@link #listRecords}. */
   CompletableFuture<RecordPage> listRecordsAsync(
       String partition, int limit, @Nullable String cursor);
+
+  /**
+   * Polls every shard once, and passes the keys that have changed after {@code cursor} to {@code
+   * listener}, on the calling thread. After each commit, this call or a later one reports its keys
+   * at least once, and a snapshot that follows the report includes the commit. There is no order
+   * and no history. The timeout limits each page, not the whole call or {@code listener}, whose
+   * exception ends the call.
+   *
+   * @param cursor the result of an earlier call, or null to get every key
+   * @param prefix selects the keys, but not the deletions; may be empty
+   * @return the cursor of the next call. That of an unavailable shard has not advanced.
+   * @throws IllegalArgumentException if {@code cursor} is of another network or generation, or of a
+   *     prefix that does not cover {@code prefix}
+   * @throws ForbiddenException unless the client has the full invite
+   * @throws UnavailableException if no node answers, or the client is closed first
+   */
+  ChangeCursor readChanges(
+      @Nullable ChangeCursor cursor, String prefix, Consumer<ChangeEvent> listener);
+
+  /** Reads one page of {@link #readChanges}, for a caller that stores a cursor after each. */
+  ChangePage readChangePage(@Nullable ChangeCursor cursor, String prefix);
 
   /**
    * Passes a snapshot of {@code keys} to {@code listener}, and then a newer one after each change,

@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangeEvent;
+import org.quorate.api.ChangePage;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Limits;
@@ -28,6 +31,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.PageRequest;
 
 /**
@@ -231,6 +235,26 @@ public abstract class TransportClient implements RecordClient {
     transport.checkRecordAccess();
     PageRequest request = new PageRequest(partition, limit, cursor);
     return asyncCalls.startCall(() -> transport.startPageRead(request, getTimeoutMillis()));
+  }
+
+  @Override
+  public final ChangeCursor readChanges(
+      @Nullable ChangeCursor cursor, String prefix, Consumer<ChangeEvent> listener) {
+    ChangePage page = readChangePage(cursor == null ? null : cursor.restartPoll(), prefix);
+    page.changes().forEach(listener);
+    while (page.hasMore()) {
+      page = readChangePage(page.cursor(), prefix);
+      page.changes().forEach(listener);
+    }
+    return page.cursor();
+  }
+
+  @Override
+  public final ChangePage readChangePage(@Nullable ChangeCursor cursor, String prefix) {
+    transport.checkRecordAccess();
+    ChangeLimits.checkPrefix(prefix);
+    return ClientConnection.waitForResult(
+        transport.startChangeRead(cursor, prefix, getTimeoutMillis()));
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangePage;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
@@ -20,8 +22,11 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.CursorRanges;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.bulk.ChangePageRead;
+import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.MemberRights;
 import org.quorate.protocol.transaction.RequestFingerprint;
@@ -144,6 +149,19 @@ final class UdpTransport implements ClientTransport {
         : "concurrent commits to the snapshot's keys invalidated "
             + retryCount
             + " of its reads, and none succeeded";
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> startChangeRead(
+      @Nullable ChangeCursor cursor, String prefix, long timeoutMillis) {
+    connection.checkUnrestricted("the change feed");
+    CursorRanges ranges =
+        CursorRanges.openCursor(cursor, ExportOrigin.formatNetwork(connection.getInvite()), prefix);
+    return startOperation(
+        "no page of changes",
+        timeoutMillis,
+        (session, callback) ->
+            new ChangePageRead(session, ranges, timeoutMillis, callback).start());
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangePage;
 import org.quorate.api.Limits;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
@@ -25,6 +26,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
+import org.quorate.gateway.json.ChangeForms;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.KeyListParser;
 import org.quorate.gateway.json.TransactionParser;
@@ -87,6 +89,17 @@ final class ApiEndpoints {
       RecordPage page =
           SnapshotReader.readPage(applyTimeout(exchange, client), request, reservation);
       exchange.sendResponse(200, Exchange.JSON_TYPE, output -> JsonForms.writePage(output, page));
+    }
+  }
+
+  void readChanges(Exchange exchange, QuorateClient client) throws IOException {
+    exchange.parseQuery(TIMEOUT);
+    ChangeForms.Query query =
+        ChangeForms.parseQuery(readJsonBody(exchange, ChangeForms.MAX_QUERY_BYTES));
+    try (MemoryBudget.Reservation reservation = snapshots.createReservation()) {
+      ChangePage page =
+          SnapshotReader.readChanges(applyTimeout(exchange, client), query, reservation);
+      exchange.sendResponse(200, Exchange.JSON_TYPE, output -> ChangeForms.writePage(output, page));
     }
   }
 

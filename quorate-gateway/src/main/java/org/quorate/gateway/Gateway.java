@@ -80,6 +80,7 @@ public final class Gateway implements AutoCloseable {
       router.addRoute(method, "/v1/watch", selectClient(watchLimit, watches));
     }
     addApiRoute("GET", "/v1/list", api::listRecords);
+    addApiRoute("POST", "/v1/changes", api::readChanges);
     addApiRoute("GET", "/v1/time", api::readTime);
     addApiRoute("GET", "/v1/network", api::describeNetwork);
     addApiRoute("POST", "/v1/ids", api::createId);

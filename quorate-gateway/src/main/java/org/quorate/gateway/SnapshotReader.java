@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.quorate.api.ChangePage;
 import org.quorate.api.Limits;
 import org.quorate.api.RecordPage;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
+import org.quorate.gateway.json.ChangeForms;
+import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.PageRequest;
+import org.quorate.protocol.Shards;
 
 /** Reads snapshots within a share of the heap. Only those with large values wait for it. */
 final class SnapshotReader {
@@ -80,6 +84,19 @@ final class SnapshotReader {
             .listRecords(request.partition(), request.limit(), request.cursor());
     reservation.setSize(sumValueBytes(page.records()), Duration.ZERO);
     return page;
+  }
+
+  /**
+   * Returns a page of the change feed, and leaves the size of its replies in {@code reservation}.
+   */
+  static ChangePage readChanges(
+      QuorateClient client, ChangeForms.Query query, MemoryBudget.Reservation reservation) {
+    long startNanos = System.nanoTime();
+    reservation.setSize(
+        (long) Shards.OWNER_COUNT * ChangeLimits.MAX_PAGE_BYTES, client.getTimeout().dividedBy(2));
+    return client
+        .withTimeout(getRemainingTimeout(client, startNanos))
+        .readChangePage(query.cursor(), query.prefix());
   }
 
   private static Duration getRemainingTimeout(QuorateClient client, long startNanos) {

@@ -39,7 +39,7 @@ class RecordedExchangesTest {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** This run's transaction IDs and invites, by their text in the recording. */
+  /** This run's transaction IDs, change cursors and invites, by their text in the recording. */
   private final Map<String, String> substitutions = new HashMap<>();
 
   @ParameterizedTest
@@ -115,16 +115,17 @@ class RecordedExchangesTest {
     } else if (expected.isObject()) {
       for (Map.Entry<String, JsonNode> field : expected.properties()) {
         String name = field.getKey();
-        boolean isNewId =
-            name.equals("id") && !substitutions.containsValue(field.getValue().asText());
-        if (isNewId) {
+        boolean isNewToken =
+            (name.equals("id") || field.getValue().asText().startsWith("changes1."))
+                && !substitutions.containsValue(field.getValue().asText());
+        if (isNewToken) {
           substitutions.put(field.getValue().asText(), actual.path(name).asText());
         }
         checkJson(
             context + "/" + name,
             field.getValue(),
             actual.path(name),
-            isVariable || isNewId || VARIABLE_FIELDS.contains(name));
+            isVariable || isNewToken || VARIABLE_FIELDS.contains(name));
       }
     } else if (!isVariable) {
       assertThat(actual.toString()).as(context).isEqualTo(expected.toString());

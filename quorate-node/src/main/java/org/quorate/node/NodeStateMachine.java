@@ -136,6 +136,7 @@ public final class NodeStateMachine implements MessageHandler {
           replicas.setSelf(self);
           availability.setUnreachable(hasLapsed);
         });
+    BackgroundBudget budget = new BackgroundBudget(environment.scheduler(), environment.load());
     shards =
         new ShardManager(
             new ShardContext(
@@ -149,7 +150,7 @@ public final class NodeStateMachine implements MessageHandler {
                 settings.genesis(),
                 availability,
                 addresses,
-                new BackgroundBudget(environment.scheduler(), environment.load())),
+                budget),
             settings.archive());
     if (damage.hasLostVotes()) {
       shards.markOrphanedRows();
@@ -157,7 +158,7 @@ public final class NodeStateMachine implements MessageHandler {
     OwnerContext ownerContext =
         new OwnerContext(
             peer, store, rows, readMarks, replicas, new RequestGate(peer, replicas, this));
-    owner = new RecordOwner(ownerContext);
+    owner = new RecordOwner(ownerContext, budget);
     access =
         new AccessPolicy(peer, rows, settings.idScope(), settings.genesis().getRetentionMillis());
     dispatcher = new MessageDispatcher(timestamps, shedder, requester);

@@ -369,7 +369,7 @@ public final class JsonForms {
     json.writeEndObject();
   }
 
-  private static <T> void writeArray(
+  static <T> void writeArray(
       JsonGenerator json, String name, Iterable<T> elements, FieldWriter<T> writer)
       throws IOException {
     json.writeArrayFieldStart(name);
@@ -392,7 +392,7 @@ public final class JsonForms {
     return bytes.toString(UTF_8);
   }
 
-  private static void writeObject(OutputStream output, FieldWriter<JsonGenerator> writer)
+  static void writeObject(OutputStream output, FieldWriter<JsonGenerator> writer)
       throws IOException {
     // Closing a generator after a failure writes again, and cannot handle a repeated exception.
     JsonGenerator json = FACTORY.createGenerator(output);

@@ -1,5 +1,7 @@
 package org.quorate.gateway.json;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,6 +12,7 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -36,6 +39,23 @@ final class JsonTokens {
 
   JsonTokens(JsonParser parser) {
     this.parser = parser;
+  }
+
+  /**
+   * Reads the one value in {@code json} with {@code reader}. Errors call it {@code description}.
+   */
+  static void parseBody(byte[] json, String description, BodyReader reader) throws IOException {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      checkArgument(Utf8.isWellFormed(json), "the body is not UTF-8");
+      parser.nextToken();
+      reader.readBody(new JsonTokens(parser));
+      checkArgument(parser.nextToken() == null, "unexpected content after the object");
+    } catch (JsonProcessingException
+        | CharConversionException
+        | IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "invalid " + description + ": " + describeCause(exception), exception);
+    }
   }
 
   static String describeCause(Exception exception) {
@@ -116,6 +136,10 @@ final class JsonTokens {
 
   static IllegalArgumentException createUnknownFieldError(String expected) {
     return new IllegalArgumentException("unknown field; expected " + expected);
+  }
+
+  interface BodyReader {
+    void readBody(JsonTokens tokens) throws IOException;
   }
 
   interface FieldReader {

@@ -2,10 +2,6 @@ package org.quorate.gateway.json;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.google.common.base.Utf8;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,25 +20,19 @@ public final class KeyListParser {
    */
   public static List<String> parseKeys(byte[] json) throws IOException {
     List<String> keys = new ArrayList<>();
-    try (JsonParser parser = JsonTokens.FACTORY.createParser(json)) {
-      checkArgument(Utf8.isWellFormed(json), "the body is not UTF-8");
-      JsonTokens tokens = new JsonTokens(parser);
-      parser.nextToken();
-      tokens.readObject(
-          name -> {
-            if (!name.equals("keys")) {
-              throw JsonTokens.createUnknownFieldError("keys");
-            }
-            tokens.readStrings("key", keys::add);
-          });
-      checkArgument(parser.nextToken() == null, "unexpected content after the object");
-      checkArgument(!keys.isEmpty(), "expected at least one key in the field \"keys\"");
-      return keys;
-    } catch (JsonProcessingException
-        | CharConversionException
-        | IllegalArgumentException exception) {
-      throw new IllegalArgumentException(
-          "invalid key list: " + JsonTokens.describeCause(exception), exception);
-    }
+    JsonTokens.parseBody(
+        json,
+        "key list",
+        tokens ->
+            tokens.readObject(
+                name -> {
+                  if (!name.equals("keys")) {
+                    throw JsonTokens.createUnknownFieldError("keys");
+                  }
+                  tokens.readStrings("key", keys::add);
+                }));
+    checkArgument(
+        !keys.isEmpty(), "invalid key list: expected at least one key in the field \"keys\"");
+    return keys;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -17,6 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangeEvent;
+import org.quorate.api.ChangePage;
 import org.quorate.api.CredentialException;
 import org.quorate.api.GenerationChangedException;
 import org.quorate.api.Invite;
@@ -38,6 +42,13 @@ final class ApiJson {
 
   static byte[] encodeKeys(Collection<String> keys) {
     return encodeObject(ImmutableMap.of("keys", keys));
+  }
+
+  static byte[] encodeChangeQuery(@Nullable ChangeCursor cursor, String prefix) {
+    return encodeObject(
+        cursor == null
+            ? ImmutableMap.of("prefix", prefix)
+            : ImmutableMap.of("prefix", prefix, "cursor", cursor.text()));
   }
 
   static byte[] encodeRequest(TransactionRequest request) {
@@ -84,6 +95,21 @@ final class ApiJson {
       throw new IOException("the snapshot has other keys than the request");
     }
     return Collections.unmodifiableMap(records);
+  }
+
+  /** Omits the events of a later release. */
+  static ChangePage decodeChanges(JsonObject page) throws IOException {
+    List<ChangeEvent> events = new ArrayList<>();
+    for (JsonObject event : page.getObjects("changes")) {
+      for (ChangeEvent.Kind kind : ChangeEvent.Kind.values()) {
+        String value = event.findString(Ascii.toLowerCase(kind.name()));
+        if (value != null) {
+          events.add(new ChangeEvent(kind, value));
+        }
+      }
+    }
+    return new ChangePage(
+        events, new ChangeCursor(page.getString("cursor")), page.getBoolean("has_more"));
   }
 
   static RecordPage decodePage(JsonObject page) throws IOException {

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangePage;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
@@ -84,6 +86,17 @@ final class HttpTransport implements ClientTransport {
             .fetchAnswer(timeoutMillis);
     watches.observeRecords(records);
     return records;
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> startChangeRead(
+      @Nullable ChangeCursor cursor, String prefix, long timeoutMillis) {
+    GatewayRequest request =
+        new GatewayRequest("POST", "changes", ApiJson.encodeChangeQuery(cursor, prefix));
+    return runInBackground(
+        () ->
+            new GatewayCall<>(gateways, request, ApiJson::decodeChanges)
+                .fetchAnswer(timeoutMillis));
   }
 
   @Override

@@ -58,7 +58,7 @@ class ListingTest extends NetworkTest {
     assertThat(
             network.operator.commit(network.operator.createTransactionId(), request).isCommitted())
         .isTrue();
-    RecordClient client = connectMember(transport);
+    RecordClient client = network.connectOver(transport, network.createMember("ada"));
 
     for (int limit : List.of(1, 2, Limits.MAX_PAGE_RECORD_COUNT)) {
       RecordPage page = client.listRecordsAsync(PARTITION, limit, null).join();
@@ -83,7 +83,7 @@ class ListingTest extends NetworkTest {
   void rejectsBadInputAndMissingRight(String transport) throws IOException {
     putValue(PARTITION + 1, "");
     putValue(PARTITION + 2, "");
-    RecordClient client = connectMember(transport);
+    RecordClient client = network.connectOver(transport, network.createMember("ada"));
 
     for (String partition : List.of("", "calendar/", PARTITION + "a", PARTITION + "/~/")) {
       assertThatIllegalArgumentException()
@@ -117,21 +117,5 @@ class ListingTest extends NetworkTest {
       assertThatThrownBy(() -> client.listRecords(PARTITION, 1, null))
           .isInstanceOf(ForbiddenException.class);
     }
-  }
-
-  private RecordClient connectMember(String transport) throws IOException {
-    Invite member = network.createMember("ada");
-    if (transport.equals("udp")) {
-      return network.addResource(QuorateClient.connect(member));
-    }
-    RecordClient http = network.connectHttp(member, network.gateway);
-    if (transport.equals("http")) {
-      return http;
-    }
-    // Only the gateway's client of the member keeps its UDP.
-    http.getNetworkTime();
-    network.relay.exemptClients();
-    network.relay.setBlocked(true);
-    return network.addResource(FallbackClient.connect(member, List.of(network.gateway)));
   }
 }

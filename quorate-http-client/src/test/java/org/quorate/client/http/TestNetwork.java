@@ -23,6 +23,7 @@ import org.quorate.api.Invite;
 import org.quorate.api.Permission;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.gateway.Gateway;
 import org.quorate.gateway.GatewayConfig;
 import org.quorate.node.NodeConfig;
@@ -88,6 +89,22 @@ final class TestNetwork implements AutoCloseable {
 
   QuorateHttpClient connectHttp(Invite holder, URI... gateways) throws IOException {
     return addResource(QuorateHttpClient.connect(List.of(gateways), holder.encode()));
+  }
+
+  /** Returns a client whose {@code transport} is udp, http, or fallback with UDP blocked. */
+  RecordClient connectOver(String transport, Invite holder) throws IOException {
+    if (transport.equals("udp")) {
+      return addResource(QuorateClient.connect(holder));
+    }
+    RecordClient http = connectHttp(holder, gateway);
+    if (transport.equals("http")) {
+      return http;
+    }
+    // Only the gateway's client of the holder keeps its UDP.
+    http.getNetworkTime();
+    relay.exemptClients();
+    relay.setBlocked(true);
+    return addResource(FallbackClient.connect(holder, List.of(gateway)));
   }
 
   /** Returns the URL of a server that stands in for a gateway. */

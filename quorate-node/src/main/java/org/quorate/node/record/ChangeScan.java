@@ -45,6 +45,11 @@ final class ChangeScan {
                 region, request.getCursorTimestamp(), MAX_SCANNED_BYTES, changedRegions::add);
   }
 
+  /** Returns the number of leaves that the page may read. */
+  int getLeafCount() {
+    return changedRegions.size();
+  }
+
   /** Runs {@code task} once a worker has read the rows of the page. */
   void preloadRows(Runnable task) {
     rows.getTable().preloadRegions(changedRegions, MAX_SCANNED_BYTES, task);

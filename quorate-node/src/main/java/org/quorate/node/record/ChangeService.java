@@ -1,9 +1,13 @@
 package org.quorate.node.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
+import org.quorate.node.replica.BackgroundBudget;
 import org.quorate.node.replica.Replica;
 import org.quorate.protocol.ChangeLimits;
 import org.quorate.protocol.Peer;
@@ -21,12 +25,23 @@ import org.quorate.protocol.wire.Message;
 final class ChangeService {
   private static final int MAX_WAITING_REQUEST_COUNT = 256;
 
+  /** A page with more leaves is background work. */
+  private static final int MAX_IMMEDIATE_LEAF_COUNT = 16;
+
+  /** The consecutive pages of one range have the same end. */
+  private record ScanId(Peer sender, long end) {}
+
   private final OwnerContext context;
+  private final BackgroundBudget budget;
+
+  /** An owner that falls behind its quorum answers only the latest request of a scan (R11). */
+  private final Map<ScanId, Runnable> queuedAnswers = new HashMap<>();
 
   /** The number of requests that wait for the disk. */
   private int waitingRequestCount;
 
-  ChangeService(OwnerContext context) {
+  ChangeService(OwnerContext context, BackgroundBudget budget) {
+    this.budget = budget;
     this.context = context;
   }
 
@@ -38,7 +53,8 @@ final class ChangeService {
     if (replica == null) {
       return;
     }
-    if (waitingRequestCount >= MAX_WAITING_REQUEST_COUNT || context.store().isBacklogged()) {
+    if (waitingRequestCount + queuedAnswers.size() >= MAX_WAITING_REQUEST_COUNT
+        || context.store().isBacklogged()) {
       context.peer().countEvent("read_replies_shed");
       return;
     }
@@ -50,17 +66,34 @@ final class ChangeService {
             context.peer().clock().getTimestamp() - ChangeLimits.MARK_AGE_MICROS);
     context.readMarks().raiseFloor(markTimestamp);
     waitingRequestCount++;
-    Runnable answer =
-        () -> {
-          waitingRequestCount--;
-          answerRequest(sender, message, markTimestamp);
-        };
     Runnable preload =
-        () -> new ChangeScan(context.rows(), request, replica.getShard()).preloadRows(answer);
+        () ->
+            scheduleAnswer(
+                new ScanId(sender, request.getEnd()),
+                new ChangeScan(context.rows(), request, replica.getShard()),
+                () -> answerRequest(sender, message, markTimestamp));
     if (context.readMarks().isDurable(markTimestamp)) {
       preload.run();
     } else {
       context.store().sync(preload);
+    }
+  }
+
+  private void scheduleAnswer(ScanId id, ChangeScan plan, Runnable answer) {
+    if (plan.getLeafCount() <= MAX_IMMEDIATE_LEAF_COUNT) {
+      plan.preloadRows(
+          () -> {
+            waitingRequestCount--;
+            answer.run();
+          });
+      return;
+    }
+    waitingRequestCount--;
+    if (queuedAnswers.put(id, answer) == null) {
+      budget.submitTask(
+          BackgroundBudget.MOVE,
+          plan::preloadRows,
+          () -> requireNonNull(queuedAnswers.remove(id)).run());
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.quorate.node.decision.DecisionOwner;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
+import org.quorate.node.replica.BackgroundBudget;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
@@ -64,14 +65,14 @@ public final class RecordOwner {
   private final ActivityMeter activity = new ActivityMeter();
 
   /** Creates the record owner and the decision owner of a node. */
-  public RecordOwner(OwnerContext context) {
+  public RecordOwner(OwnerContext context, BackgroundBudget budget) {
     this.context = context;
     locks = context.rows().getLockTable();
     holders = new LockHolders(context, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
     reads = new ReadService(context, holders);
     listings = new ListService(context);
-    changes = new ChangeService(context);
+    changes = new ChangeService(context, budget);
     watches = new WatchService(context);
     barriers = new WriteBarriers(context.peer(), context.rows());
     exports = new ExportService(context, barriers, holders);

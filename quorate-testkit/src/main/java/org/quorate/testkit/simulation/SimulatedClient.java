@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ChangeCursor;
+import org.quorate.api.ChangePage;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Outcome;
@@ -31,8 +33,10 @@ import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.StatusCollector;
+import org.quorate.protocol.CursorRanges;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.bulk.ChangePageRead;
 import org.quorate.protocol.bulk.ExportOrigin;
 import org.quorate.protocol.bulk.StoreExport;
 import org.quorate.protocol.transaction.ClientSession;
@@ -216,6 +220,22 @@ public final class SimulatedClient extends SimulatedPeer {
             page.ifPresent(
                 found -> recorder.recordPage(getHost().getIndex(), startMicros, request, found)));
     return result;
+  }
+
+  /**
+   * Starts to read a page of the change feed, unrecorded. The result is empty if no node answers.
+   */
+  public PendingResult<Optional<ChangePage>> startChangeRead(
+      @Nullable ChangeCursor cursor, String prefix) {
+    CursorRanges ranges = CursorRanges.openCursor(cursor, /* network= */ "", prefix);
+    return startOperation(
+        callback ->
+            new ChangePageRead(
+                    session,
+                    ranges,
+                    timeoutMillis,
+                    page -> callback.accept(Optional.ofNullable(page)))
+                .start());
   }
 
   /** Starts a watch, whose every snapshot must be as new as the previous one's end. */
