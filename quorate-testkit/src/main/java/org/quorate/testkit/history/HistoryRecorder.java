@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.quorate.api.ChangeEvent;
+import org.quorate.api.ChangePage;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
@@ -80,6 +82,25 @@ public final class HistoryRecorder {
             request.cursor(),
             page.cursor(),
             convertReads(page.records())));
+  }
+
+  /** Records that the change feed has just returned {@code page}. */
+  public void recordChanges(long client, long startMicros, ChangePage page, boolean isCaughtUp) {
+    recordOperation(
+        new Operation.Changes(
+            client,
+            startMicros,
+            getMicros(),
+            selectValues(page, ChangeEvent.Kind.KEY),
+            selectValues(page, ChangeEvent.Kind.KEY_HASH),
+            isCaughtUp));
+  }
+
+  private static List<String> selectValues(ChangePage page, ChangeEvent.Kind kind) {
+    return page.changes().stream()
+        .filter(event -> event.kind() == kind)
+        .map(ChangeEvent::value)
+        .toList();
   }
 
   /** Records that a watch is delivering {@code records}. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
@@ -27,6 +28,7 @@ import org.quorate.protocol.Shards;
   @JsonSubTypes.Type(value = Operation.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Operation.Snapshot.class, name = "snapshot"),
   @JsonSubTypes.Type(value = Operation.Page.class, name = "page"),
+  @JsonSubTypes.Type(value = Operation.Changes.class, name = "changes"),
   @JsonSubTypes.Type(value = Operation.WatchEvent.class, name = "watch_event"),
   @JsonSubTypes.Type(value = Operation.Resolution.class, name = "resolution"),
   @JsonSubTypes.Type(value = Operation.Settlement.class, name = "settlement"),
@@ -137,6 +139,29 @@ public sealed interface Operation {
     public WatchEvent {
       checkInterval(startMicros, endMicros);
       reads = copyReads(reads);
+    }
+  }
+
+  /**
+   * One page of the change feed, which {@code client} reads from its beginning and with no prefix.
+   *
+   * @param caughtUp whether the page ends a poll that every shard has answered, and that began
+   *     after the last commit and the end of every lock
+   */
+  record Changes(
+      long client,
+      long startMicros,
+      long endMicros,
+      List<String> keys,
+      List<String> keyHashes,
+      boolean caughtUp)
+      implements Operation {
+    /** Validates the fields. */
+    public Changes {
+      checkInterval(startMicros, endMicros);
+      keys = List.copyOf(requireNonNull(keys, "keys is missing"));
+      keyHashes = List.copyOf(requireNonNull(keyHashes, "key_hashes is missing"));
+      keyHashes.forEach(HashedKeys::parseHash);
     }
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Outcome;
 import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
@@ -59,6 +60,8 @@ class HistoryFileTest {
     call.finishWithResult(new TransactionResult.Refused(ID, RefusalReason.GUARD, ""));
     recorder.recordSnapshot(7, 0, createRecord("ledger/1", 1, "\u20ac"));
     recorder.recordPage(1, 0, new PageRequest("a/~/", 1, null), new RecordPage(Map.of(), "00"));
+    recorder.recordOperation(
+        new Operation.Changes(1, 0, 1, List.of("a"), List.of(HashedKeys.formatHash("d")), true));
     recorder.recordWatchEvent(7, 0, Map.of("absent", new VersionedValue(0, null)));
     recorder.recordResolution(7, ID, 0, Outcome.ABORTED);
     recorder.recordOperation(

@@ -70,6 +70,7 @@ public final class HistoryChecker implements Consumer<Operation> {
       unknownCount += transaction.calls.stream().anyMatch(SettlementCheck::isUnanswered) ? 1 : 0;
     }
     new PageCheck(index, findings).checkPages();
+    new ChangeCheck(index, findings).checkConsumers();
     new SerializabilityCheck(index, findings).checkCycles(commits);
     return findings.createReport(
         index.transactions.getValues().size(), commitCount, unknownCount, index.readCount.sum());

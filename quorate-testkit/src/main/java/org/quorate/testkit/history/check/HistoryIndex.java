@@ -41,6 +41,7 @@ final class HistoryIndex {
       Collections.synchronizedList(new ArrayList<>());
   final PrefixMap<Operation.ConservedSum> conservedSums = new PrefixMap<>();
   final List<Operation.PartialOutage> partialOutages = new ArrayList<>();
+  final List<Operation.Changes> changePages = new ArrayList<>();
   final List<Long> lockCounts = new ArrayList<>();
   final LongAdder readCount = new LongAdder();
 
@@ -103,6 +104,8 @@ final class HistoryIndex {
       timeline.addOutage(outage.startMicros(), outage.endMicros());
     } else if (operation instanceof Operation.PartialOutage outage) {
       partialOutages.add(outage);
+    } else if (operation instanceof Operation.Changes page) {
+      changePages.add(page);
     } else if (operation instanceof Operation.InitialRange range) {
       initialRanges.putEntry(range.keyPrefix(), range);
     } else if (operation instanceof Operation.InitialRecords initial) {

@@ -34,6 +34,8 @@ public enum Rule {
   STALE_READ(Promise.FORWARD_ONLY),
   /** A page lacks a record that had a value throughout its read, or has one outside its range. */
   WRONG_PAGE(Promise.FORWARD_ONLY),
+  /** The change feed has not reported a key after its last commit was visible. */
+  MISSED_CHANGE(Promise.FORWARD_ONLY),
   /** No request submitted in time can have produced an observed version. */
   UNEXPLAINED_VERSION(Promise.SERIALIZABILITY),
   /** A guard refused a request although it held throughout the call. */

@@ -56,6 +56,16 @@ final class AnswerFilter {
       isDiscarded = hasAnswer(read.client(), null, read.startMicros(), read.endMicros());
     } else if (operation instanceof Operation.Page page) {
       isDiscarded = hasAnswer(page.client(), null, page.startMicros(), page.endMicros());
+    } else if (operation instanceof Operation.Changes page) {
+      // The feed starts over after a fork, but it cannot see that a rollback has erased a read
+      // mark.
+      isDiscarded =
+          page.caughtUp()
+              && discarded.stream()
+                  .anyMatch(
+                      answer ->
+                          !answer.needsQuorum()
+                              && answer.recipientKey().equals(keysByClient.get(page.client())));
     } else if (operation instanceof Operation.WatchEvent event) {
       isDiscarded = hasAnswer(event.client(), null, event.startMicros(), event.endMicros());
     } else if (operation instanceof Operation.Resolution query) {

@@ -1,6 +1,7 @@
 package org.quorate.testkit.simulation.swarm;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -23,6 +24,7 @@ public final class RandomRun {
   static final String INCONCLUSIVE_COUNTER = "history_inconclusive";
 
   private static final int INCONCLUSIVE_PERCENT = 40;
+  private static final double CHANGE_FEED_FRACTION = 0.3;
   private static final long MAX_EVENT_COUNT = 20_000_000;
   private static final Duration WORKLOAD_END_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -33,6 +35,7 @@ public final class RandomRun {
 
   private final long seed;
   private final RunPlan plan;
+  private final boolean hasChangeFeed;
   private final SimulatedCluster cluster;
   private final Counters counters = new Counters();
   private final RollbackObserver rollbacks;
@@ -48,6 +51,7 @@ public final class RandomRun {
     SplittableRandom seeds = new SplittableRandom(seed);
     plan = RunPlan.drawPlan(new Choices(new Random(seeds.nextLong())));
     cluster = new SimulatedCluster(plan.createSettings(seeds.nextLong()));
+    hasChangeFeed = seeds.nextDouble() < CHANGE_FEED_FRACTION;
     cluster.getQueue().setMaxEventCount(MAX_EVENT_COUNT);
     rollbacks = new RollbackObserver(cluster);
     conflicts = new ConflictObserver(cluster);
@@ -61,7 +65,7 @@ public final class RandomRun {
 
   /** Returns the drawn parameters as text. */
   public String describePlan() {
-    return plan.toString();
+    return plan + ", hasChangeFeed=" + hasChangeFeed;
   }
 
   /** Runs the seed. Whatever a state machine or a check throws is the run's failure. */
@@ -140,9 +144,11 @@ public final class RandomRun {
         new SettlementMonitor(cluster, faults.getQuorums(), lockGrants, counters);
     settlement.start();
     workload.start();
-    List<String> listedKeys = plan.hasPartitions() ? ListingWorkload.KEYS : List.of();
+    List<String> otherKeys =
+        new ArrayList<>(plan.hasPartitions() ? ListingWorkload.KEYS : List.of());
+    otherKeys.addAll(hasChangeFeed ? ChangeWorkload.KEYS : List.of());
     RandomObservers observers =
-        new RandomObservers(cluster, workload.getGenerator(), listedKeys, counters);
+        new RandomObservers(cluster, workload.getGenerator(), otherKeys, counters);
     observers.start(plan.faultPhaseMillis());
     MemberWorkload members =
         plan.hasMembers()
@@ -157,6 +163,10 @@ public final class RandomRun {
         plan.hasPartitions() ? new ListingWorkload(cluster, plan, counters) : null;
     if (listings != null) {
       listings.start();
+    }
+    ChangeWorkload changes = hasChangeFeed ? new ChangeWorkload(cluster, plan, counters) : null;
+    if (changes != null) {
+      changes.start();
     }
     faults.start();
     cluster.runFor(Duration.ofMillis(plan.faultPhaseMillis()));
@@ -174,6 +184,7 @@ public final class RandomRun {
             workload.isFinished()
                 && order.isFinished()
                 && (listings == null || listings.isFinished())
+                && (changes == null || changes.isFinished())
                 && (members == null || members.isFinished()));
 
     cluster.logEvent("progress check starts");
@@ -200,8 +211,11 @@ public final class RandomRun {
     if (listings != null) {
       listings.checkFinalState();
     }
-    progress.auditRecords(Stream.concat(order.getKeys().stream(), listedKeys.stream()).toList());
+    progress.auditRecords(Stream.concat(order.getKeys().stream(), otherKeys.stream()).toList());
     order.checkFinalState();
+    if (changes != null) {
+      changes.catchUp();
+    }
   }
 
   private CheckReport checkHistory() {

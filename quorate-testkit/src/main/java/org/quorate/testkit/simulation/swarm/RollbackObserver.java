@@ -212,6 +212,7 @@ final class RollbackObserver implements MessageObserver {
               .distinct()
               .toList();
       case REGISTER_REPLY -> List.of(message.getRegisterReply().getVoter());
+      case CHANGE_REPLY -> List.of(message.getChangeReply().getVoter());
       case LIST_REPLY ->
           message.getListReply().hasVoter()
               ? List.of(message.getListReply().getVoter())
