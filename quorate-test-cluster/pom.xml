@@ -21,5 +21,10 @@
       <artifactId>quorate-node</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -30,6 +30,13 @@
       <groupId>org.quorate</groupId>
       <artifactId>quorate-test-cluster</artifactId>
       <version>${quorate.version}</version>
+      <!-- A minified app runs no gateway. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.quorate</groupId>
+          <artifactId>quorate-gateway</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

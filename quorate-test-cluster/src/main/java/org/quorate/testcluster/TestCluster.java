@@ -8,18 +8,25 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.quorate.api.Invite;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.status.Readiness;
+import org.quorate.gateway.Gateway;
+import org.quorate.gateway.GatewayConfig;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.Peer;
@@ -53,7 +60,7 @@ public final class TestCluster implements AutoCloseable {
   private final Invite network;
   private final Map<Integer, QuorateNode> runningNodes = new TreeMap<>();
   private final Map<Integer, String> addresses = new TreeMap<>();
-  private final List<QuorateClient> clients = new ArrayList<>();
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private boolean isClosed;
 
   private TestCluster(Path directory, int nodeCount) throws IOException {
@@ -114,8 +121,27 @@ public final class TestCluster implements AutoCloseable {
       throws IOException {
     checkOpen();
     QuorateClient client = QuorateClient.connect(invite, options);
-    clients.add(client);
+    closeActions.push(client::close);
     return client;
+  }
+
+  /**
+   * Starts a gateway on a free loopback port, which {@link #close} stops, and returns its URL. It
+   * serves a caller that presents no invite with the full one.
+   */
+  public synchronized URI startGateway() throws IOException {
+    Gateway gateway =
+        new Gateway(
+            connectClient(),
+            new GatewayConfig(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                /* token= */ null,
+                /* allowedHosts= */ Set.of(),
+                /* maxRequestCount= */ 256,
+                /* maxWatchCount= */ 10_000,
+                /* clientTimeout= */ Duration.ofSeconds(30)));
+    closeActions.push(gateway::close);
+    return gateway.getUri();
   }
 
   /**
@@ -173,12 +199,12 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Closes the clients, stops the nodes and deletes their directories. Idempotent. */
+  /** Closes the clients and gateways, stops the nodes and deletes their directories. Idempotent. */
   @Override
   public synchronized void close() throws IOException {
     if (!isClosed) {
       isClosed = true;
-      clients.forEach(QuorateClient::close);
+      closeActions.forEach(Runnable::run);
       List.copyOf(runningNodes.keySet()).forEach(this::stopNode);
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
