@@ -90,6 +90,11 @@ public final class OwnedValue {
     return expiry != null && networkMillis >= expiry.toEpochMilli();
   }
 
+  /** Like {@link #isExpired(long)}, for the result of a client's {@code getNetworkTime}. */
+  public boolean isExpired(Instant networkTime) {
+    return expiry != null && !networkTime.isBefore(expiry);
+  }
+
   /** Returns a copy of the bytes after the owner line. */
   public byte[] getBytes() {
     return content.clone();
