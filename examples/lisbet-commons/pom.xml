@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
+      <artifactId>quorate-http-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
       <artifactId>quorate-test-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>

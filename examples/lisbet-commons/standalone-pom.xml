@@ -25,6 +25,11 @@
       <artifactId>quorate-client</artifactId>
       <version>${quorate.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-http-client</artifactId>
+      <version>${quorate.version}</version>
+    </dependency>
     <!-- Demo runs nodes. An app that runs them only in its tests uses the scope "test". -->
     <dependency>
       <groupId>org.quorate</groupId>

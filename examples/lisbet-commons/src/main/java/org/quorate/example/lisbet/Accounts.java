@@ -13,7 +13,7 @@ import org.quorate.api.Permission;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.Codec;
 import org.quorate.client.CredentialIssuer;
-import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
 
 /** Members, their balances and their ledgers. */
@@ -56,7 +56,9 @@ final class Accounts {
     List<Permission> permissions =
         Stream.of(
                 "read:config/*",
-                "read,write:calendar/*",
+                "read:item/*",
+                "read,own:slot/*",
+                "read:" + Notifications.getInboxPartition(name) + "*",
                 "read,write:" + getMemberKey(name),
                 "read,debit:" + getDepositKey(name),
                 "credit:deposit/*",
@@ -108,7 +110,7 @@ final class Accounts {
         Member.CODEC);
   }
 
-  static Optional<Account> readAccount(QuorateClient client, String name) {
+  static Optional<Account> readAccount(RecordClient client, String name) {
     Map<String, VersionedValue> records =
         client.getSnapshot(getMemberKey(name), getDepositKey(name));
     Long balance = Codec.LONG.decodeRecord(requireNonNull(records.get(getDepositKey(name))));
@@ -118,7 +120,7 @@ final class Accounts {
   }
 
   /** Returns up to 100 entries, oldest first. */
-  static List<String> readLedgerPage(QuorateClient client, String name, int pageIndex) {
+  static List<String> readLedgerPage(RecordClient client, String name, int pageIndex) {
     String page = client.getRecord(getLedgerKey(name, pageIndex)).getString();
     return page == null ? List.of() : page.lines().toList();
   }

@@ -4,76 +4,49 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.OwnedValue;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.Codec;
-import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
-import org.quorate.example.lisbet.Calendar.Reservation;
+import org.quorate.example.lisbet.Catalog.Price;
 
 /**
- * The rules of lending. Each method that takes a {@link Transaction} is the body of one. A calendar
- * is read and then written, so its version is checked and one of two rivals reruns. A phone holds
- * and books. Whatever raises a balance runs on the steward's service.
+ * The rules of lending. Each method that takes a {@link Transaction} is the body of one. Each item
+ * and day has one record, its <i>slot</i>, whose {@link OwnedValue} no other member can change. A
+ * phone holds and books. Whatever raises a balance runs on the steward's service.
  */
 final class Commons {
-  private static final String FEE_KEY = "config/fee";
+  static final String SLOT_PREFIX = "slot/";
 
   private Commons() {}
 
-  static void addItem(Transaction transaction, String item, long deposit) {
-    Booking.checkName(item);
-    Accounts.declineIfNegative(transaction, "deposit", deposit);
-    if (transaction.get(getCalendarKey(item)).isPresent()) {
-      transaction.decline("item " + item + " already exists");
-      return;
-    }
-    transaction.put(getCalendarKey(item), new Calendar(deposit, new TreeMap<>()), Calendar.CODEC);
-  }
-
-  static void setFee(Transaction transaction, long fee) {
-    Accounts.declineIfNegative(transaction, "fee", fee);
-    transaction.put(FEE_KEY, fee, Codec.LONG);
-  }
-
-  /**
-   * Returns the booking fee from a snapshot. A commit raises the version of every record that it
-   * has read, so bookings that read the fee in their transactions would all conflict.
-   */
-  static long readFee(QuorateClient client) {
-    Long fee = Codec.LONG.decodeRecord(client.getRecord(FEE_KEY));
-    return fee == null ? 0 : fee;
-  }
-
   /** Keeps other members from a day for {@code duration} of the network's time. */
   static void holdItem(Transaction transaction, Booking booking, Duration duration) {
-    Reservation hold =
-        new Reservation(booking.member(), transaction.getNetworkTime().plus(duration));
-    updateCalendar(
-        transaction,
-        booking,
-        (calendar, member) -> reserveDay(transaction, calendar, booking, hold));
+    reserveSlot(transaction, booking, transaction.getNetworkTime().plus(duration));
   }
 
   /**
-   * Books a day that is free or that the member holds, for its deposit and {@code fee}.
+   * Books a day that is free or that the member holds.
    *
-   * @param fee the result of {@link #readFee} that the member has agreed to
+   * @param price the result of {@link Catalog#readPrice} that the member has agreed to
    */
-  static void bookItem(Transaction transaction, Booking booking, long fee) {
+  static void bookItem(Transaction transaction, Booking booking, Price price) {
+    Accounts.declineIfNegative(transaction, "fee", price.fee());
+    Accounts.declineIfNegative(transaction, "deposit", price.deposit());
     Accounts.declareBalanceChange(transaction, booking.member());
-    updateCalendar(
-        transaction,
-        booking,
-        (calendar, member) -> {
-          Accounts.declineIfNegative(transaction, "fee", fee);
-          Accounts.declineIfNegative(transaction, "deposit", calendar.deposit());
-          reserveDay(transaction, calendar, booking, new Reservation(booking.member()));
-          member.bookings().add(booking);
-          Accounts.changeBalance(
-              transaction, member, -calendar.deposit() - fee, "booked " + booking);
-          transaction.add(getHeldDepositKey(booking), calendar.deposit(), 0, Long.MAX_VALUE);
-        });
+    transaction.getAll(getSlotKey(booking), Accounts.getMemberKey(booking.member()));
+    Member member = Accounts.readMember(transaction, booking.member()).orElse(null);
+    if (member == null) {
+      return;
+    }
+    reserveSlot(transaction, booking, /* expiry= */ null);
+    member.bookings().add(booking);
+    Accounts.changeBalance(
+        transaction, member, -Math.addExact(price.deposit(), price.fee()), "booked " + booking);
+    transaction.add(getHeldDepositKey(booking), price.deposit(), 0, Long.MAX_VALUE);
   }
 
   /** Frees the day and refunds the deposit. */
@@ -86,73 +59,67 @@ final class Commons {
     endBooking(transaction, booking, damageFee, "returned ");
   }
 
-  /** Returns whether the item's calendar has {@code booking}. */
-  static boolean isBooked(QuorateClient client, Booking booking) {
-    Calendar calendar =
-        Calendar.CODEC.decodeRecord(client.getRecord(getCalendarKey(booking.item())));
-    return calendar != null && calendar.hasBooking(booking);
+  static boolean isBooked(RecordClient client, Booking booking) {
+    return hasBooking(client.getRecord(getSlotKey(booking)), booking);
   }
 
-  /** Declines if the day is taken, which also discards the caller's later writes. */
-  private static void reserveDay(
-      Transaction transaction, Calendar calendar, Booking booking, Reservation reservation) {
-    // A device whose own clock is ahead would take over the holds of others.
-    Instant now = transaction.getNetworkTime();
-    calendar.reservationsByDay().values().removeIf(other -> !other.expiry().isAfter(now));
-    Reservation current = calendar.reservationsByDay().get(booking.day());
+  /** Returns the member who has booked {@code slot}. A value with an expiry is only a hold. */
+  static Optional<String> findBorrower(VersionedValue slot) {
+    return Optional.ofNullable(OwnedValue.parseValue(slot.getBytes()))
+        .filter(value -> value.getExpiry() == null)
+        .map(OwnedValue::getSubject);
+  }
+
+  private static boolean hasBooking(VersionedValue slot, Booking booking) {
+    return findBorrower(slot).equals(Optional.of(booking.member()));
+  }
+
+  /**
+   * Declines if the slot is taken, which also discards the caller's later writes. The nodes protect
+   * other members' slots in any case, but would let a member pay twice for the same booking.
+   */
+  private static void reserveSlot(
+      Transaction transaction, Booking booking, @Nullable Instant expiry) {
+    VersionedValue slot = transaction.get(getSlotKey(booking));
+    OwnedValue current = OwnedValue.parseValue(slot.getBytes());
     if (current != null
-        && (!current.member().equals(booking.member()) || calendar.hasBooking(booking))) {
-      transaction.decline(current.member() + " has " + booking.item() + " on " + booking.day());
+        && !current.isExpired(transaction.getNetworkTime())
+        && (!current.getSubject().equals(booking.member()) || hasBooking(slot, booking))) {
+      transaction.decline(current.getSubject() + " has " + booking.item() + " on " + booking.day());
     }
-    calendar.reservationsByDay().put(booking.day(), reservation);
+    transaction.put(getSlotKey(booking), OwnedValue.encodeValue(booking.member(), expiry, ""));
   }
 
   private static void endBooking(
       Transaction transaction, Booking booking, long damageFee, String verb) {
     Accounts.declareBalanceChange(transaction, booking.member());
+    String slotKey = getSlotKey(booking);
     String heldKey = getHeldDepositKey(booking);
-    transaction.getAll(
-        heldKey, getCalendarKey(booking.item()), Accounts.getMemberKey(booking.member()));
-    // Members can write calendars, so the refund depends only on what was really paid.
-    long heldAmount = requireNonNullElse(transaction.get(heldKey, Codec.LONG), 0L);
-    updateCalendar(
-        transaction,
-        booking,
-        (calendar, member) -> {
-          if (!calendar.hasBooking(booking)) {
-            transaction.decline("there is no booking of " + booking);
-          } else if (damageFee < 0 || damageFee > heldAmount) {
-            transaction.decline(
-                "damageFee must be between 0 and " + heldAmount + ", got " + damageFee);
-          } else {
-            calendar.reservationsByDay().remove(booking.day());
-            member.bookings().remove(booking);
-            transaction.delete(heldKey);
-            Accounts.changeBalance(transaction, member, heldAmount - damageFee, verb + booking);
-          }
-        });
-  }
-
-  /** Reads a booking's calendar and member in one round trip, and stores the changed calendar. */
-  private static void updateCalendar(
-      Transaction transaction, Booking booking, BiConsumer<Calendar, Member> update) {
-    String key = getCalendarKey(booking.item());
-    transaction.getAll(key, Accounts.getMemberKey(booking.member()));
-    Calendar calendar = transaction.get(key, Calendar.CODEC);
-    if (calendar == null) {
-      transaction.decline("item " + booking.item() + " does not exist");
+    transaction.getAll(slotKey, heldKey, Accounts.getMemberKey(booking.member()));
+    Member member = Accounts.readMember(transaction, booking.member()).orElse(null);
+    if (member == null) {
       return;
     }
-    Accounts.readMember(transaction, booking.member())
-        .ifPresent(member -> update.accept(calendar, member));
-    transaction.put(key, calendar, Calendar.CODEC);
+    // A modified app can book at any price, so the refund depends only on what it has paid.
+    long heldAmount = requireNonNullElse(transaction.get(heldKey, Codec.LONG), 0L);
+    if (!hasBooking(transaction.get(slotKey), booking)) {
+      transaction.decline("there is no booking of " + booking);
+    } else if (damageFee < 0 || damageFee > heldAmount) {
+      transaction.decline("damageFee must be between 0 and " + heldAmount + ", got " + damageFee);
+    } else {
+      // An expired hold frees the slot. The change feed would report a deletion only by its hash.
+      transaction.put(slotKey, OwnedValue.encodeValue(booking.member(), Instant.EPOCH, ""));
+      member.bookings().remove(booking);
+      transaction.delete(heldKey);
+      Accounts.changeBalance(transaction, member, heldAmount - damageFee, verb + booking);
+    }
   }
 
   static String getHeldDepositKey(Booking booking) {
     return Accounts.getDepositKey(booking.member()) + "/" + booking.item() + "/" + booking.day();
   }
 
-  private static String getCalendarKey(String item) {
-    return "calendar/" + item;
+  static String getSlotKey(Booking booking) {
+    return SLOT_PREFIX + booking.item() + "/~/" + booking.day();
   }
 }

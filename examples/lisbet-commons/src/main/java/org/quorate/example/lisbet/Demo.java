@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.quorate.api.Invite;
+import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
@@ -27,65 +31,75 @@ import org.quorate.testcluster.TestCluster;
 public final class Demo {
   private static final LocalDate DAY = LocalDate.of(2030, 6, 1);
 
-  private static final List<String> MEMBER_NAMES = List.of("ada", "ben");
+  private static final ItemId DRILL = new ItemId("elm", "drill");
+  private static final ItemId LADDER = new ItemId("elm", "ladder");
+  private static final List<String> MEMBER_NAMES = List.of("ada", "ben", "lisbet");
 
   private final TestCluster cluster;
 
   /** The steward's service, which has the full invite. */
   private final QuorateClient client;
 
-  private final Path phoneDirectory;
+  private final URI gateway;
+  private final Path stateDirectory;
   private final Map<String, Invite> invitesByName = new HashMap<>();
 
-  private Demo(TestCluster cluster, Path phoneDirectory) throws IOException {
+  private Demo(TestCluster cluster, Path stateDirectory) throws IOException {
     this.cluster = cluster;
     this.client = cluster.connectClient();
-    this.phoneDirectory = phoneDirectory;
+    this.gateway = cluster.startGateway();
+    this.stateDirectory = stateDirectory;
   }
 
   /**
    * Runs the demo.
    *
-   * @param arguments an empty directory for the phone's outbox
+   * @param arguments an empty directory for the phone's outbox and the feed's cursor
    */
-  public static void main(String[] arguments) throws IOException {
-    System.out.println("Starting 3 nodes.");
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    System.out.println("Starting 3 nodes and a gateway.");
     try (TestCluster cluster = TestCluster.start(3)) {
       new Demo(cluster, Path.of(arguments[0])).runSteps();
     }
   }
 
-  private void runSteps() throws IOException {
+  private void runSteps() throws IOException, InterruptedException {
     commitTransaction(
         transaction -> {
-          Commons.addItem(transaction, "drill", 20);
-          Commons.addItem(transaction, "ladder", 10);
-          Commons.setFee(transaction, 1);
+          Catalog.addItem(transaction, DRILL, new Catalog.Item("lisbet", 20));
+          Catalog.addItem(transaction, LADDER, new Catalog.Item("lisbet", 10));
+          Catalog.setFee(transaction, 1);
         });
     for (String name : MEMBER_NAMES) {
       commitTransaction(
           transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
-      commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 50));
+      commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 60));
       invitesByName.put(
           name, Accounts.issueInvite(new CredentialIssuer(cluster.getInvite()), name));
     }
 
+    System.out.println("\nAda lists the items of her neighborhood.");
+    Map<String, Catalog.Item> items = Catalog.listItems(connectMember("ada"), "elm");
+    items.forEach((name, item) -> System.out.println("  " + name + ": deposit " + item.deposit()));
+    checkState(items.size() == 2, "expected 2 items, got " + items);
+
     System.out.println("\nAda's modified app sets her balance to 900.");
-    TransactionResult theft =
-        connectMember("ada")
-            .runTransaction(transaction -> transaction.put(Accounts.getDepositKey("ada"), "900"));
-    checkState(theft instanceof TransactionResult.Refused, "expected a refusal, got " + theft);
-    System.out.println("  refused: " + ((TransactionResult.Refused) theft).detail());
+    expectForbidden("ada", transaction -> transaction.put(Accounts.getDepositKey("ada"), "900"));
 
     System.out.println("\nAda and Ben both see the drill free, and book it.");
-    Booking winner =
-        raceBookings(new Booking("ada", "drill", DAY), new Booking("ben", "drill", DAY));
+    Booking winner = raceBookings(new Booking("ada", DRILL, DAY), new Booking("ben", DRILL, DAY));
+
+    System.out.println("\nThe loser's modified app overwrites that booking.");
+    String loser = winner.member().equals("ada") ? "ben" : "ada";
+    expectForbidden(loser, transaction -> transaction.put(Commons.getSlotKey(winner), loser));
 
     System.out.println("\nAda holds the ladder for 10 minutes, and Ben tries to book it.");
-    Booking held = new Booking("ada", "ladder", DAY);
-    commitTransaction(transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
+    Booking held = new Booking("ada", LADDER, DAY);
+    commitTransaction(
+        connectMember("ada"),
+        transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
     checkState(
-        !startBooking(new Booking("ben", "ladder", DAY), () -> {}).join(),
+        !startBooking(new Booking("ben", LADDER, DAY), () -> {}).join(),
         "expected the hold to prevent the booking");
 
     System.out.println("\nAda's phone is killed as it sends her booking of the ladder.");
@@ -93,8 +107,14 @@ public final class Demo {
 
     System.out.println(
         "\nHer phone is killed after a commit, before she has confirmed the result.");
-    Booking ladder = new Booking("ada", "ladder", DAY.plusDays(1));
+    Booking ladder = new Booking("ada", LADDER, DAY.plusDays(1));
     killAndRestartPhone(ladder, "booked");
+
+    System.out.println("\nHer phone books another day where UDP is blocked.");
+    bookWithoutUdp(new Booking("ada", LADDER, DAY.plusDays(2)));
+
+    System.out.println("\nThe steward's service reads the change feed, and notifies the lender.");
+    waitForNotification("ada has booked " + LADDER + " on " + DAY.plusDays(2));
 
     System.out.println("\nA node stops. Ada cancels that booking, and the drill returns damaged.");
     cluster.stopNode(0);
@@ -102,6 +122,42 @@ public final class Demo {
     commitTransaction(transaction -> Commons.returnItem(transaction, winner, /* damageFee= */ 5));
 
     MEMBER_NAMES.forEach(this::printAccount);
+  }
+
+  private void expectForbidden(String name, TransactionFunction function) throws IOException {
+    TransactionResult result = connectMember(name).runTransaction(function);
+    if (!(result instanceof TransactionResult.Refused refused)
+        || refused.reason() != RefusalReason.FORBIDDEN) {
+      throw new IllegalStateException("expected a refusal as FORBIDDEN, got " + result);
+    }
+    System.out.println("  refused: " + refused.detail());
+  }
+
+  /** Simulates a firewall with an invite whose only address never answers. */
+  private void bookWithoutUdp(Booking booking) throws IOException {
+    try (DatagramSocket silentSocket = new DatagramSocket(new InetSocketAddress("localhost", 0))) {
+      Invite invite =
+          getInvite(booking.member())
+              .withBootstrapAddresses(List.of("localhost:" + silentSocket.getLocalPort()));
+      Process phone = startPhone(invite, formatArguments(booking));
+      phone.getOutputStream().close();
+      String output = new String(phone.getInputStream().readAllBytes(), UTF_8);
+      String expected = "booked " + booking + " over HTTP";
+      checkState(output.contains(expected), "expected \"" + expected + "\", got " + output);
+      System.out.println("  phone: " + expected);
+    }
+  }
+
+  private void waitForNotification(String expected) throws IOException, InterruptedException {
+    QuorateClient lender = connectMember("lisbet");
+    List<String> inbox = List.of();
+    for (int pollCount = 0; !inbox.contains(expected); pollCount++) {
+      checkState(pollCount < 60, "expected \"" + expected + "\", got " + inbox);
+      Thread.sleep(500);
+      Notifications.pollChanges(client, stateDirectory.resolve("cursor"));
+      inbox = Notifications.readInbox(lender, "lisbet");
+    }
+    inbox.forEach(text -> System.out.println("  inbox: " + text));
   }
 
   private void printAccount(String name) {
@@ -126,7 +182,7 @@ public final class Demo {
 
   /** Returns the one booking that commits. */
   private Booking raceBookings(Booking first, Booking second) throws IOException {
-    // Each commits only after both have read the same calendar.
+    // Each commits only after both have read the same slot.
     AtomicInteger readCount = new AtomicInteger();
     CompletableFuture<Void> bothRead = new CompletableFuture<>();
     Runnable waitForRival =
@@ -146,12 +202,12 @@ public final class Demo {
   private CompletableFuture<Boolean> startBooking(Booking booking, Runnable beforeCommit)
       throws IOException {
     QuorateClient memberClient = connectMember(booking.member());
-    long fee = Commons.readFee(memberClient);
+    Catalog.Price price = Catalog.readPrice(memberClient, booking.item()).orElseThrow();
     return memberClient
         .runTransactionAsync(
             memberClient.createTransactionId(),
             transaction -> {
-              Commons.bookItem(transaction, booking, fee);
+              Commons.bookItem(transaction, booking, price);
               beforeCommit.run();
             })
         .thenApply(
@@ -168,7 +224,8 @@ public final class Demo {
 
   /** Sends SIGKILL to a phone once it prints a line that starts with {@code linePrefix}. */
   private void killAndRestartPhone(Booking booking, String linePrefix) throws IOException {
-    Process phone = startPhone(booking.member(), booking.item(), booking.day().toString());
+    Invite invite = getInvite(booking.member());
+    Process phone = startPhone(invite, formatArguments(booking));
     try (BufferedReader output = phone.inputReader(UTF_8)) {
       String line;
       do {
@@ -181,17 +238,21 @@ public final class Demo {
     }
     System.out.println("  (killed and restarted)");
 
-    String report = new String(startPhone().getInputStream().readAllBytes(), UTF_8).strip();
+    String report = new String(startPhone(invite).getInputStream().readAllBytes(), UTF_8).strip();
     System.out.println("  phone: " + report);
     String expected =
         "outbox: "
             + booking
             + " is "
             + (Commons.isBooked(client, booking) ? "COMMITTED" : "ABORTED");
-    checkState(report.equals(expected), "by the calendar, expected \"" + expected + "\"");
+    checkState(report.equals(expected), "by the slot, expected \"" + expected + "\"");
   }
 
-  private Process startPhone(String... arguments) throws IOException {
+  private static String[] formatArguments(Booking booking) {
+    return new String[] {booking.member(), booking.item().toString(), booking.day().toString()};
+  }
+
+  private Process startPhone(Invite invite, String... arguments) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -199,20 +260,29 @@ public final class Demo {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Phone.class.getName(),
-                phoneDirectory.toString()));
+                stateDirectory.resolve("phone").toString(),
+                gateway.toString()));
     command.addAll(List.of(arguments));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().put("QUORATE_INVITE", requireNonNull(invitesByName.get("ada")).encode());
+    builder.environment().put("QUORATE_INVITE", invite.encode());
     return builder.start();
   }
 
   private QuorateClient connectMember(String name) throws IOException {
-    return cluster.connectClient(requireNonNull(invitesByName.get(name)), ClientOptions.DEFAULT);
+    return cluster.connectClient(getInvite(name), ClientOptions.DEFAULT);
+  }
+
+  private Invite getInvite(String name) {
+    return requireNonNull(invitesByName.get(name));
   }
 
   private void commitTransaction(TransactionFunction function) {
-    TransactionResult result = client.runTransaction(function);
+    commitTransaction(client, function);
+  }
+
+  private static void commitTransaction(QuorateClient caller, TransactionFunction function) {
+    TransactionResult result = caller.runTransaction(function);
     checkState(result.isCommitted(), "expected a commit, got " + result);
   }
 

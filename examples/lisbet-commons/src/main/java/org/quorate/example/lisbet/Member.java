@@ -15,7 +15,8 @@ record Member(String name, String email, int ledgerEntryCount, List<Booking> boo
   private List<List<String>> formatLines() {
     List<List<String>> lines = new ArrayList<>();
     lines.add(List.of(name, email, Integer.toString(ledgerEntryCount)));
-    bookings.forEach(booking -> lines.add(List.of(booking.item(), booking.day().toString())));
+    bookings.forEach(
+        booking -> lines.add(List.of(booking.item().toString(), booking.day().toString())));
     return lines;
   }
 
@@ -23,7 +24,9 @@ record Member(String name, String email, int ledgerEntryCount, List<Booking> boo
     List<String> header = lines.get(0);
     List<Booking> bookings = new ArrayList<>();
     for (List<String> fields : lines.subList(1, lines.size())) {
-      bookings.add(new Booking(header.get(0), fields.get(0), LocalDate.parse(fields.get(1))));
+      bookings.add(
+          new Booking(
+              header.get(0), ItemId.parseText(fields.get(0)), LocalDate.parse(fields.get(1))));
     }
     return new Member(header.get(0), header.get(1), Integer.parseInt(header.get(2)), bookings);
   }

@@ -5,30 +5,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.api.Invite;
+import org.quorate.api.OwnedValue;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.CredentialIssuer;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
 import org.quorate.client.TransactionFunction;
+import org.quorate.client.http.FallbackClient;
+import org.quorate.example.lisbet.Catalog.Item;
+import org.quorate.example.lisbet.Catalog.Price;
 import org.quorate.testcluster.TestCluster;
 
+@Timeout(120)
 class CommonsTest {
-  private static final Booking BOOKING = new Booking("ada", "drill", LocalDate.of(2030, 6, 1));
+  private static final ItemId DRILL = new ItemId("elm", "drill");
+  private static final Item ITEM = new Item("lisbet", 20);
+  private static final Price PRICE = new Price(20, /* fee= */ 0);
+  private static final Booking BOOKING = new Booking("ada", DRILL, LocalDate.of(2030, 6, 1));
 
+  @TempDir Path directory;
   private TestCluster cluster;
   private QuorateClient client;
   private QuorateClient ada;
@@ -37,9 +56,9 @@ class CommonsTest {
   void bookDrill() throws IOException {
     cluster = TestCluster.start(1);
     client = cluster.connectClient();
-    commitTransaction(transaction -> Commons.addItem(transaction, "drill", 20));
+    commitTransaction(transaction -> Catalog.addItem(transaction, DRILL, ITEM));
     ada = addMember("ada");
-    commitTransaction(ada, transaction -> Commons.bookItem(transaction, BOOKING, /* fee= */ 0));
+    commitTransaction(ada, transaction -> Commons.bookItem(transaction, BOOKING, PRICE));
   }
 
   @AfterEach
@@ -49,9 +68,10 @@ class CommonsTest {
 
   @Test
   void refusesWholeBookingWhenBalanceIsBelowDeposit() {
-    Booking nextDay = new Booking("ada", "drill", BOOKING.day().plusDays(1));
+    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
 
-    assertThat(expectRefusal(ada, transaction -> Commons.bookItem(transaction, nextDay, 0)).kind())
+    assertThat(
+            expectRefusal(ada, transaction -> Commons.bookItem(transaction, nextDay, PRICE)).kind())
         .isEqualTo(RefusalKind.BELOW_MINIMUM);
     assertThat(Commons.isBooked(client, nextDay)).isFalse();
     assertThat(readAccount("ada").member().bookings()).containsExactly(BOOKING);
@@ -80,28 +100,63 @@ class CommonsTest {
   }
 
   @Test
-  void refundIgnoresDepositThatMemberWroteIntoCalendar() {
-    commitTransaction(
-        ada,
-        transaction -> {
-          Calendar calendar = requireNonNull(transaction.get("calendar/drill", Calendar.CODEC));
-          transaction.put(
-              "calendar/drill", new Calendar(900, calendar.reservationsByDay()), Calendar.CODEC);
-        });
+  void refundsOnlyWhatModifiedAppHasPaid() {
+    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
+    commitTransaction(ada, transaction -> Commons.bookItem(transaction, nextDay, new Price(1, 0)));
 
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, nextDay));
+
+    assertThat(readAccount("ada").balance()).isEqualTo(10);
+  }
+
+  @Test
+  void memberCannotOverwriteOrDeleteAnotherMembersBooking() throws IOException {
+    QuorateClient ben = addMember("ben");
+    String slotKey = Commons.getSlotKey(BOOKING);
+    List<TransactionFunction> attempts =
+        List.of(
+            transaction -> transaction.put(slotKey, OwnedValue.encodeValue("ben", null, "")),
+            transaction -> transaction.delete(slotKey));
+
+    assertThat(attempts)
+        .extracting(attempt -> expectRefusal(ben, attempt).kind())
+        .containsOnly(RefusalKind.OWNED_BY_OTHER);
+    assertThat(Commons.isBooked(ben, BOOKING)).isTrue();
+  }
+
+  @Test
+  void declinesSecondBookingOrHoldOfOwnBooking() {
+    commitTransaction(transaction -> Accounts.payDeposit(transaction, "ada", 30));
+    List<TransactionFunction> attempts =
+        List.of(
+            transaction -> Commons.bookItem(transaction, BOOKING, PRICE),
+            transaction -> Commons.holdItem(transaction, BOOKING, Duration.ofMinutes(10)));
+
+    assertThat(attempts)
+        .extracting(attempt -> expectRefusal(ada, attempt).detail())
+        .containsOnly("ada has elm/drill on 2030-06-01");
+  }
+
+  @Test
+  void freesCancelledDayForAnotherMember() throws IOException {
+    Booking rival = new Booking("ben", DRILL, BOOKING.day());
     commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
 
-    assertThat(readAccount("ada").balance()).isEqualTo(30);
+    commitTransaction(addMember("ben"), transaction -> Commons.bookItem(transaction, rival, PRICE));
+
+    assertThat(Commons.isBooked(client, rival)).isTrue();
   }
 
   @Test
   void declinesNegativeAmounts() {
-    Booking nextDay = new Booking("ada", "drill", BOOKING.day().plusDays(1));
+    Booking nextDay = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
     List<TransactionFunction> attempts =
         List.of(
-            transaction -> Commons.addItem(transaction, "saw", -20),
-            transaction -> Commons.setFee(transaction, -1),
-            transaction -> Commons.bookItem(transaction, nextDay, /* fee= */ -15),
+            transaction ->
+                Catalog.addItem(transaction, new ItemId("elm", "saw"), new Item("lisbet", -20)),
+            transaction -> Catalog.setFee(transaction, -1),
+            transaction -> Commons.bookItem(transaction, nextDay, new Price(20, -15)),
+            transaction -> Commons.bookItem(transaction, nextDay, new Price(-15, 0)),
             transaction -> Accounts.payDeposit(transaction, "ada", -5));
 
     assertThat(attempts)
@@ -159,40 +214,146 @@ class CommonsTest {
   }
 
   @Test
-  void keepsHeldDayForItsMemberUntilHoldExpires() throws IOException {
+  void keepsHeldDayForItsMember() throws IOException {
     QuorateClient ben = addMember("ben");
-    Booking held = new Booking("ada", "drill", BOOKING.day().plusDays(1));
-    TransactionFunction bookForRival =
-        transaction -> Commons.bookItem(transaction, new Booking("ben", "drill", held.day()), 0);
+    Booking held = new Booking("ben", DRILL, BOOKING.day().plusDays(1));
+    Booking rival = new Booking("ada", DRILL, held.day());
 
     commitTransaction(
-        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
-    assertThat(expectRefusal(ben, bookForRival).detail()).startsWith("ada has drill");
+        ben, transaction -> Commons.holdItem(transaction, held, Duration.ofMinutes(10)));
 
+    assertThat(Commons.isBooked(client, held)).isFalse();
+    assertThat(
+            expectRefusal(ada, transaction -> Commons.bookItem(transaction, rival, PRICE)).detail())
+        .startsWith("ben has elm/drill");
+    assertThat(
+            expectRefusal(ada, transaction -> transaction.delete(Commons.getSlotKey(held))).kind())
+        .isEqualTo(RefusalKind.OWNED_BY_OTHER);
+    commitTransaction(ben, transaction -> Commons.bookItem(transaction, held, PRICE));
+    assertThat(Commons.isBooked(client, held)).isTrue();
+  }
+
+  @Test
+  void booksDayWhoseHoldHasExpired() throws Exception {
+    QuorateClient ben = addMember("ben");
+    Booking held = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
+    Booking rival = new Booking("ben", DRILL, held.day());
     commitTransaction(
-        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(-1)));
-    commitTransaction(ben, bookForRival);
+        ada, transaction -> Commons.holdItem(transaction, held, Duration.ofSeconds(1)));
+    Instant afterExpiry = ada.getNetworkTime().plusSeconds(2);
+    waitUntil(() -> ben.getNetworkTime().isAfter(afterExpiry));
+
+    commitTransaction(ben, transaction -> Commons.bookItem(transaction, rival, PRICE));
+
+    assertThat(
+            expectRefusal(ada, transaction -> Commons.bookItem(transaction, held, PRICE)).detail())
+        .startsWith("ben has elm/drill");
+  }
+
+  @Test
+  void listsEveryPageOfOneNeighborhood() {
+    Map<String, Item> expectedItems = new HashMap<>(Map.of("drill", ITEM));
+    while (expectedItems.size() <= Partitions.PAGE_SIZE) {
+      List<String> names =
+          IntStream.range(expectedItems.size(), expectedItems.size() + 50)
+              .mapToObj(index -> "saw-" + index)
+              .toList();
+      commitTransaction(
+          transaction ->
+              names.forEach(name -> transaction.put("item/elm/~/" + name, ITEM, Item.CODEC)));
+      names.forEach(name -> expectedItems.put(name, ITEM));
+    }
+    commitTransaction(transaction -> Catalog.addItem(transaction, new ItemId("oak", "tent"), ITEM));
+
+    assertThat(Catalog.listItems(ada, "elm")).isEqualTo(expectedItems);
+    assertThat(Catalog.listItems(ada, "oak")).containsOnlyKeys("tent");
+  }
+
+  @Test
+  void notifiesLenderOfBookingAndCancellation() throws Exception {
+    QuorateClient lender = addMember("lisbet");
+    waitUntil(() -> !pollInbox(lender).isEmpty());
+    List<String> firstInbox = pollInbox(lender);
+    assertThat(firstInbox).containsExactly("ada has booked elm/drill on 2030-06-01");
+
+    commitTransaction(transaction -> Commons.cancelBooking(transaction, BOOKING));
+
+    waitUntil(() -> !pollInbox(lender).equals(firstInbox));
+    assertThat(pollInbox(lender)).containsExactly("elm/drill on 2030-06-01 is no longer booked");
+  }
+
+  @Test
+  void writesNoSecondNotificationAfterLosingCursor() throws Exception {
+    waitUntil(() -> !pollInbox(client).isEmpty());
+
+    Files.delete(directory.resolve("cursor"));
+
+    assertThat(pollInbox(client)).hasSize(1);
+    assertThat(client.getRecord("inbox/lisbet/~/elm/drill on 2030-06-01").getVersion())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void sendsNoNotificationForHoldsOrInvalidSlots() throws Exception {
+    Booking held = new Booking("ada", DRILL, BOOKING.day().plusDays(1));
+    commitTransaction(
+        ada,
+        transaction -> {
+          Commons.holdItem(transaction, held, Duration.ofMinutes(10));
+          transaction.put("slot/malformed", "ada");
+          transaction.put("slot/elm/absent/~/2030-06-01", "ada");
+          transaction.put("slot/elm/drill/~/2030-06-03", "ada");
+        });
+
+    waitUntil(() -> pollInbox(client).size() >= 2);
+
+    assertThat(pollInbox(client))
+        .containsExactly(
+            "ada has booked elm/drill on 2030-06-01", "ada has booked elm/drill on 2030-06-03");
+  }
+
+  @Test
+  void listsAndBooksThroughGatewayWhenUdpIsBlocked() throws IOException {
+    addMember("ben");
+    Booking nextDay = new Booking("ben", DRILL, BOOKING.day().plusDays(1));
+    try (DatagramSocket silentSocket = new DatagramSocket(new InetSocketAddress("localhost", 0));
+        FallbackClient ben =
+            FallbackClient.connect(
+                issueInvite("ben")
+                    .withBootstrapAddresses(List.of("localhost:" + silentSocket.getLocalPort())),
+                List.of(cluster.startGateway()))) {
+      assertThat(Catalog.listItems(ben, "elm")).containsOnlyKeys("drill");
+      commitTransaction(ben, transaction -> Commons.bookItem(transaction, nextDay, PRICE));
+
+      assertThat(ben.isUsingGateway()).isTrue();
+      assertThat(
+              expectRefusal(ben, transaction -> transaction.delete(Commons.getSlotKey(BOOKING)))
+                  .kind())
+          .isEqualTo(RefusalKind.OWNED_BY_OTHER);
+    }
+    assertThat(Commons.isBooked(client, nextDay)).isTrue();
+    assertThat(readAccount("ben").balance()).isEqualTo(10);
   }
 
   @Test
   void commitsConcurrentBookingsThatShareFee() throws IOException {
-    commitTransaction(transaction -> Commons.setFee(transaction, 3));
+    commitTransaction(transaction -> Catalog.setFee(transaction, 3));
     List<String> names = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
     Map<String, QuorateClient> phones = new HashMap<>();
     for (String name : names) {
       phones.put(name, addMember(name));
-      commitTransaction(transaction -> Commons.addItem(transaction, name, 20));
+      commitTransaction(transaction -> Catalog.addItem(transaction, new ItemId("elm", name), ITEM));
     }
 
     List<CompletableFuture<TransactionResult>> results = new ArrayList<>();
     for (String name : names) {
       QuorateClient phone = requireNonNull(phones.get(name));
-      long fee = Commons.readFee(phone);
-      Booking booking = new Booking(name, name, BOOKING.day());
+      Booking booking = new Booking(name, new ItemId("elm", name), BOOKING.day());
+      Price price = Catalog.readPrice(phone, booking.item()).orElseThrow();
       results.add(
           phone.runTransactionAsync(
               phone.createTransactionId(),
-              transaction -> Commons.bookItem(transaction, booking, fee)));
+              transaction -> Commons.bookItem(transaction, booking, price)));
     }
 
     assertThat(results).allMatch(result -> result.join().isCommitted());
@@ -205,9 +366,23 @@ class CommonsTest {
     commitTransaction(
         transaction -> Accounts.registerMember(transaction, name, name + "@example.org"));
     commitTransaction(transaction -> Accounts.payDeposit(transaction, name, 30));
-    return cluster.connectClient(
-        Accounts.issueInvite(new CredentialIssuer(cluster.getInvite()), name),
-        ClientOptions.DEFAULT);
+    return cluster.connectClient(issueInvite(name), ClientOptions.DEFAULT);
+  }
+
+  private Invite issueInvite(String name) {
+    return Accounts.issueInvite(new CredentialIssuer(cluster.getInvite()), name);
+  }
+
+  private List<String> pollInbox(RecordClient reader) throws IOException {
+    Notifications.pollChanges(client, directory.resolve("cursor"));
+    return Notifications.readInbox(reader, "lisbet");
+  }
+
+  /** Polls until the test's timeout. */
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(100);
+    }
   }
 
   private static void transferToAda(Transaction transaction, String sourceKey) {
@@ -223,7 +398,7 @@ class CommonsTest {
     commitTransaction(client, function);
   }
 
-  private static void commitTransaction(QuorateClient caller, TransactionFunction function) {
+  private static void commitTransaction(RecordClient caller, TransactionFunction function) {
     assertThat(caller.runTransaction(function)).isInstanceOf(TransactionResult.Committed.class);
   }
 
@@ -232,7 +407,7 @@ class CommonsTest {
   }
 
   private static TransactionResult.Refused expectRefusal(
-      QuorateClient caller, TransactionFunction function) {
+      RecordClient caller, TransactionFunction function) {
     return assertInstanceOf(TransactionResult.Refused.class, caller.runTransaction(function));
   }
 }
