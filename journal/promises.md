@@ -1,6 +1,7 @@
 # Promises
 
 This is a model-compiled list of what the project's requirements and the documents promise; a `.java` source means that class's Javadoc.
+The source CHANGELOG.md means its text at commit a37714e0.
 The README's [known issues](../README.md#known-issues) are the open bugs that break them. Labels are stable, so their numbers have gaps.
 
 ## The requirements
