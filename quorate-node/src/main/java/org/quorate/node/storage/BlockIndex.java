@@ -31,25 +31,20 @@ final class BlockIndex {
   /** The number of checkpoints since the table was opened. */
   final int generation;
 
+  private final long[] lowKeyPrefixes;
+
   BlockIndex(List<Block> blocks, int[] checksums, int generation) {
     this.blocks = blocks;
     this.checksums = checksums;
     this.generation = generation;
+    lowKeyPrefixes =
+        blocks.stream().mapToLong(block -> KeyPrefixes.computePrefix(block.lowKey())).toArray();
   }
 
   /** Returns the index of the block that covers {@code key}, or -1 if there is no block. */
   int findBlockIndex(byte[] key) {
-    int low = 0;
-    int high = blocks.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (BlockPage.KEY_ORDER.compare(blocks.get(middle).lowKey(), key) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low - 1;
+    return KeyPrefixes.findFloorIndex(
+        lowKeyPrefixes, blocks.size(), key, index -> blocks.get(index).lowKey());
   }
 
   long countUsedBytes() {

@@ -7,15 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +15,20 @@ import org.quorate.protocol.runtime.KeyRange;
 
 /** The latest write of each key since a checkpoint began, deletions included. */
 final class Overlay {
-  /** Heap used by an entry beyond its payload: map nodes, the entry and its byte strings. */
-  private static final int ENTRY_OVERHEAD_BYTES = 200;
-
-  private static final int PREFIX_BYTES = 2;
-  private static final int BYTE_VALUE_COUNT = 1 << Byte.SIZE;
+  /** The heap that a replaced range uses beyond its bounds and its rows. */
+  private static final int RANGE_OVERHEAD_BYTES = 200;
 
   /**
    * Later writes rarely replace the rows of a range, so an early checkpoint of them costs nothing.
    */
   private static final long RANGE_WEIGHT = 8;
 
-  /** Partitioned by key prefix, so that a scan sorts only the keys near those that it visits. */
-  private final NavigableMap<Integer, Partition> partitions = new TreeMap<>();
+  private final SortedEntries entries = new SortedEntries();
 
-  /** The same partitions by the two bytes of their prefix, which saves a search on each access. */
-  private final @Nullable Partition[] @Nullable [] partitionIndex =
-      new Partition[BYTE_VALUE_COUNT][];
-
-  /** Older than all entries of {@link #partitions}. */
+  /** Older than all of {@link #entries}. */
   private final ReplacedRanges replacedRanges = new ReplacedRanges();
 
-  private long heapBytes;
+  private long rangeBytes;
 
   /** Unsigned lexicographic order. The protobuf comparator allocates two iterators per call. */
   static int compareKeys(ByteString left, ByteString right) {
@@ -63,28 +47,13 @@ final class Overlay {
     ByteString rangeEnd = entry.rangeEnd();
     if (rangeEnd != null) {
       replaceRange(entry.key(), rangeEnd, requireNonNull(entry.value()));
-      return;
-    }
-    Partition partition = getPartition(getPrefix(entry.key()));
-    Entry previous = partition.entries.get(entry.key());
-    if (previous == null) {
-      partition.addEntry(entry);
-    } else if (previous.isInsertion() && entry.value() == null) {
-      partition.removeKey(entry.key());
-      heapBytes -= ENTRY_OVERHEAD_BYTES + previous.getPayloadBytes();
-      return;
     } else {
-      partition.entries.put(
-          previous.key(), new Entry(previous.key(), entry.value(), previous.isInsertion()));
+      entries.putEntry(entry);
     }
-    heapBytes +=
-        entry.getPayloadBytes()
-            + (previous == null ? ENTRY_OVERHEAD_BYTES : -previous.getPayloadBytes());
   }
 
   @Nullable Entry getEntry(ByteString key) {
-    Partition partition = findPartition(getPrefix(key));
-    Entry entry = partition == null ? null : partition.entries.get(key);
+    Entry entry = entries.getEntry(key.toByteArray());
     return entry == null ? replacedRanges.findEntry(key) : entry;
   }
 
@@ -94,15 +63,11 @@ final class Overlay {
 
   /** Returns the entries in key order. May run concurrently with every method but putEntry. */
   PeekingIterator<Entry> sortEntries() {
-    List<Entry> sortedEntries = new ArrayList<>();
-    partitions.values().forEach(partition -> sortedEntries.addAll(partition.entries.values()));
-    sortedEntries.sort((left, right) -> compareKeys(left.key(), right.key()));
-    return Iterators.peekingIterator(
-        addRangeRows(sortedEntries.iterator(), ByteString.EMPTY, BlockPage.KEY_LIMIT));
+    return Iterators.peekingIterator(scanEntries(ByteString.EMPTY, BlockPage.KEY_LIMIT));
   }
 
   long getHeapBytes() {
-    return heapBytes;
+    return entries.getHeapBytes() + rangeBytes;
   }
 
   /**
@@ -115,7 +80,7 @@ final class Overlay {
       ByteString end,
       BiConsumer<KeyRange, Predicate<Entry>> scanBase,
       Predicate<Entry> visitor) {
-    Merge merge = new Merge(addRangeRows(scanEntries(start, end), start, end), visitor);
+    Merge merge = new Merge(scanEntries(start, end), visitor);
     for (KeyRange gap : replacedRanges.listGaps(start, end)) {
       if (merge.continuing) {
         scanBase.accept(gap, merge::visitBaseEntry);
@@ -124,39 +89,12 @@ final class Overlay {
     merge.visitRemainingEntries();
   }
 
-  private @Nullable Partition findPartition(int prefix) {
-    @Nullable Partition[] table = partitionIndex[prefix / BYTE_VALUE_COUNT];
-    return table == null ? null : table[prefix % BYTE_VALUE_COUNT];
-  }
-
-  private Partition getPartition(int prefix) {
-    Partition partition = findPartition(prefix);
-    if (partition == null) {
-      partition = new Partition();
-      partitions.put(prefix, partition);
-      if (partitionIndex[prefix / BYTE_VALUE_COUNT] == null) {
-        partitionIndex[prefix / BYTE_VALUE_COUNT] = new Partition[BYTE_VALUE_COUNT];
-      }
-      partitionIndex[prefix / BYTE_VALUE_COUNT][prefix % BYTE_VALUE_COUNT] = partition;
-    }
-    return partition;
-  }
-
+  /** Merges the rows of the replaced ranges with the entries, which hide those with their keys. */
   private Iterator<Entry> scanEntries(ByteString start, ByteString end) {
-    Iterator<Partition> overlapping =
-        partitions.subMap(getPrefix(start), true, getPrefix(end), true).values().iterator();
-    return Iterators.concat(
-        Iterators.transform(overlapping, partition -> partition.scanEntries(start, end)));
-  }
-
-  /**
-   * Merges the rows of the replaced ranges into {@code entries}, which hide those with their keys.
-   */
-  private Iterator<Entry> addRangeRows(Iterator<Entry> entries, ByteString start, ByteString end) {
     if (replacedRanges.isEmpty()) {
-      return entries;
+      return entries.scanEntries(start, end);
     }
-    PeekingIterator<Entry> newer = Iterators.peekingIterator(entries);
+    PeekingIterator<Entry> newer = Iterators.peekingIterator(entries.scanEntries(start, end));
     PeekingIterator<Entry> older =
         Iterators.peekingIterator(replacedRanges.scanEntries(start, end));
     return new AbstractIterator<>() {
@@ -179,52 +117,11 @@ final class Overlay {
   }
 
   private void replaceRange(ByteString start, ByteString end, ByteString encodedRows) {
-    for (Entry entry : ImmutableList.copyOf(scanEntries(start, end))) {
-      requireNonNull(partitions.get(getPrefix(entry.key()))).removeKey(entry.key());
-      heapBytes -= ENTRY_OVERHEAD_BYTES + entry.getPayloadBytes();
-    }
+    ImmutableList.copyOf(Iterators.transform(entries.scanEntries(start, end), Entry::key))
+        .forEach(key -> entries.removeKey(key.toByteArray()));
     replacedRanges.addRange(start, end, encodedRows);
-    heapBytes +=
-        ENTRY_OVERHEAD_BYTES + start.size() + end.size() + RANGE_WEIGHT * encodedRows.size();
-  }
-
-  /** Returns the first bytes of {@code key}, padded with zeros, which preserves the key order. */
-  private static int getPrefix(ByteString key) {
-    int prefix = 0;
-    for (int index = 0; index < PREFIX_BYTES; index++) {
-      prefix = prefix << Byte.SIZE | (index < key.size() ? key.byteAt(index) & 0xff : 0);
-    }
-    return prefix;
-  }
-
-  private static final class Partition {
-    final Map<ByteString, Entry> entries = new HashMap<>();
-
-    /** The keys of {@link #entries}; null until the first scan. */
-    private @Nullable NavigableSet<ByteString> sortedKeys;
-
-    void addEntry(Entry entry) {
-      entries.put(entry.key(), entry);
-      if (sortedKeys != null) {
-        sortedKeys.add(entry.key());
-      }
-    }
-
-    void removeKey(ByteString key) {
-      entries.remove(key);
-      if (sortedKeys != null) {
-        sortedKeys.remove(key);
-      }
-    }
-
-    Iterator<Entry> scanEntries(ByteString start, ByteString end) {
-      if (sortedKeys == null) {
-        sortedKeys = new TreeSet<>(Overlay::compareKeys);
-        sortedKeys.addAll(entries.keySet());
-      }
-      return Iterators.transform(
-          sortedKeys.subSet(start, end).iterator(), key -> requireNonNull(entries.get(key)));
-    }
+    rangeBytes +=
+        RANGE_OVERHEAD_BYTES + start.size() + end.size() + RANGE_WEIGHT * encodedRows.size();
   }
 
   private static final class Merge {

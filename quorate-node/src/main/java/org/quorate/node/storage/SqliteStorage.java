@@ -15,7 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.files.DurableFiles;
 import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Scheduler;
@@ -30,8 +29,8 @@ import org.quorate.protocol.wire.StoredRows;
  * <p>A write enters the overlay and the open batch. Between two tasks the batch is cut, and one
  * thread appends it to the {@link RedoLog} and then records it in the {@link SequenceFile}. An
  * overlay that is full or old is frozen at a cut; once that batch is durable, a second thread
- * checkpoints it into the {@link RowTable}. A read consults the cache, the overlay, the frozen
- * overlay and the table, in that order.
+ * checkpoints it into the {@link RowTable}. A read consults the overlay, the frozen overlay, the
+ * cache and the table, in that order.
  *
  * <p>If a task throws, its writes may be incomplete: call {@link #close} before the next task.
  */
@@ -47,14 +46,6 @@ public final class SqliteStorage implements Storage, Closeable {
 
   /** The backlog always has room for a few of the largest transactions. */
   private static final long MIN_BACKLOG_BYTES = 4 << 20;
-
-  private static final int MAX_CACHED_PAYLOAD_BYTES = 512;
-
-  /** The cache has one entry for this many bytes of the overlay's limit. */
-  private static final int BYTES_PER_CACHE_ENTRY = 1024;
-
-  /** The cache entries that are kept under a low load. */
-  private static final int MIN_CACHE_ENTRY_COUNT = 4096;
 
   /**
    * An overlay this old is checkpointed at any size. That erases replaced and deleted values from
@@ -81,8 +72,8 @@ public final class SqliteStorage implements Storage, Closeable {
   private final PagePreloader preloader;
   private final boolean rolledBack;
 
-  /** Invariant: a cached entry is the current state of its key. */
-  private final BoundedMap<ByteString, Entry> cache;
+  /** Invariant: a cached entry is the current state of its key, unless an overlay hides it. */
+  private final ReadCache cache = new ReadCache();
 
   private Overlay overlay = new Overlay();
 
@@ -126,7 +117,6 @@ public final class SqliteStorage implements Storage, Closeable {
     this.resources = resources;
     this.options = options;
     this.scheduler = scheduler;
-    cache = new BoundedMap<>((int) (options.checkpointBytes() / BYTES_PER_CACHE_ENTRY));
     DurableFiles.createDirectory(directory);
     Path rowsFile = directory.resolve(RowTableOpener.FILE_NAME);
     rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
@@ -238,12 +228,12 @@ public final class SqliteStorage implements Storage, Closeable {
 
   @Override
   public @Nullable ByteString get(ByteString key) {
-    Entry entry = cache.get(key);
-    if (entry == null) {
-      entry = overlay.getEntry(key);
-    }
+    Entry entry = overlay.getEntry(key);
     if (entry == null && frozenOverlay != null) {
       entry = frozenOverlay.getEntry(key);
+    }
+    if (entry == null) {
+      entry = cache.getEntry(key.toByteArray());
     }
     if (entry == null) {
       try {
@@ -251,7 +241,7 @@ public final class SqliteStorage implements Storage, Closeable {
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
-      cacheEntry(entry);
+      cache.addEntry(entry);
     }
     return entry.value();
   }
@@ -294,12 +284,6 @@ public final class SqliteStorage implements Storage, Closeable {
     if (Overlay.compareKeys(range.start(), range.end()) < 0) {
       writeEntry(
           new Entry(range.start(), rows.toByteString(), /* isInsertion= */ false, range.end()));
-      cache
-          .keySet()
-          .removeIf(
-              key ->
-                  Overlay.compareKeys(key, range.start()) >= 0
-                      && Overlay.compareKeys(key, range.end()) < 0);
     }
   }
 
@@ -365,12 +349,6 @@ public final class SqliteStorage implements Storage, Closeable {
     }
   }
 
-  private void cacheEntry(Entry entry) {
-    if (entry.getPayloadBytes() <= MAX_CACHED_PAYLOAD_BYTES) {
-      cache.put(entry.key(), entry);
-    }
-  }
-
   private void writeEntry(Entry entry) {
     checkState(!closed, "the store is closed");
     checkState(
@@ -384,11 +362,6 @@ public final class SqliteStorage implements Storage, Closeable {
     }
     if (openBatch.entries.isEmpty() && openBatch.callbacks.isEmpty() && committingBatch == null) {
       scheduleCut(UNSYNCED_DELAY_MILLIS);
-    }
-    if (entry.getPayloadBytes() <= MAX_CACHED_PAYLOAD_BYTES) {
-      cache.replace(entry.key(), entry);
-    } else {
-      cache.remove(entry.key());
     }
     overlay.putEntry(entry);
     openBatch.entries.add(entry);
@@ -516,9 +489,6 @@ public final class SqliteStorage implements Storage, Closeable {
   }
 
   private Overlay freezeOverlay() {
-    // The cache follows the load, because a miss costs little under a low one.
-    long maxEntryCount = Math.max(MIN_CACHE_ENTRY_COUNT, loggedBytes / BYTES_PER_CACHE_ENTRY);
-    cache.keySet().removeIf(key -> cache.size() > maxEntryCount);
     Overlay frozen = overlay;
     frozenOverlay = frozen;
     overlay = new Overlay();
@@ -542,6 +512,7 @@ public final class SqliteStorage implements Storage, Closeable {
         tableBytes -> {
           usedBytes = tableBytes;
           rowReader.adoptLatestIndex();
+          cache.clear();
           frozenOverlay = null;
           cutBatch();
         });

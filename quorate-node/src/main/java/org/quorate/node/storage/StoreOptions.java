@@ -9,7 +9,7 @@ import com.google.common.primitives.Longs;
  *
  * @param engine the SQLite binding
  * @param checkpointBytes the heap size of the overlay at which a checkpoint starts; overlays use up
- *     to three times as much, the backlog twice as much or 8 MiB, and the read cache as much again
+ *     to three times as much, and the backlog twice as much or 8 MiB
  * @param diskLimitBytes the size of the row table above which the store makes its caller shed load
  */
 public record StoreOptions(SqliteEngine engine, long checkpointBytes, long diskLimitBytes) {
