@@ -24,9 +24,16 @@ final class PageTable {
   private static final int CHECKSUMS_PER_ROW = 1000;
 
   private final Connection connection;
+  private final @Nullable LeafReader leaves;
   private @Nullable Map<Integer, byte[]> cache;
 
   PageTable(Connection connection) {
+    this(connection, null);
+  }
+
+  /** Creates a table whose verified reads try {@code leaves} before a query. */
+  PageTable(Connection connection, @Nullable LeafReader leaves) {
+    this.leaves = leaves;
     this.connection = connection;
   }
 
@@ -58,11 +65,17 @@ final class PageTable {
     if (page != null && computeChecksum(pageId, page) == checksums[pageId]) {
       return page;
     }
-    page = readPage(pageId);
+    page = leaves == null ? null : leaves.readPage(pageId);
+    if (page == null || computeChecksum(pageId, page) != checksums[pageId]) {
+      page = readPage(pageId);
+      if (computeChecksum(pageId, page) != checksums[pageId]) {
+        return null;
+      }
+    }
     if (cache != null) {
       cache.put(pageId, page);
     }
-    return computeChecksum(pageId, page) == checksums[pageId] ? page : null;
+    return page;
   }
 
   /** Returns the content of a page, unverified; empty if SQLite cannot find it. */

@@ -33,8 +33,8 @@ final class RowReader {
   private byte @Nullable [] lastContent;
 
   /** Creates a reader; {@code latestIndex} changes before a checkpoint commits. */
-  RowReader(Connection connection, Path file, Supplier<BlockIndex> latestIndex) {
-    this.pages = new PageTable(connection);
+  RowReader(PageTable pages, Path file, Supplier<BlockIndex> latestIndex) {
+    this.pages = pages;
     this.file = file;
     this.latestIndex = latestIndex;
     index = latestIndex.get();

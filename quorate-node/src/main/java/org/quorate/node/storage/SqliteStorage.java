@@ -62,6 +62,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private final StoreOptions options;
   private final Scheduler scheduler;
   private final RowTable rowTable;
+  private final LeafReader leaves;
   private final RowReader rowReader;
   private final OpenFileGuard rowsFileGuard;
   private final RedoLog redoLog;
@@ -119,9 +120,12 @@ public final class SqliteStorage implements Storage, Closeable {
     this.scheduler = scheduler;
     DurableFiles.createDirectory(directory);
     Path rowsFile = directory.resolve(RowTableOpener.FILE_NAME);
+    Closer closedLast = resources.register(Closer.create());
     rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
+    leaves = closedLast.register(new LeafReader(rowsFile));
+    rowTable.locateLeaves(leaves);
     usedBytes = rowTable.getLatestIndex().countUsedBytes();
-    rowReader = openReader(rowsFile, /* cacheKibibytes= */ 512);
+    rowReader = openReader(rowsFile);
     rowsFileGuard = new OpenFileGuard(rowsFile);
     redoLog = resources.register(new RedoLog(directory, syncer));
     boolean isLogComplete =
@@ -138,7 +142,7 @@ public final class SqliteStorage implements Storage, Closeable {
     DurableFiles.syncFile(directory);
     logWorker = resources.register(new DiskWorker("quorate-redo-log", loop, lockCheck));
     checkpointWorker = resources.register(new DiskWorker("quorate-checkpoint", loop, lockCheck));
-    RowReader scanReader = openReader(rowsFile, /* cacheKibibytes= */ 128);
+    RowReader scanReader = openReader(rowsFile);
     preloader =
         new PagePreloader(
             resources.register(new DiskWorker("quorate-scan", loop, lockCheck)),
@@ -330,11 +334,11 @@ public final class SqliteStorage implements Storage, Closeable {
     return frozenOverlay != null;
   }
 
-  private RowReader openReader(Path rowsFile, int cacheKibibytes) throws IOException {
+  private RowReader openReader(Path rowsFile) throws IOException {
     SqliteEngine.Connection connection =
         resources.register(options.engine().openDatabase(rowsFile));
-    Database.configureConnection(connection, cacheKibibytes);
-    return new RowReader(connection, rowsFile, rowTable::getLatestIndex);
+    Database.configureConnection(connection, /* cacheKibibytes= */ 128);
+    return new RowReader(new PageTable(connection, leaves), rowsFile, rowTable::getLatestIndex);
   }
 
   private long getBacklogLimitBytes() {
@@ -506,6 +510,7 @@ public final class SqliteStorage implements Storage, Closeable {
             rowTable.writeEntries(frozen, sequence);
           }
           rowTable.flushWriteAheadLog();
+          rowTable.locateLeaves(leaves);
           redoLog.deleteFilesBefore(sequence + 1);
           return rowTable.getLatestIndex().countUsedBytes();
         },

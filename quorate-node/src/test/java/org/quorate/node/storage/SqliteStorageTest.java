@@ -80,13 +80,34 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     getStorage()
         .preloadRanges(
-            List.of(range), Long.MAX_VALUE, () -> scanned.putAll(readAllEntries(getStorage())));
+            List.of(range), Long.MAX_VALUE, () -> {
+              // From here on, every read of a page fails.
+              truncateRowsFile();
+              scanned.putAll(readAllEntries(getStorage()));
+            });
     waitUntil(() -> !scanned.isEmpty());
     getStorage().replaceRange(range, StoredRows.getDefaultInstance());
 
     assertThat(scanned).isEqualTo(model);
     assertThat(readAllEntries(getStorage())).isEmpty();
-    assertThat(engine.pageReaders).isNotEmpty().doesNotContain(Thread.currentThread());
+    assertThat(engine.pageReaders).doesNotContain(Thread.currentThread());
+  }
+
+  /** The table has two levels of interior pages. */
+  @Test
+  void readsCheckpointedPagesWithoutQuery() {
+    for (int index = 0; index < 3_000; index++) {
+      model.put(copyFromUtf8("key " + index), createBytes(random, 1_000));
+    }
+    writeAndWait(storage -> model.forEach(storage::put));
+    waitUntil(() -> !getStorage().isCheckpointing());
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      engine.pageReaders.clear();
+      assertThat(readAllEntries(getStorage())).isEqualTo(model);
+      assertThat(engine.pageReaders).isEmpty();
+      crashAndReopen();
+    }
   }
 
   @Test
@@ -270,6 +291,14 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     assertThat(getStorage().isBacklogged()).isTrue();
     assertThat(getStorage().isBacklogFull()).isTrue();
+  }
+
+  private void truncateRowsFile() {
+    try {
+      Files.write(directory.resolve("rows.db"), new byte[0]);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private long readLastSequence() throws IOException {
