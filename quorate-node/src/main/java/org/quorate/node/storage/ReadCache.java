@@ -1,37 +1,53 @@
 package org.quorate.node.storage;
 
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest small results of reads from the row table, in two generations. It spares a commit the
- * second read of a row; the operating system caches the pages.
+ * The latest small results of reads from the row table, one for each hash slot. It spares a commit
+ * the second read of a row; the operating system caches the pages.
  */
 final class ReadCache {
   private static final int MAX_PAYLOAD_BYTES = 512;
-  private static final long GENERATION_BYTES = 512 * 1024;
+  private static final int MAX_ENTRY_COUNT = 4_096;
+  private static final int SLOT_COUNT = 8 * MAX_ENTRY_COUNT;
 
-  private SortedEntries recent = new SortedEntries();
-  private SortedEntries earlier = new SortedEntries();
+  private final EntryArena arena = new EntryArena();
 
-  @Nullable Entry getEntry(byte[] key) {
-    Entry entry = recent.getEntry(key);
-    return entry == null ? earlier.getEntry(key) : entry;
-  }
+  /** A ring of the entries, whose oldest is replaced next. */
+  private final int[] addresses = new int[MAX_ENTRY_COUNT];
 
-  void clear() {
-    recent.clear();
-    earlier.clear();
+  /** The index in {@link #addresses} that was last used for a key of each slot. */
+  private final short[] indexesBySlot = new short[SLOT_COUNT];
+
+  private long additionCount;
+
+  @Nullable Entry getEntry(ByteString key) {
+    int index = indexesBySlot[computeSlot(key)];
+    return index < additionCount && arena.compareKey(addresses[index], key.toByteArray()) == 0
+        ? arena.readEntry(addresses[index])
+        : null;
   }
 
   void addEntry(Entry entry) {
-    if (recent.getHeapBytes() >= GENERATION_BYTES) {
-      SortedEntries reused = earlier;
-      reused.clear();
-      earlier = recent;
-      recent = reused;
+    if (entry.getPayloadBytes() > MAX_PAYLOAD_BYTES) {
+      return;
     }
-    if (entry.getPayloadBytes() <= MAX_PAYLOAD_BYTES) {
-      recent.putEntry(entry);
+    int index = (int) (additionCount % MAX_ENTRY_COUNT);
+    if (additionCount++ >= MAX_ENTRY_COUNT) {
+      arena.removeEntry(addresses[index]);
     }
+    addresses[index] = arena.addEntry(entry, /* isInsertion= */ false);
+    indexesBySlot[computeSlot(entry.key())] = (short) index;
+  }
+
+  void clear() {
+    arena.clear();
+    additionCount = 0;
+  }
+
+  private static int computeSlot(ByteString key) {
+    return Math.floorMod(key.hashCode(), SLOT_COUNT);
   }
 }

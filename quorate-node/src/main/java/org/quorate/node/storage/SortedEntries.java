@@ -81,14 +81,6 @@ final class SortedEntries {
     removeEntry(leafIndex, searchLeaf(leaves.get(leafIndex), key));
   }
 
-  /** Removes all entries, and keeps their memory for reuse. */
-  void clear() {
-    arena.clear();
-    leaves.subList(1, leaves.size()).clear();
-    leaves.get(0).size = 0;
-    entryCount = 0;
-  }
-
   /** Returns the entries in [{@code start}, {@code end}). Valid until the next change. */
   Iterator<Entry> scanEntries(ByteString start, ByteString end) {
     byte[] startKey = start.toByteArray();

@@ -237,7 +237,7 @@ public final class SqliteStorage implements Storage, Closeable {
       entry = frozenOverlay.getEntry(key);
     }
     if (entry == null) {
-      entry = cache.getEntry(key.toByteArray());
+      entry = cache.getEntry(key);
     }
     if (entry == null) {
       try {
