@@ -39,7 +39,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private static final long UNSYNCED_DELAY_MILLIS = 1000;
 
   /** Bounds the redo log, as a multiple of the overlay's size, when writes keep coalescing. */
-  private static final int LOG_SIZE_FACTOR = 2;
+  private static final int LOG_SIZE_FACTOR = 4;
 
   /** The approximate heap cost of an entry in a batch, beyond its payload. */
   private static final int BATCH_ENTRY_BYTES = 100;
