@@ -53,7 +53,9 @@ final class LeafReader implements Closeable {
   /** Returns what the file has for a page, unverified; empty if its leaf is unknown. */
   byte[] readPage(int pageId) throws IOException {
     ImmutableIntArray numbers = leafNumbers;
-    return pageId < numbers.length() ? readTail(numbers.get(pageId), PageTable.PAGE_BYTES) : new byte[0];
+    return pageId < numbers.length()
+        ? readTail(numbers.get(pageId), PageTable.PAGE_BYTES)
+        : new byte[0];
   }
 
   @Override

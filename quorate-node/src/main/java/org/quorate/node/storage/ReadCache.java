@@ -1,7 +1,6 @@
 package org.quorate.node.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

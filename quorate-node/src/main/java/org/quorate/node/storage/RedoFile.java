@@ -15,8 +15,9 @@ import org.quorate.protocol.files.DurableFiles;
  * Writes one file of the redo log: the complement of its first sequence number, a random fill word,
  * the batches, and copies of the fill word. Zeros pad each batch to a word, and by one more word.
  *
- * <p>Invariant: a batch overwrites only durable fill words, and at least {@link #MIN_FILL_BYTES} of
- * them follow it. A torn batch therefore still has a fill word, and a damaged one has none.
+ * <p>Invariant: a batch's last write includes its header and overwrites only durable fill words,
+ * and at least {@link #MIN_FILL_BYTES} of them follow the batch. A torn batch therefore still has a
+ * fill word, and a damaged one has none.
  */
 final class RedoFile implements Closeable {
   static final int HEADER_BYTES = 2 * Long.BYTES;
@@ -64,10 +65,11 @@ final class RedoFile implements Closeable {
   void appendBatch(byte[] batch) throws IOException {
     byte[] paddedBatch = Arrays.copyOf(batch, computePaddedSize(batch.length));
     long end = writtenBytes + paddedBatch.length;
+    int headLength = (int) Math.min(paddedBatch.length, filledBytes - writtenBytes);
     if (end + MIN_FILL_BYTES > filledBytes) {
-      extendFile(end + Longs.constrainToRange(end, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES));
+      extendFile(paddedBatch, headLength);
     }
-    writeBytes(paddedBatch, writtenBytes);
+    writeBytes(paddedBatch, 0, headLength, writtenBytes);
     syncer.syncData(channel);
     guard.verifyFile(filledBytes);
     writtenBytes = end;
@@ -78,21 +80,27 @@ final class RedoFile implements Closeable {
     channel.close();
   }
 
-  private void extendFile(long minSize) throws IOException {
+  /** Durably appends what follows the first {@code headLength} bytes of {@code batch}, and fill. */
+  private void extendFile(byte[] batch, int headLength) throws IOException {
     // The new size would hide a truncation.
     guard.verifyFile(filledBytes);
-    long size = filledBytes;
+    writeBytes(batch, headLength, batch.length, writtenBytes);
+    long size = Math.max(filledBytes, writtenBytes + batch.length);
+    long minSize = size + Longs.constrainToRange(size, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
     // One large write would make Linux cache large folios, which each later sync dirties whole.
-    for (; size < minSize; size += fillPage.length) {
-      writeBytes(fillPage, size);
+    while (size < minSize) {
+      int pageOffset = (int) (size % fillPage.length);
+      writeBytes(fillPage, pageOffset, fillPage.length, size - pageOffset);
+      size += fillPage.length - pageOffset;
     }
     syncer.syncData(channel);
     filledBytes = size;
   }
 
-  private void writeBytes(byte[] bytes, long position) throws IOException {
-    for (int offset = 0; offset < bytes.length; ) {
-      int length = Math.min(MAX_WRITE_BYTES, bytes.length - offset);
+  /** Writes [{@code start}, {@code end}) of {@code bytes}, which begin at {@code position}. */
+  private void writeBytes(byte[] bytes, int start, int end, long position) throws IOException {
+    for (int offset = start; offset < end; ) {
+      int length = Math.min(MAX_WRITE_BYTES, end - offset);
       offset += channel.write(ByteBuffer.wrap(bytes, offset, length), position + offset);
     }
   }

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.storage.BlockIndex.Block;
 import org.quorate.node.storage.BlockPage.Cell;
-import org.quorate.node.storage.SqliteEngine.Connection;
 
 /**
  * Reads the row table, and verifies each page against the index. Used by one thread at a time.

@@ -135,7 +135,8 @@ final class RowTable implements Closeable {
   /** Gives {@code leaves} the location of each page, unless the WAL has added pages. */
   void locateLeaves(LeafReader leaves) throws IOException {
     if (leaves.getPageCount() < index.checksums.length) {
-      long rootNumber = Database.queryLong(connection, "SELECT rootpage FROM sqlite_master WHERE name = 'pages'");
+      long rootNumber =
+          Database.queryLong(connection, "SELECT rootpage FROM sqlite_master WHERE name = 'pages'");
       leaves.locateLeaves((int) rootNumber, index.checksums.length);
     }
   }

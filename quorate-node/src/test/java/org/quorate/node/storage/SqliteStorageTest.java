@@ -80,7 +80,9 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     getStorage()
         .preloadRanges(
-            List.of(range), Long.MAX_VALUE, () -> {
+            List.of(range),
+            Long.MAX_VALUE,
+            () -> {
               // From here on, every read of a page fails.
               truncateRowsFile();
               scanned.putAll(readAllEntries(getStorage()));

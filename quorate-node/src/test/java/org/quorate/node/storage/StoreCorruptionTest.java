@@ -201,7 +201,8 @@ class StoreCorruptionTest {
       storage.sync(() -> {});
       loop.waitUntil(() -> storage.getBacklogBytes() == 0 && !storage.isCheckpointing());
       executeStatement("INSERT OR REPLACE INTO pages SELECT * FROM earlier");
-      try (Connection connection = new JdbcSqliteEngine().openDatabase(directory.resolve("rows.db"))) {
+      try (Connection connection =
+          new JdbcSqliteEngine().openDatabase(directory.resolve("rows.db"))) {
         assertThat(Database.queryLong(connection, "PRAGMA wal_checkpoint(TRUNCATE)")).isZero();
       }
 
