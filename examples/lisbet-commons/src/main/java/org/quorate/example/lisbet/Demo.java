@@ -110,11 +110,11 @@ public final class Demo {
     Booking ladder = new Booking("ada", LADDER, DAY.plusDays(1));
     killAndRestartPhone(ladder, "booked");
 
-    System.out.println("\nHer phone books another day where UDP is blocked.");
-    bookWithoutUdp(new Booking("ada", LADDER, DAY.plusDays(2)));
+    System.out.println("\nBen's phone books another day where UDP is blocked.");
+    bookWithoutUdp(new Booking("ben", LADDER, DAY.plusDays(2)));
 
     System.out.println("\nThe steward's service reads the change feed, and notifies the lender.");
-    waitForNotification("ada has booked " + LADDER + " on " + DAY.plusDays(2));
+    waitForNotification("ben has booked " + LADDER + " on " + DAY.plusDays(2));
 
     System.out.println("\nA node stops. Ada cancels that booking, and the drill returns damaged.");
     cluster.stopNode(0);
@@ -133,7 +133,7 @@ public final class Demo {
     System.out.println("  refused: " + refused.detail());
   }
 
-  /** Simulates a firewall with an invite whose only address never answers. */
+  /** Simulates a firewall: the phone has no cached route, and its invite's address is silent. */
   private void bookWithoutUdp(Booking booking) throws IOException {
     try (DatagramSocket silentSocket = new DatagramSocket(new InetSocketAddress("localhost", 0))) {
       Invite invite =
@@ -260,7 +260,7 @@ public final class Demo {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Phone.class.getName(),
-                stateDirectory.resolve("phone").toString(),
+                stateDirectory.resolve(invite.getPrincipal().subject()).toString(),
                 gateway.toString()));
     command.addAll(List.of(arguments));
     ProcessBuilder builder =
