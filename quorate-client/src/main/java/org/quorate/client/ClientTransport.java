@@ -44,11 +44,16 @@ public interface ClientTransport {
     /** Ends the execution, and commits {@code writes} if no record that it read has changed. */
     void commitWrites(TransactionRequest writes);
 
-    /** Ends the execution, and the call without a write. */
+    /** Ends the execution, and the call without a write unless its reads prove to be stale. */
     void cancelCall();
 
     /** Returns the result, after {@link #awaitExecution} has returned false. */
     TransactionResult getResult();
+
+    /** Returns, after that, whether the last execution's reads are known to follow real time. */
+    default boolean hasValidatedReads() {
+      return true;
+    }
   }
 
   /** A snapshot that waits for a watch's listener. */

@@ -32,6 +32,9 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
   private @Nullable Part part;
   private @Nullable TransactionResult result;
 
+  /** The part that has served the latest execution. */
+  private @Nullable Part executedPart;
+
   /** Whether an earlier part has used {@link #id}. */
   private boolean isRepeated;
 
@@ -84,12 +87,18 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
     return requireNonNull(result);
   }
 
+  @Override
+  public boolean hasValidatedReads() {
+    return executedPart == null || executedPart.steps().hasValidatedReads();
+  }
+
   private boolean advanceToExecution() {
     try {
       while (result == null) {
         if (part == null) {
           startPart();
         } else if (part.steps().awaitExecution()) {
+          executedPart = part;
           return true;
         } else {
           finishPart(part);

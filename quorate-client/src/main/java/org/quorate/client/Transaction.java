@@ -13,10 +13,11 @@ import org.quorate.api.VersionedValue;
  * valid only until the function returns.
  *
  * <p>All reads of an execution come from one snapshot, even if the execution is later discarded.
- * They also see the execution's own writes, with the version that the record had before them. A
- * read blocks for at least one round trip, so read the records together with {@link #getAll}. When
- * an earlier read has become stale or the timeout has expired, a read throws an unchecked exception
- * that unwinds the function; let it propagate.
+ * Only such an execution can have just the later of two unrelated commits that ran during its
+ * reads. Reads also see the execution's own writes, with the version that the record had before
+ * them. A read blocks for at least one round trip, so read the records together with {@link
+ * #getAll}. When an earlier read has become stale or the timeout has expired, a read throws an
+ * unchecked exception that unwinds the function; let it propagate.
  *
  * <p>Writes are buffered until the function returns. Every method throws {@link
  * IllegalArgumentException} if its input breaks one of the {@link org.quorate.api.Limits}.

@@ -4,8 +4,8 @@ package org.quorate.client;
 @FunctionalInterface
 public interface TransactionFunction {
   /**
-   * Reads and writes through {@code transaction}. Runs again after each conflict, so it has no side
-   * effect that must happen only once.
+   * Reads and writes through {@code transaction}. Runs again after each conflict, even if it has
+   * declined or thrown, so it has no side effect that must happen only once.
    */
   void run(Transaction transaction);
 }

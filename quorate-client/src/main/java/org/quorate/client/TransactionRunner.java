@@ -65,7 +65,11 @@ final class TransactionRunner implements FunctionExecution.Reader {
   /** False before the call has started, and after it has ended. */
   private boolean isExecutionDue;
 
+  // How the latest execution has ended, if without a request.
   private @Nullable Throwable failure;
+  private TransactionResult.@Nullable Refused functionRefusal;
+
+  /** Why the function must not run again, whatever it has read. */
   private TransactionResult.@Nullable Refused refusal;
 
   /** Starts the timeout. Called on the application's thread. */
@@ -126,13 +130,15 @@ final class TransactionRunner implements FunctionExecution.Reader {
   }
 
   private void runExecution() {
+    failure = null;
+    functionRefusal = null;
     // The cancellation of a superseded execution is ignored, so it is repeated here.
-    TransactionRequest request = isCancelled() ? null : runFunction();
+    TransactionRequest request = refusal != null ? null : runFunction();
     if (!isExecutionDue) {
       return;
     }
     ClientTransport.FunctionCall steps = Objects.requireNonNull(call).steps();
-    if (isCancelled()) {
+    if (failure != null || functionRefusal != null || refusal != null) {
       steps.cancelCall();
     } else if (request != null) {
       steps.commitWrites(request);
@@ -156,9 +162,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     endInterval();
     touchedKeys.addAll(execution.getTouchedKeys());
     TransactionId id = startCall(execution.getTouchedKeys());
-    if (refusal == null) {
-      refusal = execution.findRefusal(id);
-    }
+    functionRefusal = execution.findRefusal(id);
     if (refusal == null && hasEnclosedCommit) {
       refusal =
           new TransactionResult.Refused(
@@ -186,10 +190,6 @@ final class TransactionRunner implements FunctionExecution.Reader {
       }
       hasEnclosedCommit |= rivalExecutionNumber != executionNumber;
     }
-  }
-
-  private boolean isCancelled() {
-    return failure != null || refusal != null;
   }
 
   @Override
@@ -235,21 +235,22 @@ final class TransactionRunner implements FunctionExecution.Reader {
 
   /** Returns the result for the application, or throws the exception of its function. */
   TransactionResult interpretResult(TransactionResult result) {
-    if (!(result instanceof TransactionResult.Refused)) {
-      // An earlier call with this ID has or may have committed, and its writes may be the cause.
-      if (failure != null) {
-        LOGGER.info("Ignored an exception of a transaction function: {}", result, failure);
-      }
-      return result;
-    }
-    if (failure != null) {
+    // Otherwise an earlier call with this ID may have committed, and its writes may be the cause.
+    boolean isRefused = result instanceof TransactionResult.Refused;
+    boolean isFinalExecution =
+        isRefused && Objects.requireNonNull(call).steps().hasValidatedReads();
+    if (failure != null && isFinalExecution) {
       Throwables.throwIfUnchecked(failure);
       throw new IllegalStateException("transaction function threw a checked exception", failure);
+    } else if (failure != null) {
+      LOGGER.info("Ignored an exception of a transaction function: {}", result, failure);
     }
+    TransactionResult.Refused cause =
+        isFinalExecution && functionRefusal != null ? functionRefusal : refusal;
     // The call may have moved to another ID since the refusal.
-    return refusal == null
+    return cause == null || !isRefused
         ? result
         : new TransactionResult.Refused(
-            result.id(), refusal.reason(), refusal.detail(), refusal.kind(), refusal.key());
+            result.id(), cause.reason(), cause.detail(), cause.kind(), cause.key());
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
@@ -21,17 +22,16 @@ import org.quorate.protocol.transaction.TransactionContext;
 
 /** Connects a function on the calling thread to a coordinator's call on the event loop. */
 final class UdpFunctionCall implements ClientTransport.FunctionCall {
+  private record Execution(TransactionContext context, AtomicBoolean hasValidatedReads) {}
+
   private final ClientConnection connection;
   private final int callTag;
   private final CallDeadline deadline;
   private final CommitGate gate = new CommitGate();
   private final CompletableFuture<TransactionResult> pendingResult;
 
-  /** A context for each execution that the coordinator starts, then an empty one at the end. */
-  private final BlockingQueue<Optional<TransactionContext>> contexts = new LinkedBlockingQueue<>();
-
-  /** Null before the first execution, and after the call has ended. */
-  private @Nullable TransactionContext context;
+  /** Each execution that the coordinator starts, then an empty one at the end. */
+  private final BlockingQueue<Optional<Execution>> executions = new LinkedBlockingQueue<>();
 
   /** The writes of the latest execution, if it has submitted any. */
   private @Nullable TransactionRequest latestRequest;
@@ -39,15 +39,21 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   /** Set on the loop, before the result, if another call has committed the ID. */
   private volatile long earlierFingerprint;
 
+  /** The execution that the function has run last. Its flag changes on the loop. */
+  private @Nullable Execution latestExecution;
+
   UdpFunctionCall(ClientConnection connection, TransactionId id, int callTag, long timeoutMillis) {
     this.connection = connection;
     this.callTag = callTag;
     deadline = new CallDeadline(timeoutMillis);
     TransactionBody body =
         new TransactionBody() {
+          private AtomicBoolean hasValidatedReads = new AtomicBoolean();
+
           @Override
           public void execute(TransactionContext started) {
-            contexts.add(Optional.of(started));
+            hasValidatedReads = new AtomicBoolean(true);
+            executions.add(Optional.of(new Execution(started, hasValidatedReads)));
           }
 
           @Override
@@ -56,28 +62,34 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
           }
 
           @Override
+          public void observeReadOrder(boolean isValidated) {
+            hasValidatedReads.set(isValidated);
+          }
+
+          @Override
           public void observeEarlierCommit(long fingerprint) {
             earlierFingerprint = fingerprint;
           }
         };
     pendingResult = new TransactionStarter(connection, id, timeoutMillis).startCall(body, gate);
-    var unused = pendingResult.whenComplete((value, error) -> contexts.add(Optional.empty()));
+    var unused = pendingResult.whenComplete((value, error) -> executions.add(Optional.empty()));
   }
 
   @Override
   public boolean awaitExecution() {
-    Optional<TransactionContext> next = Uninterruptibles.takeUninterruptibly(contexts);
-    context = pendingResult.isDone() ? null : next.orElse(null);
-    if (context != null) {
-      latestRequest = null;
+    Optional<Execution> next = Uninterruptibles.takeUninterruptibly(executions);
+    if (pendingResult.isDone() || !next.isPresent()) {
+      return false;
     }
-    return context != null;
+    latestExecution = next.get();
+    latestRequest = null;
+    return true;
   }
 
   @Override
   public @Nullable Map<String, VersionedValue> readRecords(
       List<String> keys, List<String> declaredKeys) {
-    TransactionContext current = requireNonNull(context);
+    TransactionContext current = requireNonNull(latestExecution).context();
     CompletableFuture<Optional<Map<String, VersionedValue>>> read =
         connection.startOptionalOperation(
             deadline.getRemainingMillis(),
@@ -90,7 +102,7 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public void commitWrites(TransactionRequest writes) {
-    TransactionContext current = requireNonNull(context);
+    TransactionContext current = requireNonNull(latestExecution).context();
     latestRequest = writes;
     if (gate.tryPass()) {
       connection.executeTask(() -> current.commit(writes));
@@ -99,7 +111,12 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
 
   @Override
   public void cancelCall() {
-    connection.executeTask(requireNonNull(context)::cancel);
+    connection.executeTask(requireNonNull(latestExecution).context()::cancel);
+  }
+
+  @Override
+  public boolean hasValidatedReads() {
+    return latestExecution == null || latestExecution.hasValidatedReads().get();
   }
 
   @Override

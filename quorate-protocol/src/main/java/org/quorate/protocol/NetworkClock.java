@@ -26,6 +26,9 @@ public final class NetworkClock {
   /** Half of the range of the time in a transaction ID. Higher bounds are ignored. */
   private static final long MAX_BOUND_MILLIS = 1L << 47;
 
+  /** Covers the read marks' lead after a restart, and stays below what owners admit of a member. */
+  private static final long MAX_COMMIT_FLOOR_LEAD_MICROS = 20_000_000;
+
   /** The offset of a peer's clock from the monotonic clock. */
   private record Sample(Peer peer, long offsetMillis) {}
 
@@ -36,6 +39,7 @@ public final class NetworkClock {
   private long idFloorOffsetMillis;
   private long horizonOffsetMillis;
   private long timestampBoundOffsetMillis;
+  private long commitFloor;
 
   /** Creates a clock that follows the wall clock until it has a sample. */
   public NetworkClock(Scheduler scheduler) {
@@ -160,6 +164,26 @@ public final class NetworkClock {
   /** Makes the timestamp bound at least {@code millis}. */
   public void raiseTimestampBound(long millis) {
     timestampBoundOffsetMillis += computeRise(getTimestampBoundMillis(), millis);
+  }
+
+  /** Orders this peer's later attempts after its commit at {@code timestamp}. */
+  public void raiseCommitFloor(long timestamp) {
+    if (!isFarAhead(timestamp)) {
+      commitFloor = Math.max(commitFloor, timestamp);
+    }
+  }
+
+  /** Returns the lowest timestamp for a new attempt. Guarded updates need distinct ones. */
+  public long advanceCommitFloor() {
+    if (isFarAhead(commitFloor)) {
+      commitFloor = 0;
+    }
+    return ++commitFloor;
+  }
+
+  /** The commit floor must not take the timestamp of a wrong clock to unrelated records. */
+  private boolean isFarAhead(long timestamp) {
+    return timestamp > getTimestamp() + MAX_COMMIT_FLOOR_LEAD_MICROS;
   }
 
   private void updateMedian() {

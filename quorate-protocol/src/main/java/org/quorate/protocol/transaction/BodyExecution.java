@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Principal;
-import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
@@ -26,6 +25,7 @@ import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.commit.Attempt;
 import org.quorate.protocol.transaction.commit.FailedCondition;
 import org.quorate.protocol.transaction.commit.ReadPlan;
+import org.quorate.protocol.transaction.commit.ReadValidator;
 import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.wire.LockRequest;
@@ -42,6 +42,9 @@ final class BodyExecution implements TransactionContext {
   private final Set<ByteString> declaredKeys = new LinkedHashSet<>();
   private Runnable onDiscarded = () -> {};
 
+  /** That of the attempt which has supplied the latest records. Null if a snapshot has. */
+  private @Nullable ReadValidator validator;
+
   /** Null until the body has submitted its request. */
   private @Nullable RequestCommit commit;
 
@@ -52,6 +55,11 @@ final class BodyExecution implements TransactionContext {
     this.attempts = attempts;
     this.delegation = delegation;
     this.principal = context.environment().network().getLocalPrincipal();
+    Attempt attempt = attempts.getOpenAttempt();
+    if (attempt != null) {
+      validator = attempt.getValidator();
+      validator.startExecution();
+    }
   }
 
   // The body's requests.
@@ -88,6 +96,7 @@ final class BodyExecution implements TransactionContext {
           delegation.startFunctionTimer(readRecords.isEmpty());
           this.onDiscarded = () -> {};
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
+          call.getBody().observeReadOrder(findValidator(allKeys) == null);
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
     call.runAdmittedStep(
@@ -120,18 +129,19 @@ final class BodyExecution implements TransactionContext {
   @Override
   public void cancel() {
     if (acceptsRequests()) {
-      attempts.releaseAttempt(/* isDeclined= */ call.getState() == CallState.EXECUTING);
-      call.refuseCall(RefusalReason.ABORTED, "the application cancelled the transaction");
+      call.cancelCall();
     }
   }
 
   private boolean acceptsRequests() {
-    return call.isCurrentExecution(this) && commit == null;
+    return call.isCurrentExecution(this)
+        && commit == null
+        && call.getState() != CallState.VALIDATING;
   }
 
   private boolean refuseIfForbidden(@Nullable FailedCondition violation) {
     if (violation != null) {
-      call.refuseCall(violation);
+      call.refuseAfterValidation(violation, ImmutableSet.of(), /* isDeclined= */ false);
     }
     return violation != null;
   }
@@ -167,15 +177,15 @@ final class BodyExecution implements TransactionContext {
         attempt ->
             attempt.readRecords(
                 new ReadPlan(
-                    // A rerun under the locks of an earlier execution checks that they still hold.
-                    readRecords.isEmpty()
-                        ? Sets.union(keys, ImmutableSet.of(attempt.getReceiptKey()))
-                        : keys,
+                    keys,
                     valueKeys,
                     declaredKeys,
                     attempts.getKnownRecords(),
                     /* isForFunction= */ commit == null),
-                records -> validateReads(records, valueKeys, next)));
+                records -> {
+                  validator = attempt.getValidator();
+                  compareReads(records, valueKeys, next);
+                }));
   }
 
   /** Reads without locks, and continues unless an earlier read is stale. */
@@ -187,18 +197,18 @@ final class BodyExecution implements TransactionContext {
             delegation.getBarrier(),
             records -> {
               if (records == null) {
-                call.refuseCall(
-                    RefusalReason.UNAVAILABLE, "a quorum of owners did not answer a read in time");
+                call.refuseUnread();
                 return;
               }
               attempts.setSnapshotTimestamp(Records.findNewestTimestamp(records.values()) + 1);
-              validateReads(records, keys, next);
+              validator = null;
+              compareReads(records, keys, next);
             });
     call.setOperation(read::cancel);
     read.start(attempts.getAdmission());
   }
 
-  private void validateReads(
+  private void compareReads(
       Map<ByteString, Record> records,
       Set<ByteString> valueKeys,
       Consumer<Map<ByteString, Record>> next) {
@@ -227,6 +237,11 @@ final class BodyExecution implements TransactionContext {
   /** Returns the keys that the body has read, followed by {@code keys}. */
   Set<ByteString> addReadKeys(Collection<ByteString> keys) {
     return ImmutableSet.<ByteString>builder().addAll(readRecords.keySet()).addAll(keys).build();
+  }
+
+  /** Returns the validator that a result which rests on {@code keys} needs, or null. */
+  @Nullable ReadValidator findValidator(Set<ByteString> keys) {
+    return validator == null || validator.permitsResult(keys) ? null : validator;
   }
 
   Map<ByteString, Record> getReadRecords() {

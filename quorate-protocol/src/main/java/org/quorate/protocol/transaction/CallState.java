@@ -18,6 +18,8 @@ enum CallState {
   COMMITTING,
   /** A conflict delays the retry of a step, or the rerun of the body. */
   BACKING_OFF,
+  /** A refusal rests on several records, and waits for their validation. */
+  VALIDATING,
   /** R9: the call is refused, and commits an aborted receipt before it reports that. */
   ABORTING,
   FINISHED;
@@ -26,11 +28,12 @@ enum CallState {
   Set<CallState> getSuccessors() {
     return switch (this) {
       case NEW -> EnumSet.of(EXECUTING, FINISHED);
-      case EXECUTING -> EnumSet.of(READING, DELEGATING, COMMITTING, ABORTING, FINISHED);
+      case EXECUTING -> EnumSet.of(READING, DELEGATING, COMMITTING, VALIDATING, ABORTING, FINISHED);
       case READING, BACKING_OFF -> EnumSet.complementOf(EnumSet.of(NEW, UPLOADING));
       case UPLOADING -> EnumSet.of(EXECUTING, COMMITTING, ABORTING, FINISHED);
-      case DELEGATING -> EnumSet.of(DELEGATING, BACKING_OFF, ABORTING, FINISHED);
+      case DELEGATING -> EnumSet.of(DELEGATING, BACKING_OFF, VALIDATING, ABORTING, FINISHED);
       case COMMITTING -> EnumSet.complementOf(EnumSet.of(NEW, READING));
+      case VALIDATING -> EnumSet.of(EXECUTING, ABORTING, FINISHED);
       case ABORTING -> EnumSet.of(ABORTING, FINISHED);
       case FINISHED -> EnumSet.noneOf(CallState.class);
     };

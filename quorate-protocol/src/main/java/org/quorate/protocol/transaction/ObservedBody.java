@@ -74,6 +74,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public void observeReadOrder(boolean isValidated) {
+    body.observeReadOrder(isValidated);
+  }
+
+  @Override
   public void observeCommitTimestamp(long timestamp) {
     commitTimestamp = timestamp;
   }

@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -207,13 +206,19 @@ final class RequestCommit {
     if (failed == null) {
       return false;
     }
-    Set<ByteString> keys = new LinkedHashSet<>(records.keySet());
-    keys.addAll(Collections2.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
-    boolean isFinal = mismatch != null || keys.size() == records.size();
-    attempts.releaseAttempt(/* isDeclined= */ true);
-    if (isFinal) {
-      call.refuseCall(failed);
+    Set<ByteString> expectedKeys =
+        mismatch != null
+            ? ImmutableSet.of()
+            : ImmutableSet.copyOf(
+                Collections2.transform(request.getExpectedVersions().keySet(), Keys::encodeKey));
+    if (records.keySet().containsAll(expectedKeys)) {
+      Set<ByteString> checkedKeys =
+          Sets.union(expectedKeys, ImmutableSet.of(ByteString.copyFromUtf8(failed.key())));
+      call.refuseAfterValidation(
+          failed, Sets.intersection(checkedKeys, records.keySet()), /* isDeclined= */ true);
     } else {
+      Set<ByteString> keys = Sets.union(records.keySet(), expectedKeys).immutableCopy();
+      attempts.releaseAttempt(/* isDeclined= */ true);
       call.runStep(CallState.COMMITTING, () -> checkSnapshot(keys, this::start));
     }
     return true;

@@ -44,6 +44,12 @@ public interface TransactionBody {
    */
   default void observeEarlierCommit(long fingerprint) {}
 
+  /**
+   * Reports whether the reads of the latest execution are known to agree with real time. If its
+   * last report is false, nothing that the execution has computed may reach the caller.
+   */
+  default void observeReadOrder(boolean isValidated) {}
+
   /** Reports, before the result, the timestamp at which the ID has committed, if it is known. */
   default void observeCommitTimestamp(long timestamp) {}
 

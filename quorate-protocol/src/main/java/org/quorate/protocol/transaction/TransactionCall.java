@@ -26,6 +26,7 @@ import org.quorate.protocol.transaction.commit.AttemptFailure;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.ReadValidator;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -59,15 +60,15 @@ final class TransactionCall implements Attempt.Listener {
   private @Nullable BodyExecution execution;
 
   /**
-   * What a failed attempt repeats. Null in NEW, EXECUTING, UPLOADING and FINISHED, and before a
-   * rerun.
+   * What a failed attempt repeats. Null in NEW, EXECUTING, UPLOADING, VALIDATING and FINISHED, and
+   * before a rerun.
    */
   private @Nullable Step pendingStep;
 
   /** The result, refused or expired, that an aborted receipt makes final. Null before ABORTING. */
   private @Nullable TransactionResult refusal;
 
-  /** Stops the snapshot, upload or backoff in progress. */
+  /** Stops the snapshot, upload, validation or backoff in progress. */
   private Timer operation = Timer.NONE;
 
   /** R9: true while this client created the ID and no other call of it has used the ID. */
@@ -76,6 +77,7 @@ final class TransactionCall implements Attempt.Listener {
   private int conflictCount;
   private boolean hasUploaded;
   private boolean hasAwaitedQuorum;
+  private boolean hasFailedValidation;
 
   /** True in the last part of the timeout, in which only an abort is retried. */
   private boolean isRetryDeadlineExceeded;
@@ -250,6 +252,11 @@ final class TransactionCall implements Attempt.Listener {
       setOperation(context.schedule(delayMillis, this::executeBody));
     } else if (result instanceof TransactionResult.Committed) {
       finishCall(result);
+    } else if (result instanceof TransactionResult.Refused refused
+        && (refused.kind() == RefusalKind.VERSION_MISMATCH
+            || refused.reason() == RefusalReason.FORBIDDEN)) {
+      // A delegate compares all reads only before it reports a guard.
+      refuseAfterValidation(refused, ImmutableSet.of(), /* isDeclined= */ false);
     } else {
       refuseCall(result);
     }
@@ -264,10 +271,10 @@ final class TransactionCall implements Attempt.Listener {
   public void handleOutcome(AttemptOutcome outcome, AttemptFailure failure) {
     attempts.removeAttempt();
     if (Records.isCommit(outcome.getDecision())) {
-      body.observeCommitTimestamp(outcome.getDecision().getCommitTimestamp());
+      recordCommitTimestamp(outcome.getDecision().getCommitTimestamp());
       finishCall(refusal != null ? refusal : new TransactionResult.Committed(id));
     } else if (outcome.hasReceiptAborted()) {
-      body.observeCommitTimestamp(outcome.getReceiptTimestamp());
+      recordCommitTimestamp(outcome.getReceiptTimestamp());
       finishWithReceipt(outcome.getReceiptAborted(), outcome.getReceiptFingerprint());
     } else if (outcome.getExpired()) {
       finishCall(new TransactionResult.Expired(id));
@@ -282,6 +289,11 @@ final class TransactionCall implements Attempt.Listener {
     }
   }
 
+  private void recordCommitTimestamp(long timestamp) {
+    context.clock().raiseCommitFloor(timestamp);
+    body.observeCommitTimestamp(timestamp);
+  }
+
   private void retryAfterFailure(AttemptFailure failure) {
     attempts.getRecoveryDelay().recordFailure(failure.kind());
     if (state == CallState.ABORTING) {
@@ -290,6 +302,9 @@ final class TransactionCall implements Attempt.Listener {
     }
     if (isRetryDeadlineExceeded) {
       refuseAfterTimeout();
+      return;
+    }
+    if (state == CallState.VALIDATING) {
       return;
     }
     if (failure.kind() == Kind.SHED) {
@@ -417,11 +432,80 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void refuseContended(ByteString key) {
-    refuseCall(FailedCondition.createContended(key.toStringUtf8()));
+    refuseCall(FailedCondition.createContended(key.toStringUtf8()).createRefusal(id));
   }
 
-  void refuseCall(FailedCondition condition) {
-    refuseCall(condition.createRefusal(id));
+  /** Ends the call without a write, because its body has declined or failed. */
+  void cancelCall() {
+    refuseAfterValidation(
+        new TransactionResult.Refused(
+            id, RefusalReason.ABORTED, "the application cancelled the transaction"),
+        ImmutableSet.of(),
+        /* isDeclined= */ state == CallState.EXECUTING);
+  }
+
+  /**
+   * Refuses the call if the execution's reads and the records of {@code checkedKeys} agree with
+   * real time, and otherwise reruns the body.
+   *
+   * @param isDeclined see {@link Attempt#release}
+   */
+  void refuseAfterValidation(
+      FailedCondition condition, Set<ByteString> checkedKeys, boolean isDeclined) {
+    refuseAfterValidation(condition.createRefusal(id), checkedKeys, isDeclined);
+  }
+
+  private void refuseAfterValidation(
+      TransactionResult refused, Set<ByteString> checkedKeys, boolean isDeclined) {
+    BodyExecution current = requireNonNull(execution);
+    Set<ByteString> keys = current.addReadKeys(checkedKeys);
+    ReadValidator validator = current.findValidator(keys);
+    Runnable refuse =
+        () -> {
+          body.observeReadOrder(/* isValidated= */ true);
+          attempts.releaseAttempt(isDeclined);
+          refuseCall(refused);
+        };
+    if (validator == null) {
+      refuse.run();
+      return;
+    }
+    // Rivals need not wait for a validation, unless they have overtaken one.
+    boolean keepsLocks = hasFailedValidation && state != CallState.READING;
+    endStep(CallState.VALIDATING);
+    setOperation(
+        validator.validateResult(
+            keys,
+            failure -> {
+              if (failure == null) {
+                refuse.run();
+              } else {
+                rerunAfterValidation(failure);
+              }
+            }));
+    if (!keepsLocks) {
+      attempts.releaseAttempt(isDeclined);
+    }
+  }
+
+  private void rerunAfterValidation(AttemptFailure failure) {
+    if (failure.kind() == Kind.UNAVAILABLE) {
+      refuseUnread();
+      return;
+    }
+    hasFailedValidation = true;
+    conflictCount++;
+    attempts.releaseAttempt(/* isDeclined= */ false);
+    if (isRetryDeadlineExceeded) {
+      refuseAfterTimeout();
+    } else {
+      attempts.getRenewal().restartInterval();
+      executeBody();
+    }
+  }
+
+  void refuseUnread() {
+    refuseCall(RefusalReason.UNAVAILABLE, "a quorum of owners did not answer a read in time");
   }
 
   void refuseCall(RefusalReason reason, String detail) {

@@ -16,6 +16,8 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.ScriptedOwners;
 import org.quorate.protocol.StateTable;
 import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadReply;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.ValueOfferReply;
@@ -24,8 +26,8 @@ import org.quorate.protocol.wire.Vote;
 class TransactionCallTest {
   /**
    * The next state, and the callbacks of the body and the caller. Another call shares the ID, so a
-   * refusal needs an aborted receipt. Only NEW, DELEGATING, BACKING_OFF and FINISHED have no open
-   * attempt.
+   * refusal needs an aborted receipt. Only NEW, DELEGATING, BACKING_OFF, VALIDATING and FINISHED
+   * have no open attempt.
    */
   private static final String TABLE =
       """
@@ -36,6 +38,8 @@ class TransactionCallTest {
       EXECUTING READING UPLOADING DELEGATING   | START START_DISCONNECTED | illegal
       COMMITTING BACKING_OFF ABORTING FINISHED | START START_DISCONNECTED | illegal
 
+      VALIDATING                               | START START_DISCONNECTED | illegal
+      VALIDATING           | READ                   | VALIDATING onDiscarded
       UPLOADING            | READ                   | UPLOADING onDiscarded
       DELEGATING           | READ                   | DELEGATING onDiscarded
       COMMITTING           | READ                   | COMMITTING onDiscarded
@@ -83,6 +87,12 @@ class TransactionCallTest {
       COMMITTING ABORTING  | ID_EXPIRED             | FINISHED Expired
       COMMITTING           | *                      | COMMITTING
 
+      VALIDATING           | GRANTED                | FINISHED Refused(ABORTED)
+      VALIDATING           | RETRY_DEADLINE         | ABORTING
+      VALIDATING           | LATER_WRITE            | EXECUTING execute
+      VALIDATING           | TIMEOUT                | FINISHED Unknown
+      VALIDATING           | *                      | VALIDATING
+
       ABORTING             | GRANTED                | FINISHED Refused(ABORTED)
       ABORTING             | TIMEOUT                | FINISHED Unknown
       ABORTING             | *                      | ABORTING
@@ -107,6 +117,7 @@ class TransactionCallTest {
     VALUES_STORED,
     DELEGATE_COMMITTED,
     DELEGATE_FOUND_STALE,
+    LATER_WRITE,
     BACKOFF_ENDED,
     RETRY_DEADLINE,
     TIMEOUT
@@ -174,7 +185,7 @@ class TransactionCallTest {
         switch (state) {
           case NEW -> List.of();
           case EXECUTING, UPLOADING -> List.of(Event.START, Event.READ, Event.GRANTED);
-          case READING -> List.of(Event.START, Event.READ);
+          case READING, VALIDATING -> List.of(Event.START, Event.READ);
           case DELEGATING -> List.of(Event.START, Event.READ, Event.GRANTED, Event.COMMIT);
           case COMMITTING -> List.of(Event.START, Event.COMMIT);
           case BACKING_OFF -> List.of(Event.START, Event.COMMIT, Event.CONFLICT);
@@ -182,6 +193,17 @@ class TransactionCallTest {
           case FINISHED -> List.of(Event.START, Event.READ, Event.ID_EXPIRED);
         };
     events.forEach(event -> applyEvent(script, event));
+    if (state == CallState.VALIDATING) {
+      Vote.Builder grant =
+          Vote.newBuilder()
+              .setKind(Vote.Kind.GRANTED)
+              .setRecord(Record.newBuilder().setVersion(1).setTimestamp(1));
+      script.owners.sendVotes(grant);
+      script.owners.sendVotes(grant);
+      script.readNextKey();
+      script.owners.sendVotes(grant);
+      script.getExecution().cancel();
+    }
     if (state == CallState.UPLOADING) {
       script
           .getExecution()
@@ -232,6 +254,12 @@ class TransactionCallTest {
         script.sendTicket();
         script.sendStaleReadRefusal();
       }
+      case LATER_WRITE ->
+          owners.answerRequests(
+              Message.BodyCase.READ_REQUEST,
+              request ->
+                  ScriptedOwners.createReadReply(
+                      request, ReadReply.Entry.newBuilder().setLatestTimestamp(Long.MAX_VALUE)));
       case BACKOFF_ENDED -> owners.advanceTime(0);
       case RETRY_DEADLINE -> owners.advanceTime(ScriptedCall.TIMEOUT_MILLIS - 1);
       case TIMEOUT -> owners.advanceTime(ScriptedCall.TIMEOUT_MILLIS);

@@ -68,6 +68,7 @@ public final class Attempt implements RegisterCall.Listener {
   private final ByteString receiptKey;
   private final AttemptOwners owners;
   private final AttemptRequests requests;
+  private final ReadValidator validator;
   private final OutcomeProof proof;
   private final Proposer proposer;
   private final ProgressSender progress;
@@ -90,8 +91,8 @@ public final class Attempt implements RegisterCall.Listener {
   private @Nullable WritePhase writes;
 
   /**
-   * Ends with the state: the limit on the function in LOCKED, that on an abort's first round in
-   * WRITING, and the outcome query in ABANDONING and RECOVERING.
+   * Ends with the state: the validation in READING, the limit on the function in LOCKED, that on an
+   * abort's first round in WRITING, and the outcome query in ABANDONING and RECOVERING.
    */
   private Timer stateOperation = Timer.NONE;
 
@@ -108,6 +109,7 @@ public final class Attempt implements RegisterCall.Listener {
     this.receiptKey = Keys.getReceiptKey(plan.transactionId());
     this.owners = new AttemptOwners(context, receiptKey);
     this.requests = new AttemptRequests(context, plan, owners);
+    this.validator = new ReadValidator(context, requests);
     this.proof =
         new OutcomeProof(
             plan.transactionId(),
@@ -175,15 +177,19 @@ public final class Attempt implements RegisterCall.Listener {
 
   /**
    * Read-locks {@code keys}, and passes one snapshot of all keys locked so far. With no new key, it
-   * only checks that the attempt still holds its locks.
+   * only validates them if necessary.
    */
   public void readRecords(ReadPlan read, Consumer<Map<ByteString, Record>> callback) {
     endRound(AttemptState.READING);
     Set<ByteString> newKeys =
         new LinkedHashSet<>(Sets.filter(read.keys(), key -> !hasRecord(key, read.valueKeys())));
     newKeys.addAll(Sets.difference(read.declaredKeys(), requestedKeys));
-    if (!hasReceiptLock || newKeys.isEmpty()) {
+    if (!hasReceiptLock) {
       newKeys.add(receiptKey);
+    }
+    if (newKeys.isEmpty()) {
+      deliverRecords(read, callback);
+      return;
     }
     startRound(new ReadRound(this, newKeys, read, round -> finishRead(read, round, callback)));
   }
@@ -213,7 +219,9 @@ public final class Attempt implements RegisterCall.Listener {
     hasReceiptLock = true;
     hasWaited |= round.hasWaited();
     records.values().forEach(locked -> requests.raiseMinTimestamp(locked.minTimestamp()));
-    lockedRecords.putAll(Maps.filterKeys(records, key -> !key.equals(receiptKey)));
+    Map<ByteString, LockedRecord> added = Maps.filterKeys(records, key -> !key.equals(receiptKey));
+    lockedRecords.putAll(added);
+    validator.addRecords(round, added, read.knownRecords());
     long grantedBound = requests.getReadBound();
     requests.raiseReadBound(Records.findNewestTimestamp(getRecords().values()));
     // If the attempt is abandoned, only the bound keeps later updates above the folded ones.
@@ -222,6 +230,23 @@ public final class Attempt implements RegisterCall.Listener {
         locked -> locked.isFolded() && locked.record().getTimestamp() > grantedBound)) {
       context.countEvent("read_bounds_exceeded");
       readRecords(read, callback);
+      return;
+    }
+    deliverRecords(read, callback);
+  }
+
+  private void deliverRecords(ReadPlan read, Consumer<Map<ByteString, Record>> callback) {
+    if (read.isForFunction() && !validator.permitsExecution()) {
+      stateOperation =
+          validator.validateAll(
+              getMaxSilenceMillis(),
+              cause -> {
+                if (cause == null) {
+                  deliverRecords(read, callback);
+                } else {
+                  abandon(cause);
+                }
+              });
       return;
     }
     setState(AttemptState.LOCKED);
@@ -565,6 +590,11 @@ public final class Attempt implements RegisterCall.Listener {
     return 3L * requests.getRecoveryDelayMillis();
   }
 
+  /** Silence ends a round sooner, so that the attempts behind its locks stay within their limit. */
+  long getMaxSilenceMillis() {
+    return 2L * requests.getRecoveryDelayMillis();
+  }
+
   /** An attempt that has waited is in the latency tail already, where copies gain the most. */
   void sendWaiterDuplicates(QuorumCall<?> call) {
     if (hasWaited && context.getCopyCount() > 1) {
@@ -578,6 +608,10 @@ public final class Attempt implements RegisterCall.Listener {
 
   public ByteString getReceiptKey() {
     return receiptKey;
+  }
+
+  public ReadValidator getValidator() {
+    return validator;
   }
 
   PeerContext getContext() {

@@ -1,9 +1,12 @@
 package org.quorate.protocol.transaction.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.AttemptIds;
 import org.quorate.protocol.Keys;
@@ -22,14 +25,17 @@ final class AttemptRequests {
   /** A waiter behind a larger attempt gets its outcome from the learner. */
   private static final int MAX_POSITION_COUNT = 16;
 
+  /** A waiter needs a validation if its predecessor commits later. See journal/validation.md. */
+  private static final int READ_BOUND_ROUND_TRIP_COUNT = 4;
+
   private final PeerContext context;
   private final AttemptPlan plan;
   private final AttemptOwners owners;
   private final long nonce;
   private final long attemptId;
 
-  /** Every record for which a read lock was requested. */
-  private final Set<ByteString> readKeys = new LinkedHashSet<>();
+  /** The bound of the first request for each record's read lock. */
+  private final Map<ByteString, Long> firstBoundsByKey = new LinkedHashMap<>();
 
   /** The read bound of the latest request for read locks, or the newest timestamp read since. */
   private long readBound;
@@ -45,6 +51,8 @@ final class AttemptRequests {
     this.owners = owners;
     this.nonce = context.environment().createId();
     this.attemptId = AttemptIds.computeAttemptId(plan.transactionId(), nonce);
+    this.minTimestamp = context.clock().advanceCommitFloor();
+    this.readBound = minTimestamp;
   }
 
   long getNonce() {
@@ -56,7 +64,12 @@ final class AttemptRequests {
   }
 
   Set<ByteString> getReadKeys() {
-    return readKeys;
+    return firstBoundsByKey.keySet();
+  }
+
+  /** A later, higher bound does not hold the locks that are already queued behind this attempt. */
+  long getFirstReadBound(ByteString key) {
+    return requireNonNull(firstBoundsByKey.get(key));
   }
 
   long getReadBound() {
@@ -87,17 +100,19 @@ final class AttemptRequests {
   }
 
   /**
-   * Returns a request for read locks on {@code keys}. Readers pass them until the commit is due. A
-   * higher bound would force the votes of later attempts into a confirmation.
+   * Returns a request for read locks on {@code keys}. Readers pass them until the commit is due.
    */
   LockRequest.Builder createReadRequest(Set<ByteString> keys) {
     LockRequest.Builder request =
         createLockRequest(context.clock().getTimestamp() + 2 * getRoundTripMicros());
-    raiseReadBound(computeVoteTimestamp());
-    readKeys.addAll(
-        Sets.difference(keys, ImmutableSet.of(Keys.getReceiptKey(plan.transactionId()))));
-    if (readKeys.size() <= MAX_POSITION_COUNT) {
-      readKeys.forEach(key -> request.addPositions(context.routes().computePosition(key)));
+    raiseReadBound(
+        context.clock().getTimestamp() + READ_BOUND_ROUND_TRIP_COUNT * getRoundTripMicros());
+    for (ByteString key :
+        Sets.difference(keys, ImmutableSet.of(Keys.getReceiptKey(plan.transactionId())))) {
+      firstBoundsByKey.putIfAbsent(key, readBound);
+    }
+    if (firstBoundsByKey.size() <= MAX_POSITION_COUNT) {
+      getReadKeys().forEach(key -> request.addPositions(context.routes().computePosition(key)));
     }
     return request.setReadBound(readBound).setSnapshotTimestamp(plan.snapshotTimestamp());
   }

@@ -10,7 +10,7 @@ enum AttemptState {
   LOCKING_RECEIPT,
   /** The attempt waits for one contended key before it locks any other record. */
   QUEUED,
-  /** Round 1 is in progress, with its lock check. */
+  /** Round 1 is in progress, or the validation of its records. */
   READING,
   /** The read locks are held while the function or an upload runs. */
   LOCKED,

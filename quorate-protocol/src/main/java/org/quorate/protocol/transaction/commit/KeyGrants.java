@@ -2,6 +2,7 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,6 +72,16 @@ final class KeyGrants {
     }
   }
 
+  /** Returns whether {@code grant} has a version or a lock of an attempt that is unknown so far. */
+  boolean namesNewWriter(Vote grant) {
+    return (grant.getRecord().getVersion() > newest.getVersion()
+            && !predecessorsByAttempt.containsKey(grant.getRecord().getWriter()))
+        || Iterables.any(
+            grant.getPredecessorsList(),
+            predecessor ->
+                !predecessorsByAttempt.containsKey(predecessor.getLock().getAttemptId()));
+  }
+
   boolean lacksValue() {
     return newestLacksValue;
   }
@@ -121,7 +132,7 @@ final class KeyGrants {
   }
 
   /** Returns the committed predecessors that the newest record lacks, in their order. */
-  List<RecordLock> listUnappliedCommits() {
+  private List<RecordLock> listUnappliedCommits() {
     List<RecordLock> commits = new ArrayList<>();
     for (RecordLock lock : predecessorsByAttempt.values()) {
       Decision decision = outcomes.findDecision(lock);

@@ -38,8 +38,8 @@ final class ReadRound extends LockRound {
   private final Set<ByteString> skippedKeys = new HashSet<>();
   private final OutcomeSubscriptions predecessors;
   private final ValueDownloads downloads;
-
-  private final LockCheck check;
+  private final long startMillis;
+  private long latestWriterMillis;
 
   /** The elapsed time at which a predecessor last ended. */
   private long decisionMillis;
@@ -52,7 +52,8 @@ final class ReadRound extends LockRound {
     this.request = attempt.getRequests().createReadRequest(keys).build();
     this.plan = plan;
     this.onComplete = onComplete;
-    this.check = new LockCheck(attempt, plan.knownRecords(), this::evaluateVotes);
+    this.startMillis = context.getMonotonicMillis();
+    this.latestWriterMillis = startMillis;
     this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
     this.downloads = new ValueDownloads(context, this::evaluateVotes);
     for (ByteString key : keys) {
@@ -70,12 +71,20 @@ final class ReadRound extends LockRound {
     return records;
   }
 
+  long getStartMillis() {
+    return startMillis;
+  }
+
+  /** Returns a monotonic time at which the writer of every record had begun. */
+  long getLatestWriterMillis() {
+    return latestWriterMillis;
+  }
+
   @Override
   void cancel() {
     close();
     predecessors.close();
     downloads.close();
-    check.close();
   }
 
   @Override
@@ -105,22 +114,17 @@ final class ReadRound extends LockRound {
       return;
     }
     KeyGrants grants = getGrants(vote.getKey());
+    if (grants.namesNewWriter(vote)) {
+      latestWriterMillis = context.getMonotonicMillis();
+    }
     grants.addGrant(vote);
     grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
-    Record record = vote.getRecord().toBuilder().setKey(vote.getKey()).build();
-    check.addVersion(record);
-    for (Vote.Predecessor predecessor : vote.getPredecessorsList()) {
-      RecordLock lock = RecordLock.decode(predecessor.getLock());
-      if (lock.isCommitted()) {
-        check.addWriter(lock.getAttemptId());
-      }
-    }
     if (vote.getOmittedValueBytes() > 0 && grants.lacksValue() && plan.needsValue(vote.getKey())) {
       downloads.addSource(
           sender,
           ReadReply.Entry.newBuilder()
               .setVoter(vote.getVoter())
-              .setRecord(record)
+              .setRecord(vote.getRecord().toBuilder().setKey(vote.getKey()))
               .setOmittedValueBytes(vote.getOmittedValueBytes())
               .build());
     }
@@ -134,16 +138,14 @@ final class ReadRound extends LockRound {
       }
       ByteString key = target.getKey();
       getGrants(key).addValue(downloads.getRecord(key));
-      check.addVersion(downloads.getRecord(key));
       LockedRecord locked = getGrants(key).findRecord(target.getTally());
       if (locked == null) {
         subscribeToPredecessors(target);
       } else if (!locked.lacksValue() || !plan.needsValue(key)) {
         records.put(key, locked);
-        getGrants(key).listUnappliedCommits().forEach(lock -> check.addWriter(lock.getAttemptId()));
       }
     }
-    if (updateCheck() && Iterables.all(getTargets(), this::isSatisfied)) {
+    if (Iterables.all(getTargets(), this::isSatisfied)) {
       cancel();
       onComplete.accept(this);
     }
@@ -154,13 +156,12 @@ final class ReadRound extends LockRound {
     return records.containsKey(target.getKey()) || skippedKeys.contains(target.getKey());
   }
 
-  /** Silence ends a round sooner, so that the attempts behind its locks stay within their limit. */
   @Override
   protected boolean isLongWait(Target<Vote> target) {
     return super.isLongWait(target)
         || (isSilentRecord(target)
             && getSendCount() > 1
-            && getElapsedMillis() > attempt.getMaxWaitMillis() * 2 / 3);
+            && getElapsedMillis() > attempt.getMaxSilenceMillis());
   }
 
   @Override
@@ -191,22 +192,6 @@ final class ReadRound extends LockRound {
   private void handleDecision() {
     decisionMillis = getElapsedMillis();
     evaluateVotes();
-  }
-
-  /** Starts the lock check if one is due, and returns whether the records so far need no more. */
-  private boolean updateCheck() {
-    if (!plan.isForFunction() || attempt.getReadKeys().size() <= 1) {
-      return true;
-    }
-    boolean isPermitted =
-        check.permitsRecords(Iterables.transform(records.values(), LockedRecord::record));
-    // An early check saves time only beside a wait for a predecessor, on a wide-area network.
-    if (Iterables.all(getTargets(), this::isSatisfied)
-        ? !isPermitted
-        : context.isWideArea() && !predecessors.isEmpty()) {
-      check.requestGrants();
-    }
-    return isPermitted;
   }
 
   private void subscribeToPredecessors(Target<Vote> target) {

@@ -1,5 +1,6 @@
 package org.quorate.protocol.transaction.read;
 
+import com.google.common.base.Functions;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
@@ -16,15 +17,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.Peer;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.runtime.Timer;
-import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.QuorumOrigin;
-import org.quorate.protocol.wire.ReadReply;
-import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -60,7 +56,7 @@ public final class OrderedRead {
   /** The first result of this read, or the last one of the previous read. */
   private Map<ByteString, Record> baseRecords = ImmutableMap.of();
 
-  private @Nullable ValidationRound validation;
+  private @Nullable Validation validation;
   private Timer retryTimer = Timer.NONE;
 
   private int retryCount;
@@ -182,7 +178,7 @@ public final class OrderedRead {
       requestBarrier();
     }
     context.countEvent("read_validations");
-    validation = new ValidationRound(validatedKeys, records);
+    validation = new Validation(validatedKeys, records);
     validation.start();
   }
 
@@ -258,40 +254,26 @@ public final class OrderedRead {
     callback.accept(records);
   }
 
-  /** Asks a quorum of each key for the latest timestamp at which it may have a commit. */
-  private final class ValidationRound extends QuorumCall<Long> {
+  /** Any later write repeats the read, at a timestamp that includes it. */
+  private final class Validation extends ValidationRound {
     private final Map<ByteString, Record> records;
 
-    ValidationRound(Set<ByteString> validatedKeys, Map<ByteString, Record> records) {
-      super(OrderedRead.this.context, validatedKeys, timestamp -> true);
+    Validation(Set<ByteString> validatedKeys, Map<ByteString, Record> records) {
+      super(
+          OrderedRead.this.context,
+          Maps.toMap(validatedKeys, Functions.constant(read.getTimestamp())));
       this.records = records;
     }
 
     @Override
-    protected Message.Builder buildRequest(List<Target<Long>> owned) {
-      ReadRequest.Builder request = ReadRequest.newBuilder().setLatestTimestampsOnly(true);
-      for (Target<Long> target : owned) {
-        request.addEntries(
-            ReadRequest.Entry.newBuilder().setKey(target.getKey()).setEpoch(target.getEpoch()));
-      }
-      return Message.newBuilder().setReadRequest(request);
+    protected void handleQuorums() {
+      finishIfCurrent(records);
     }
 
     @Override
-    protected void handleReply(Peer sender, Message message) {
-      long latestTimestamp = 0;
-      for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
-        addReply(
-            getTarget(entry.getRecord().getKey()), entry.getVoter(), entry.getLatestTimestamp());
-        latestTimestamp = Math.max(latestTimestamp, entry.getLatestTimestamp());
-      }
-      if (latestTimestamp > read.getTimestamp()) {
-        close();
-        retryRead(latestTimestamp);
-      } else if (isComplete()) {
-        close();
-        finishIfCurrent(records);
-      }
+    protected void handleLaterWrite(long latestTimestamp) {
+      close();
+      retryRead(latestTimestamp);
     }
 
     @Override

@@ -34,7 +34,8 @@ class AttemptTest {
       """
       NEW                                       | LOCK_RECEIPT | LOCKING_RECEIPT LOCK_REQUEST
       NEW LOCKING_RECEIPT                       | WAIT_FOR_KEY | QUEUED LOCK_REQUEST
-      NEW LOCKING_RECEIPT QUEUED READING LOCKED | READ         | READING LOCK_REQUEST
+      NEW LOCKING_RECEIPT QUEUED READING        | READ         | READING LOCK_REQUEST
+      LOCKED                                    | READ         | LOCKED onRecords
       NEW LOCKING_RECEIPT QUEUED READING        | COMMIT       | WRITING LOCK_REQUEST
       LOCKED                                    | COMMIT | COMMITTING LOCK_REQUEST REGISTER_REQUEST
 

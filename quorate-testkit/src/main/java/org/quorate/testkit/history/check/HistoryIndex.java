@@ -183,6 +183,10 @@ final class HistoryIndex {
         transaction.candidates.add(candidate);
       }
     }
+    if (!readSets.isEmpty()) {
+      readSets.get(readSets.size() - 1).supportsRefusal =
+          call.result().isRefused() && call.result() != CallResult.REFUSED_UNAVAILABLE;
+    }
     if (readSets.size() > 1) {
       FreshnessCheck.checkReruns(readSets, findings);
     }

@@ -29,6 +29,9 @@ final class ReadSet implements Evidence {
   /** The request that expects these versions, if the execution submitted one. */
   @Nullable Candidate candidate;
 
+  /** Whether these are the last reads of a refused call, so that its result may rest on them. */
+  boolean supportsRefusal;
+
   /** The node in the dependency graph, or -1. */
   int node = -1;
 
@@ -45,6 +48,11 @@ final class ReadSet implements Evidence {
     this.endMicros = endMicros;
     this.transaction = transaction;
     observations = new ArrayList<>(readCount);
+  }
+
+  /** Returns, for reads that have not committed, whether no result rests on them. */
+  boolean isDiscarded() {
+    return kind == Kind.EXECUTION && !supportsRefusal;
   }
 
   String describeOperation() {

@@ -6,12 +6,16 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the dependency graph for cycles: over commits with real-time edges, over commits and
- * reads without them, and if both are acyclic, over commits and snapshots with them.
+ * reads without them, and if both are acyclic, over commits, snapshots and refusals with them.
+ *
+ * <p>A discarded execution may see two unrelated commits in another order than real time or another
+ * execution. It is in no other cycle.
  */
 final class SerializabilityCheck {
   private static final int MAX_CITED_STEP_COUNT = 20;
@@ -53,7 +57,7 @@ final class SerializabilityCheck {
 
     List<Integer> commitCycle = graph.findCycle(node -> !readNodes.get(node));
     reportCycle(Rule.COMMIT_CYCLE, commitCycle);
-    List<Integer> cycle = graph.findCycle(node -> node < firstTimeNode);
+    List<Integer> cycle = findReadCycle(firstTimeNode);
     long readCount = cycle.stream().filter(readNodes::get).count();
     if (readCount > 0) {
       reportCycle(readCount == 1 ? Rule.NON_ATOMIC_READ : Rule.SNAPSHOT_CYCLE, cycle);
@@ -62,13 +66,48 @@ final class SerializabilityCheck {
     }
   }
 
+  /** Returns a cycle that does not have both a discarded execution and another execution. */
+  private List<Integer> findReadCycle(int firstTimeNode) {
+    BitSet separatedNodes = new BitSet();
+    while (true) {
+      List<Integer> cycle =
+          graph.findCycle(node -> node < firstTimeNode && !separatedNodes.get(node));
+      int discardedNode =
+          cycle.stream()
+              .filter(node -> matchesReads(node, ReadSet::isDiscarded))
+              .findFirst()
+              .orElse(-1);
+      if (discardedNode < 0) {
+        return cycle;
+      }
+      List<Integer> ownCycle =
+          graph.findCycle(
+              node ->
+                  node == discardedNode
+                      || (node < firstTimeNode
+                          && !matchesReads(node, reads -> reads.kind == ReadSet.Kind.EXECUTION)));
+      if (!ownCycle.isEmpty()) {
+        return ownCycle;
+      }
+      separatedNodes.set(discardedNode);
+    }
+  }
+
+  private boolean matchesReads(int node, Predicate<ReadSet> predicate) {
+    return nodes.get(node) instanceof ReadSet reads && predicate.test(reads);
+  }
+
+  /** Returns whether {@code reads} may have only the later of two unrelated commits. */
+  private static boolean isUnordered(ReadSet reads) {
+    return reads.kind == ReadSet.Kind.PAGE || reads.isDiscarded();
+  }
+
   /** Here a commit begins with its execution, whose reads may already have taken the locks. */
   private void checkSnapshotOrder(
       List<Candidate> commits, Event[] acknowledgements, int firstTimeNode) {
     List<ReadSet> snapshots =
         index.atomicReadSets.stream()
-            .filter(
-                reads -> reads.kind != ReadSet.Kind.EXECUTION && reads.kind != ReadSet.Kind.PAGE)
+            .filter(reads -> reads.node >= 0 && !isUnordered(reads))
             .toList();
     if (snapshots.isEmpty()) {
       return;
@@ -83,15 +122,12 @@ final class SerializabilityCheck {
             Stream.concat(
                 commits.stream().map(commit -> new Event(commit.startMicros, commit.node)),
                 snapshots.stream().map(reads -> new Event(reads.startMicros, reads.node)))));
-    // A page may have only the later of two unrelated commits.
-    BitSet pageNodes = new BitSet();
-    index.atomicReadSets.stream()
-        .filter(reads -> reads.kind == ReadSet.Kind.PAGE)
-        .forEach(reads -> pageNodes.set(reads.node));
     reportCycle(
         Rule.SNAPSHOT_OUT_OF_ORDER,
         graph.findCycle(
-            node -> !pageNodes.get(node) && (node < firstTimeNode || node >= firstOwnTimeNode)));
+            node ->
+                !matchesReads(node, SerializabilityCheck::isUnordered)
+                    && (node < firstTimeNode || node >= firstOwnTimeNode)));
   }
 
   private int addNode(@Nullable Evidence evidence) {

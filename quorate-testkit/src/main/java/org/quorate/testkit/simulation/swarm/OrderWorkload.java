@@ -21,7 +21,7 @@ import org.quorate.testkit.simulation.runtime.SimulationFailure;
 /**
  * Checks the real-time order of additions, which the history checker cannot tell apart. In each
  * round, one client adds 1 and appends "a" in one transaction, over uneven links. Another adds 10,
- * and then appends "b". If a snapshot has the 1 without the 10, "a" must precede "b".
+ * and then a third appends "b". If a snapshot has the 1 without the 10, "a" must precede "b".
  */
 final class OrderWorkload {
   private static final int ROUND_COUNT = 4;
@@ -127,7 +127,7 @@ final class OrderWorkload {
                 createAdd(round, 10),
                 () ->
                     startCommit(
-                        writer,
+                        reader,
                         TransactionRequest.newBuilder().append(round.ledger(), "b"),
                         this::endWriter)));
     for (int index = 0; index < SNAPSHOT_COUNT; index++) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.Outcome;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
@@ -322,6 +323,37 @@ class HistoryCheckerTest {
         .addCreation(2, 3, 4, COMMITTED, "y")
         .addSnapshot(0, 5, X0, createRead("y", 1, "t2"))
         .assertViolations(Rule.SNAPSHOT_OUT_OF_ORDER);
+    history.addSnapshot(0, 5, X1, Y0).assertViolations(Rule.SNAPSHOT_CYCLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSED_ABORTED", "REFUSED_CONFLICT"})
+  void reportsCommitsOutOfOrderOnlyInExecutionThatDecidesResult(CallResult result) {
+    Read y1 = createRead("y", 1, "t2");
+    Execution outOfOrder = createExecution(5, List.of(X0, y1));
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addCreation(2, 3, 4, COMMITTED, "y")
+        .addCall(3, 0, 7, result, outOfOrder, createExecution(6, List.of(X1, y1)))
+        .assertValid();
+
+    history.addCall(4, 0, 7, result, outOfOrder).assertViolations(Rule.SNAPSHOT_OUT_OF_ORDER);
+  }
+
+  @Test
+  void reportsDiscardedExecutionThatContradictsSnapshotButNotExecution() {
+    history
+        .addCreation(1, 1, 2, COMMITTED, "x")
+        .addCreation(2, 3, 4, COMMITTED, "y")
+        .addCall(
+            3,
+            0,
+            7,
+            CallResult.REFUSED_UNAVAILABLE,
+            createExecution(5, List.of(X0, createRead("y", 1, "t2"))))
+        .addCall(4, 0, 7, CallResult.REFUSED_ABORTED, createExecution(5, List.of(X1, Y0)))
+        .assertValid();
+
     history.addSnapshot(0, 5, X1, Y0).assertViolations(Rule.SNAPSHOT_CYCLE);
   }
 

@@ -45,6 +45,12 @@ class RandomRunTest {
     assertThat(failures).as("replay one with: quorate simulate --seed N --trace").isEmpty();
     assertThat(knownIssues).hasSizeLessThanOrEqualTo(MAX_KNOWN_ISSUE_SEED_COUNT);
     assertThat(summary.describeExceededBounds()).isEmpty();
+    assertThat(summary.getCounters())
+        .containsKeys(
+            "function_validations_passed",
+            "function_validations_failed",
+            "result_validations_passed",
+            "result_validations_failed");
   }
 
   @ParameterizedTest

@@ -1,0 +1,125 @@
+package org.quorate.client.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.RecordClient;
+import org.quorate.client.Transaction;
+
+/** Only an execution whose reads agree with real time decides what a function's call returns. */
+class FunctionOrderTest extends NetworkTest {
+  private static final String FIRST_KEY = "calendar/drill";
+  private static final String SECOND_KEY = "calendar/saw";
+
+  enum Ending {
+    DECLINE,
+    EXCEPTION,
+    ERROR,
+    GUARD,
+    GUARD_IN_READ
+  }
+
+  private final CountDownLatch firstRead = new CountDownLatch(1);
+  private final CountDownLatch commits = new CountDownLatch(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void rerunsFunctionThatHasLostItsLocks(Ending ending) throws Exception {
+    RecordClient member = network.addResource(QuorateClient.connect(network.createMember("ada")));
+    putBothValues("0");
+
+    CompletableFuture<TransactionResult> result =
+        member.runTransactionAsync(
+            transaction -> {
+              transaction.getAll(FIRST_KEY, SECOND_KEY);
+              awaitCommits();
+              endIfFirstIsZero(transaction, ending);
+            });
+    commitDuringFunction();
+
+    assertThat(result.get().isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void gatewayShowsLaterCommitOnlyWithEarlierOne(Ending ending) throws Exception {
+    RecordClient member = network.connectHttp(network.createMember("ada"), network.gateway);
+    putBothValues("0");
+
+    CompletableFuture<TransactionResult> result =
+        member.runTransactionAsync(
+            transaction -> {
+              transaction.get(FIRST_KEY);
+              awaitCommits();
+              assertThat(transaction.get(SECOND_KEY).getString()).isEqualTo("1");
+              endIfFirstIsZero(transaction, ending);
+            });
+    commitDuringFunction();
+
+    assertThat(result.get().isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DECLINE", "EXCEPTION"})
+  void withholdsEndingWhoseReadsCannotBeValidated(Ending ending) throws IOException {
+    putBothValues("0");
+    RecordClient client =
+        network.addResource(
+            QuorateClient.connect(
+                network.invite, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(4))));
+
+    TransactionResult result =
+        client.runTransaction(
+            transaction -> {
+              transaction.getAll(FIRST_KEY, SECOND_KEY);
+              firstRead.countDown();
+              network.relay.setBlocked(true);
+              endIfFirstIsZero(transaction, ending);
+            });
+
+    assertThat(firstRead.getCount()).isZero();
+    assertRefused(result, RefusalReason.UNAVAILABLE);
+  }
+
+  private static void endIfFirstIsZero(Transaction transaction, Ending ending) {
+    if (!"0".equals(transaction.get(FIRST_KEY).getString())) {
+      return;
+    }
+    switch (ending) {
+      case DECLINE -> transaction.decline("zero");
+      case EXCEPTION -> throw new IllegalStateException("zero");
+      case ERROR -> throw new AssertionError("zero");
+      case GUARD -> transaction.add(FIRST_KEY, -1, 0, 1);
+      case GUARD_IN_READ -> {
+        transaction.add(FIRST_KEY, -1, 0, 1);
+        transaction.get(FIRST_KEY);
+      }
+    }
+  }
+
+  private void awaitCommits() {
+    firstRead.countDown();
+    Uninterruptibles.awaitUninterruptibly(commits);
+  }
+
+  private void commitDuringFunction() throws InterruptedException {
+    firstRead.await();
+    putBothValues("1");
+    commits.countDown();
+  }
+
+  private void putBothValues(String value) {
+    putValue(FIRST_KEY, value);
+    putValue(SECOND_KEY, value);
+  }
+}
