@@ -84,7 +84,7 @@ final class NodeCommand implements Callable<Integer> {
       if (mapsPort) {
         mapping.startMapping(node.getListenPort());
       }
-      HeapTrimmer.start();
+      HeapSizer.start();
       CompletableFuture<String> stopSignal = StopSignal.installHandlers(EXIT_TIMEOUT);
       LOGGER.info(
           "Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());
