@@ -10,11 +10,11 @@ first node served the old value and committed a write of its own, and the second
 inspect the holder relies on the renewal, which a paused holder does not make.
 
 **Fix of the wrong answers.** Each holder writes a random line into `lock` before it opens the store. A node checks that line
-before each message and each disk operation, and between each sync and its acknowledgement. If the line has changed,
+between the arrival of each message and its handling, before each disk operation, and between each sync and its acknowledgement. If the line has changed,
 it stops for good. The new holder therefore has every batch that the old one acknowledged. In the same run, the first node
 now answered nothing and the commit stayed.
 
-**Cost.** One `pread` for each message, and three for each batch; not measured.
+**Cost.** A check for each message took 5% of a saturated node, so messages that arrive together share one.
 
 **Fix of the lock.** The second process still got the lock, and a disk operation that had begun before the pause could damage its store.
 On Linux a node therefore also takes `flock` on the directory, through JNA (`DescriptorLock`). It belongs to one descriptor, so no read releases

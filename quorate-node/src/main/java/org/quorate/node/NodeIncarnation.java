@@ -54,6 +54,7 @@ final class NodeIncarnation {
   private volatile Peer peer;
   private boolean isStopped;
   private int recentMessageCount;
+  private long verifiedArrivalCount;
   private final RejectionLog rejections;
 
   private NodeIncarnation(
@@ -239,9 +240,20 @@ final class NodeIncarnation {
     return status.build();
   }
 
+  /**
+   * A process that has taken over the store may have committed what this one lacks. One check
+   * covers all messages that have arrived before it.
+   */
+  private void verifyLockAfterArrival() {
+    long arrivalCount = endpoint.getArrivalCount();
+    if (arrivalCount != verifiedArrivalCount) {
+      runtime.verifyDirectoryLock();
+      verifiedArrivalCount = arrivalCount;
+    }
+  }
+
   private void dispatchMessage(Peer sender, Message message) {
-    // A process that has taken over the store may have committed what this one lacks.
-    runtime.verifyDirectoryLock();
+    verifyLockAfterArrival();
     if ((message.hasStatusRequest() || message.hasLeaveRequest())
         && !stateMachine.admitCredential(sender, message)) {
       return;

@@ -52,6 +52,7 @@ public final class DatagramTransport implements Network {
   private final ArrayDeque<LocalMessage> localMessages = new ArrayDeque<>();
   private final Set<Message.BodyCase> oversizedKinds = EnumSet.noneOf(Message.BodyCase.class);
   private Timer flushTimer = Timer.NONE;
+  private long localMessageCount;
   private boolean closed;
 
   // A message to several peers is encoded once, and its transfers share the bytes.
@@ -233,6 +234,11 @@ public final class DatagramTransport implements Network {
     versions.setListener(listener);
   }
 
+  /** Returns how many messages this transport has sent to itself. */
+  long getLocalMessageCount() {
+    return localMessageCount;
+  }
+
   long getReassemblyBytes() {
     return reassembler.getReservedBytes();
   }
@@ -267,6 +273,7 @@ public final class DatagramTransport implements Network {
       return connection;
     }
     if (localMessages.size() < MAX_LOCAL_MESSAGES) {
+      localMessageCount++;
       localMessages.add(new LocalMessage(peer.withPrincipal(getLocalPrincipal()), message));
       requestFlush();
     } else {

@@ -54,6 +54,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   private volatile @Nullable MessageHandler handler;
   private boolean batchScheduled;
   private int delayedCount;
+  private long readDatagramCount;
 
   private UdpEndpoint(
       EventLoop loop,
@@ -166,6 +167,15 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
+  }
+
+  /**
+   * Returns the number of datagrams read from the sockets, plus that of messages sent to this
+   * endpoint by itself. While it is unchanged, the handler gets only messages that had arrived
+   * before. Called on the loop.
+   */
+  public long getArrivalCount() {
+    return readDatagramCount + transport.getLocalMessageCount();
   }
 
   /**
@@ -303,6 +313,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
         ((Buffer) buffer).flip();
         byte[] datagram = new byte[buffer.remaining()];
         buffer.get(datagram);
+        readDatagramCount++;
         sourceSockets.recordArrival(source, readable);
         inbound.addDatagram(source, datagram, datagram.length, arrivalMillis);
       }
