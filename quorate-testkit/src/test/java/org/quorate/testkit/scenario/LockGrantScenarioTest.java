@@ -132,10 +132,10 @@ class LockGrantScenarioTest extends Scenario {
     awaitLocks(KEY, BUSY_LOCK_COUNT, nodeA, nodeB, nodeC);
     orphans.forEach(SimulatedClient::crash);
     orphanVotes.remove();
+    MessageRule proposals = dropMessages(matchSenders(client).and(REGISTER_REQUEST));
+    // The round may stall before its next retransmission, so these are delivered late.
     MessageRule confirmations =
-        dropMessages(
-            matchSenders(client)
-                .and(CONFIRMATION.and(matchRecipients(nodeA, nodeB)).or(REGISTER_REQUEST)));
+        holdMessages(matchSenders(client).and(CONFIRMATION).and(matchRecipients(nodeA, nodeB)));
     Call call = startCommit(client, createDecrement());
     awaitMessage(CONFIRMATION.and(matchRecipients(nodeC)));
     orphanRecoveries.remove();
@@ -146,7 +146,8 @@ class LockGrantScenarioTest extends Scenario {
     runSeconds(1);
 
     resumeMajority();
-    confirmations.remove();
+    proposals.remove();
+    confirmations.release();
 
     Vote vote =
         awaitMessage(VOTES.and(matchSenders(nodeA)).and(matchRecipients(client)))
