@@ -78,6 +78,7 @@ Each file records one design decision: the problem, every option with its number
 - [Watches without threads](gateway-watches.md)
 - [A stable client protocol](http-client.md)
 - [Listing a partition](listing.md)
+- [The change feed](change-feed.md)
 
 ## Tests and method
 
