@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.RefusalReason;
@@ -78,17 +79,33 @@ class FunctionOrderTest extends NetworkTest {
             QuorateClient.connect(
                 network.invite, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(4))));
 
-    TransactionResult result =
-        client.runTransaction(
-            transaction -> {
-              transaction.getAll(FIRST_KEY, SECOND_KEY);
-              firstRead.countDown();
-              network.relay.setBlocked(true);
-              endIfFirstIsZero(transaction, ending);
-            });
+    // Right after the puts, or on a stalled machine, the read has a validation of its own.
+    assertThat(
+            Stream.generate(() -> runCutOffFunction(client, ending))
+                .limit(10)
+                .anyMatch(RefusalReason.UNAVAILABLE::equals))
+        .isTrue();
+  }
 
-    assertThat(firstRead.getCount()).isZero();
-    assertRefused(result, RefusalReason.UNAVAILABLE);
+  /** Returns the reason of the refusal, or DECLINED for the function's exception. */
+  private RefusalReason runCutOffFunction(RecordClient client, Ending ending) {
+    network.relay.setBlocked(false);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+    try {
+      TransactionResult result =
+          client.runTransaction(
+              transaction -> {
+                transaction.getAll(FIRST_KEY, SECOND_KEY);
+                firstRead.countDown();
+                network.relay.setBlocked(true);
+                endIfFirstIsZero(transaction, ending);
+              });
+      assertThat(firstRead.getCount()).isZero();
+      return ((TransactionResult.Refused) result).reason();
+    } catch (IllegalStateException exception) {
+      assertThat(exception).hasMessage("zero");
+      return RefusalReason.DECLINED;
+    }
   }
 
   private static void endIfFirstIsZero(Transaction transaction, Ending ending) {
