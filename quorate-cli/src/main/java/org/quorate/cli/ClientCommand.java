@@ -74,7 +74,7 @@ abstract class ClientCommand implements Callable<Integer> {
     }
   }
 
-  final ClientOptions createOptions() {
+  ClientOptions createOptions() {
     ClientOptions options =
         ClientOptions.DEFAULT.withTimeout(timeout).withLocalAddress(localAddress);
     // Invocations may run concurrently, and a script keeps its own IDs with new-id.

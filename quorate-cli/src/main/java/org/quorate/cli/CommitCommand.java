@@ -1,13 +1,18 @@
 package org.quorate.cli;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.client.ClientOptions;
 import org.quorate.client.RecordClient;
+import org.quorate.client.TransactionTimings;
 import org.quorate.gateway.json.JsonForms;
+import org.quorate.gateway.json.TimingForms;
 import picocli.CommandLine.Option;
 
 /** A command that commits one transaction and reports its result. */
@@ -18,6 +23,12 @@ abstract class CommitCommand extends RecordCommand {
       description = "Transaction ID from new-id. A retry with the same ID never applies twice.")
   private @Nullable TransactionId givenId;
 
+  @Option(names = "--timings", description = "Also print where the call has spent its time.")
+  private boolean printsTimings;
+
+  private long idCreationMillis;
+  private @Nullable TransactionTimings timings;
+
   /** Returns the transaction. Runs before any network traffic, so bad input takes no lock. */
   abstract TransactionRequest createRequest() throws IOException;
 
@@ -27,13 +38,26 @@ abstract class CommitCommand extends RecordCommand {
     return runWithRecordClient(client -> commitRequest(client, request));
   }
 
+  @Override
+  final ClientOptions createOptions() {
+    return super.createOptions()
+        .withTimingListener(
+            printsTimings ? measured -> timings = measured.addRouteMillis(idCreationMillis) : null);
+  }
+
   private int commitRequest(RecordClient client, TransactionRequest request) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     TransactionId id =
         givenId != null ? givenId : client.createTransactionId(request.getWrites().keySet());
+    idCreationMillis = stopwatch.elapsed(TimeUnit.MILLISECONDS);
     TransactionResult result;
     try (ShutdownHook unused = new ShutdownHook(() -> reportUnknownOutcome(id))) {
       result = client.withTimeout(getRemainingTimeout()).commit(id, request);
-      printResult(() -> JsonForms.formatResult(result), () -> TextForms.formatResult(result));
+      printResult(
+          () -> JsonForms.formatResult(result, timings),
+          () ->
+              TextForms.formatResult(result)
+                  + (timings == null ? "" : "\n" + TimingForms.formatText(timings)));
     } catch (TransactionIdReusedException exception) {
       printResult(
           () -> JsonForms.formatError("id_reused", String.valueOf(exception.getMessage())),

@@ -64,6 +64,12 @@ class ClientTransportsTest {
       assertThat(runCommand(invite, "get a" + options, 0).output())
           .contains("\"version\":2,\"value\":null");
       assertThat(runCommand(invite, "locate a" + options, 0).output()).contains("owners");
+      assertThat(runCommand(invite, "put b 1 --timings" + options, 0).output())
+          .containsPattern(
+              "\"timings\":\\{\"total_ms\":\\d+,\"route_ms\":\\d+,\"admission_ms\":0,\"lock_ms\":0,"
+                  + "\"function_ms\":0,\"commit_ms\":\\d+,\"attempt_count\":1}}");
+      assertThat(runCommand(cluster.getInvite(), "put b 2 --timings", 0).output())
+          .containsPattern("\ntotal \\d+ ms, route .*, attempts [1-9]");
       assertThat(runCommand(invite, "time" + options, 0).output()).contains("time_ms");
       assertThat(runCommand(cluster.getInvite(), "status --json", 0).output())
           .contains("\"release\":\"" + Release.VERSION + "\",\"wire_version\":4");

@@ -135,12 +135,13 @@ public final class CallerClients implements AutoCloseable {
       TransactionId id,
       int callTag,
       @Nullable TransactionRequest request,
-      boolean isFromFunction) {
+      boolean isFromFunction,
+      TimingRecorder timings) {
     UdpTransport transport = client.getTransport();
     CallDeadline deadline = new CallDeadline(client.getTimeoutMillis());
     transport.checkRecordAccess();
     transport.checkOwnId(id, deadline.getRemainingMillis());
-    RequestBody body = new RequestBody(request, isFromFunction, callTag);
+    RequestBody body = new RequestBody(request, isFromFunction, callTag, timings);
     TransactionResult result =
         ClientConnection.waitForResult(
             transport.startCommit(id, body, deadline.getRemainingMillis()));

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * @param usesOutbox whether a state directory has an outbox, which only one client may use at a
  *     time; true by default
  * @param localAddress the IP address that the socket binds, or null for every address
+ * @param timingListener see {@link #withTimingListener}; null by default
  */
 public record ClientOptions(
     Duration timeout,
     int maxAsyncCallCount,
     @Nullable Path stateDirectory,
     boolean usesOutbox,
-    @Nullable InetAddress localAddress) {
+    @Nullable InetAddress localAddress,
+    @Nullable Consumer<TransactionTimings> timingListener) {
   /** The options of {@link QuorateClient#connect(org.quorate.api.Invite)}. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null);
+      new ClientOptions(Duration.ofSeconds(20), 256, null, true, null, null);
 
   /**
    * Validates the options.
@@ -43,28 +46,42 @@ public record ClientOptions(
 
   /** Returns a copy with another timeout. */
   public ClientOptions withTimeout(Duration timeout) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
   }
 
   /** Returns a copy with another limit on asynchronous calls. */
   public ClientOptions withMaxAsyncCallCount(int maxAsyncCallCount) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
   }
 
   /** Returns a copy that keeps its state in {@code stateDirectory}, which is created if needed. */
   public ClientOptions withStateDirectory(Path stateDirectory) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
+  }
+
+  /**
+   * Returns a copy that passes the timings of each transaction call to {@code timingListener},
+   * before the call returns. It may run on several threads at once. Its exceptions are only logged.
+   */
+  public ClientOptions withTimingListener(@Nullable Consumer<TransactionTimings> timingListener) {
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
   }
 
   /** Returns a copy with or without the outbox. */
   public ClientOptions withOutbox(boolean usesOutbox) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
   }
 
   /**
    * Returns a copy that sends only from {@code localAddress}, or from any address if it is null.
    */
   public ClientOptions withLocalAddress(@Nullable InetAddress localAddress) {
-    return new ClientOptions(timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress);
+    return new ClientOptions(
+        timeout, maxAsyncCallCount, stateDirectory, usesOutbox, localAddress, timingListener);
   }
 }

@@ -129,7 +129,11 @@ public interface ClientTransport {
 
   /** Starts {@link RecordClient#commit}. */
   CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis);
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis);
 
   /**
    * Starts the call of a transaction function.
@@ -140,6 +144,7 @@ public interface ClientTransport {
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
+      TimingRecorder timings,
       long timeoutMillis);
 
   /** Starts {@link RecordClient#resolveOutcome}. */

@@ -27,6 +27,7 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
   private final Consumer<ClientTransport> onResult;
   private final @Nullable Supplier<TransactionId> idSource;
   private final int callTag;
+  private final TimingRecorder timings;
   private final CallDeadline deadline;
   private TransactionId id;
   private @Nullable Part part;
@@ -44,11 +45,13 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
+      TimingRecorder timings,
       long timeoutMillis) {
     this.selector = selector;
     this.onResult = onResult;
     this.id = id;
     this.callTag = callTag;
+    this.timings = timings;
     this.idSource = idSource;
     deadline = new CallDeadline(timeoutMillis);
   }
@@ -124,7 +127,8 @@ final class FallbackFunctionCall implements ClientTransport.FunctionCall {
       transport.checkOwnId(id, deadline.getRemainingMillis());
       part =
           new Part(
-              transport, transport.startFunction(id, callTag, null, deadline.getRemainingMillis()));
+              transport,
+              transport.startFunction(id, callTag, null, timings, deadline.getRemainingMillis()));
       if (isCommitted) {
         // A rerun would read the function's own writes. A cancelled part reports the commit.
         while (part.steps().awaitExecution()) {

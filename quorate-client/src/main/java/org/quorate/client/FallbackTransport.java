@@ -115,20 +115,24 @@ final class FallbackTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
     TransactionResult unknown = new TransactionResult.Unknown(id);
     AtomicBoolean hasStarted = new AtomicBoolean();
     return startCall(
         (transport, millis) -> {
           if (hasStarted.getAndSet(true)) {
             return transport
-                .startCommit(id, callTag, request, millis)
+                .startCommit(id, callTag, request, timings, millis)
                 .exceptionally(error -> RepeatedCalls.handleRejection(id, error));
           }
           CallDeadline deadline = new CallDeadline(millis);
           transport.checkOwnId(id, millis);
           return transport
-              .startCommit(id, callTag, request, deadline.getRemainingMillis())
+              .startCommit(id, callTag, request, timings, deadline.getRemainingMillis())
               .thenApply(selector::observeRefusal);
         },
         timeoutMillis,
@@ -140,9 +144,10 @@ final class FallbackTransport implements ClientTransport {
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
+      TimingRecorder timings,
       long timeoutMillis) {
     return new FallbackFunctionCall(
-        selector, this::observeResult, id, callTag, idSource, timeoutMillis);
+        selector, this::observeResult, id, callTag, idSource, timings, timeoutMillis);
   }
 
   @Override

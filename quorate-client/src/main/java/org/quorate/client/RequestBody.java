@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
@@ -13,6 +14,7 @@ final class RequestBody implements TransactionBody {
   private final @Nullable TransactionRequest request;
   private final boolean isFromFunction;
   private final int callTag;
+  private final TimingRecorder timings;
   private final CommitGate gate = new CommitGate();
   private boolean isIdReused;
   private boolean isOwnCommit;
@@ -22,10 +24,15 @@ final class RequestBody implements TransactionBody {
    * If {@code isFromFunction}, the expected versions are the reads of a function elsewhere, and a
    * null {@code request} cancels its call.
    */
-  RequestBody(@Nullable TransactionRequest request, boolean isFromFunction, int callTag) {
+  RequestBody(
+      @Nullable TransactionRequest request,
+      boolean isFromFunction,
+      int callTag,
+      TimingRecorder timings) {
     this.request = request;
     this.isFromFunction = isFromFunction;
     this.callTag = callTag;
+    this.timings = timings;
   }
 
   CommitGate getGate() {
@@ -49,6 +56,11 @@ final class RequestBody implements TransactionBody {
   @Override
   public boolean hasFixedRequest() {
     return !isFromFunction;
+  }
+
+  @Override
+  public PhaseObserver getPhaseObserver() {
+    return timings;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,51 +17,64 @@ import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.transaction.PhaseObserver.Phase;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs commits and resolutions within one timeout, and keeps their IDs in the outbox meanwhile. */
 final class TransactionCalls {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionCalls.class);
+
   private final ClientTransport transport;
   private final @Nullable TransactionOutbox outbox;
   private final long timeoutMillis;
+  private final @Nullable Consumer<TransactionTimings> timingListener;
 
   TransactionCalls(
-      ClientTransport transport, @Nullable TransactionOutbox outbox, long timeoutMillis) {
+      ClientTransport transport,
+      @Nullable TransactionOutbox outbox,
+      long timeoutMillis,
+      @Nullable Consumer<TransactionTimings> timingListener) {
     this.transport = transport;
     this.outbox = outbox;
     this.timeoutMillis = timeoutMillis;
+    this.timingListener = timingListener;
   }
 
   /** Returns the blocking part of a call, which creates its own ID if {@code id} is null. */
   Supplier<TransactionResult> prepareFunction(
       @Nullable TransactionId id, TransactionFunction function) {
     transport.checkRecordAccess();
+    TimingRecorder timings = new TimingRecorder();
     TransactionRunner runner =
         new TransactionRunner(
             transport,
             function,
             timeoutMillis,
             /* hasGivenId= */ id != null,
+            timings,
             id == null
-                ? createIdSource()
-                : (keys, remainingMillis) -> storeId(id, remainingMillis));
+                ? createIdSource(timings)
+                : (keys, remainingMillis) -> storeId(id, timings, remainingMillis));
     return () -> {
       if (id != null) {
         runner.startCall(ImmutableList.of());
       }
       return runner.interpretResult(
-          recordResult(runner::runTransaction, id, runner::getRemainingMillis));
+          recordResult(runner::runTransaction, id, timings, runner::getRemainingMillis));
     };
   }
 
   /** Returns the source of one call's IDs. The call takes another only once the last is aborted. */
-  private BiFunction<Collection<String>, LongSupplier, TransactionId> createIdSource() {
+  private BiFunction<Collection<String>, LongSupplier, TransactionId> createIdSource(
+      TimingRecorder timings) {
     AtomicReference<@Nullable TransactionId> latestId = new AtomicReference<>();
     return (keys, remainingMillis) -> {
       TransactionId id =
           ClientConnection.waitForResult(
               transport.startIdCreation(
                   TransportClient.checkKeys(keys), remainingMillis.getAsLong()));
-      TransactionId abortedId = latestId.getAndSet(storeId(id, remainingMillis));
+      TransactionId abortedId = latestId.getAndSet(storeId(id, timings, remainingMillis));
       if (abortedId != null) {
         finishId(abortedId, remainingMillis);
       }
@@ -85,17 +99,24 @@ final class TransactionCalls {
 
   TransactionResult runCommit(TransactionId id, TransactionRequest request) {
     LongSupplier remainingMillis = startTimeout();
-    storeId(id, remainingMillis);
+    TimingRecorder timings = new TimingRecorder();
+    storeId(id, timings, remainingMillis);
     return recordResult(
-        () -> ClientConnection.waitForResult(startCommit(id, request, remainingMillis.getAsLong())),
+        () ->
+            ClientConnection.waitForResult(
+                startCommit(id, request, timings, remainingMillis.getAsLong())),
         id,
+        timings,
         remainingMillis);
   }
 
-  private TransactionId storeId(TransactionId id, LongSupplier remainingMillis) {
+  private TransactionId storeId(
+      TransactionId id, TimingRecorder timings, LongSupplier remainingMillis) {
     transport.checkOwnId(id, remainingMillis.getAsLong());
     if (outbox != null) {
+      timings.enterPhase(Phase.COMMIT);
       outbox.storeId(id, null, remainingMillis.getAsLong());
+      timings.enterPhase(Phase.ROUTE);
     }
     return id;
   }
@@ -108,6 +129,7 @@ final class TransactionCalls {
   private TransactionResult recordResult(
       Supplier<TransactionResult> call,
       @Nullable TransactionId givenId,
+      TimingRecorder timings,
       LongSupplier remainingMillis) {
     TransactionResult result;
     try {
@@ -121,6 +143,13 @@ final class TransactionCalls {
     }
     if (!(result instanceof TransactionResult.Unknown)) {
       finishId(result.id(), remainingMillis);
+    }
+    if (timingListener != null) {
+      try {
+        timingListener.accept(timings.getTimings(result.id()));
+      } catch (RuntimeException exception) {
+        LOGGER.warn("The timing listener failed for transaction {}", result.id(), exception);
+      }
     }
     return result;
   }
@@ -142,11 +171,11 @@ final class TransactionCalls {
   }
 
   CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, TransactionRequest request, long remainingMillis) {
+      TransactionId id, TransactionRequest request, TimingRecorder timings, long remainingMillis) {
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     long startSequence = functions.drawSequence();
     return transport
-        .startCommit(id, transport.createCallTag(), request, remainingMillis)
+        .startCommit(id, transport.createCallTag(), request, timings, remainingMillis)
         .thenApply(
             result -> {
               functions.recordResult(transport, startSequence, listKeys(request), result);

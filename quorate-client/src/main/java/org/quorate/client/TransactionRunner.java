@@ -20,6 +20,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.PhaseObserver.Phase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
   private final FunctionScope scope;
   private final CallDeadline deadline;
   private final boolean hasGivenId;
+  private final TimingRecorder timings;
 
   /** Returns the call's ID, ready for use, given the known keys and the remaining timeout. */
   private final BiFunction<Collection<String>, LongSupplier, TransactionId> idSource;
@@ -78,9 +80,11 @@ final class TransactionRunner implements FunctionExecution.Reader {
       TransactionFunction function,
       long timeoutMillis,
       boolean hasGivenId,
+      TimingRecorder timings,
       BiFunction<Collection<String>, LongSupplier, TransactionId> idSource) {
     this.transport = transport;
     this.hasGivenId = hasGivenId;
+    this.timings = timings;
     this.function = Objects.requireNonNull(function, "function");
     this.idSource = idSource;
     scope = new FunctionScope(transport);
@@ -113,6 +117,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
                   id,
                   transport.createCallTag(),
                   hasGivenId ? null : nextIds,
+                  timings,
                   getRemainingMillis()));
       isExecutionDue = call.steps().awaitExecution();
     }
@@ -151,6 +156,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     TransactionRequest request = null;
     readSequences.clear();
     executionNumber++;
+    timings.setFunctionRunning(true);
     try {
       request = scope.runFunction(execution, function);
       if (request != null) {
@@ -159,6 +165,7 @@ final class TransactionRunner implements FunctionExecution.Reader {
     } catch (Throwable throwable) {
       failure = throwable;
     }
+    timings.setFunctionRunning(false);
     endInterval();
     touchedKeys.addAll(execution.getTouchedKeys());
     TransactionId id = startCall(execution.getTouchedKeys());
@@ -198,12 +205,18 @@ final class TransactionRunner implements FunctionExecution.Reader {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(keys, declaredKeys));
     scope.checkKeys(allKeys);
     endInterval();
-    startCall(allKeys);
-    if (!isExecutionDue) {
-      return null;
+    Map<String, VersionedValue> records;
+    timings.setFunctionRunning(false);
+    try {
+      startCall(allKeys);
+      if (!isExecutionDue) {
+        return null;
+      }
+      timings.enterPhase(Phase.LOCK);
+      records = Objects.requireNonNull(call).steps().readRecords(keys, declaredKeys);
+    } finally {
+      timings.setFunctionRunning(true);
     }
-    Map<String, VersionedValue> records =
-        Objects.requireNonNull(call).steps().readRecords(keys, declaredKeys);
     WaitingFunctions functions = WaitingFunctions.INSTANCE;
     keys.forEach(key -> readSequences.putIfAbsent(key, functions.drawSequence()));
     interval = functions.startInterval(transport, readSequences);

@@ -78,7 +78,7 @@ public abstract class TransportClient implements RecordClient {
     this.options = options;
     this.asyncCalls = asyncCalls;
     this.outbox = outbox;
-    calls = new TransactionCalls(transport, outbox, getTimeoutMillis());
+    calls = new TransactionCalls(transport, outbox, getTimeoutMillis(), options.timingListener());
   }
 
   private static @Nullable TransactionOutbox openOutbox(
@@ -203,8 +203,9 @@ public abstract class TransportClient implements RecordClient {
   public final CompletableFuture<TransactionResult> commitAsync(
       TransactionId id, TransactionRequest request) {
     calls.checkRequest(request);
-    return outbox == null
-        ? asyncCalls.startCall(() -> calls.startCommit(id, request, getTimeoutMillis()))
+    return outbox == null && options.timingListener() == null
+        ? asyncCalls.startCall(
+            () -> calls.startCommit(id, request, new TimingRecorder(), getTimeoutMillis()))
         : asyncCalls.runCall(() -> calls.runCommit(id, request));
   }
 

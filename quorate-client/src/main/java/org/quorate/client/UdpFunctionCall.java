@@ -16,6 +16,7 @@ import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.RequestFingerprint;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
@@ -42,7 +43,12 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
   /** The execution that the function has run last. Its flag changes on the loop. */
   private @Nullable Execution latestExecution;
 
-  UdpFunctionCall(ClientConnection connection, TransactionId id, int callTag, long timeoutMillis) {
+  UdpFunctionCall(
+      ClientConnection connection,
+      TransactionId id,
+      int callTag,
+      TimingRecorder timings,
+      long timeoutMillis) {
     this.connection = connection;
     this.callTag = callTag;
     deadline = new CallDeadline(timeoutMillis);
@@ -54,6 +60,11 @@ final class UdpFunctionCall implements ClientTransport.FunctionCall {
           public void execute(TransactionContext started) {
             hasValidatedReads = new AtomicBoolean(true);
             executions.add(Optional.of(new Execution(started, hasValidatedReads)));
+          }
+
+          @Override
+          public PhaseObserver getPhaseObserver() {
+            return timings;
           }
 
           @Override

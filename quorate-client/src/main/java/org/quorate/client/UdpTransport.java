@@ -181,9 +181,13 @@ final class UdpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
     return startCommit(
-        id, new RequestBody(request, /* isFromFunction= */ false, callTag), timeoutMillis);
+        id, new RequestBody(request, /* isFromFunction= */ false, callTag, timings), timeoutMillis);
   }
 
   CompletableFuture<TransactionResult> startCommit(
@@ -198,8 +202,9 @@ final class UdpTransport implements ClientTransport {
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
+      TimingRecorder timings,
       long timeoutMillis) {
-    return new UdpFunctionCall(connection, id, callTag, timeoutMillis);
+    return new UdpFunctionCall(connection, id, callTag, timings, timeoutMillis);
   }
 
   @Override

@@ -23,12 +23,14 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.TimingRecorder;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.http.HttpError.Code;
 import org.quorate.gateway.json.ChangeForms;
 import org.quorate.gateway.json.JsonForms;
 import org.quorate.gateway.json.KeyListParser;
+import org.quorate.gateway.json.TimingForms;
 import org.quorate.gateway.json.TransactionParser;
 import org.quorate.protocol.PageRequest;
 
@@ -133,9 +135,9 @@ final class ApiEndpoints {
     exchange.parseQuery(TIMEOUT);
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
-    sendResult(
-        exchange,
-        timedClient.commit(timedClient.createTransactionId(request.getWrites().keySet()), request));
+    TimingRecorder timings = new TimingRecorder();
+    TransactionId id = timedClient.createTransactionId(request.getWrites().keySet());
+    commitRequest(exchange, timedClient, id, request, timings);
   }
 
   void commitWithGivenId(Exchange exchange, QuorateClient client) throws IOException {
@@ -144,9 +146,20 @@ final class ApiEndpoints {
     TransactionRequest request = readTransaction(exchange);
     QuorateClient timedClient = applyTimeout(exchange, client);
     checkDeadline(exchange);
+    commitRequest(exchange, timedClient, id, request, new TimingRecorder());
+  }
+
+  private void commitRequest(
+      Exchange exchange,
+      QuorateClient client,
+      TransactionId id,
+      TransactionRequest request,
+      TimingRecorder timings)
+      throws IOException {
     CallerClients.ExecutionResult execution =
         CallerClients.commitExecution(
-            timedClient, id, parseCallTag(exchange), request, exchange.getFlag(FUNCTION));
+            client, id, parseCallTag(exchange), request, exchange.getFlag(FUNCTION), timings);
+    exchange.setHeader("Server-Timing", TimingForms.formatHeader(timings.getTimings(id)));
     String staleKey = execution.staleKey();
     if (staleKey == null) {
       sendResult(exchange, execution.result());
@@ -181,7 +194,12 @@ final class ApiEndpoints {
     }
     CallerClients.ExecutionResult execution =
         CallerClients.commitExecution(
-            timedClient, id, callTag, /* request= */ null, /* isFromFunction= */ true);
+            timedClient,
+            id,
+            callTag,
+            /* request= */ null,
+            /* isFromFunction= */ true,
+            new TimingRecorder());
     if (callTag != 0 && execution.result() instanceof TransactionResult.Committed committed) {
       exchange.sendJson(
           200,

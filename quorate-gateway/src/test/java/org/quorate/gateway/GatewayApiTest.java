@@ -190,6 +190,10 @@ class GatewayApiTest {
       assertThat(gateway.sendGet(server.getUri() + "metrics").body())
           .contains("\nquorate_node_roles{phase=\"active\"} 1.0\n", "\nquorate_node_locks ")
           .contains("\nquorate_node_datagrams_received_total ", "\nprocess_cpu_seconds_total ")
+          .contains("\nquorate_node_delegation_duration_seconds_bucket{le=\"32.768\"} ")
+          .containsPattern("quorate_node_sync_duration_seconds_count [1-9]")
+          .containsPattern("quorate_node_queue_wait_duration_seconds_count [1-9]")
+          .containsPattern("quorate_node_lock_hold_duration_seconds_count [1-9]")
           .doesNotContain("secret");
       assertThat(gateway.sendGet(server.getUri() + "health/ready").status()).isEqualTo(200);
     }

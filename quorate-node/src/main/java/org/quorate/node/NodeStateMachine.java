@@ -98,6 +98,7 @@ public final class NodeStateMachine implements MessageHandler {
             environment.load());
     Requester requester = new Requester(forwarding);
     store = new NodeStore(storage, environment::getMonotonicMillis);
+    store.setSyncDurations(environment.counters().getHistogram("sync"));
     StoreDamage damage = StoreDamage.takeReports(store);
     StartLineage lineage =
         new StartLineage(
@@ -264,6 +265,7 @@ public final class NodeStateMachine implements MessageHandler {
             .setActivity(owner.getActivity())
             .setUptimeMillis(environment.getMonotonicMillis() - startMillis)
             .putAllCounters(environment.counters().getCounts())
+            .putAllDurations(environment.counters().encodeHistograms())
             .addAllWarnings(dht.getWarnings())
             .addAllWarnings(credentialGate.getWarnings());
     dht.describeNodes(status);

@@ -18,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
@@ -30,6 +31,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.IncompatibleVersionException;
+import org.quorate.client.TransactionTimings;
 import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkActivity;
 import org.quorate.client.status.NetworkStatus;
@@ -57,6 +59,12 @@ public final class JsonForms {
 
   /** Returns {@code {"id", "outcome", "reason"}}, and the fields of a commit or a refusal. */
   public static String formatResult(TransactionResult result) {
+    return formatResult(result, /* timings= */ null);
+  }
+
+  /** Like the other overload, with the field {@code "timings"} unless {@code timings} is null. */
+  public static String formatResult(
+      TransactionResult result, @Nullable TransactionTimings timings) {
     return formatObject(
         json -> {
           json.writeStringField("id", result.id().toString());
@@ -72,6 +80,9 @@ public final class JsonForms {
           }
           if (result instanceof TransactionResult.Committed committed) {
             json.writeBooleanField("by_earlier_call", committed.byEarlierCall());
+          }
+          if (timings != null) {
+            TimingForms.writeTimings(json, timings);
           }
         });
   }

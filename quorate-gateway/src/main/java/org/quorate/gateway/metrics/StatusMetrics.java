@@ -1,13 +1,18 @@
 package org.quorate.gateway.metrics;
 
+import com.google.common.primitives.Longs;
 import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.quorate.client.status.NetworkActivity;
@@ -101,6 +106,7 @@ public final class StatusMetrics {
               .build());
     }
     metrics.metricSnapshot(roleCounts.build());
+    status.getDurationsMap().forEach(this::addHistogram);
     status
         .getCountersMap()
         .forEach(
@@ -113,6 +119,24 @@ public final class StatusMetrics {
                             CounterDataPointSnapshot.builder().value(count.doubleValue()).build())
                         .build()));
     return metrics.build();
+  }
+
+  private void addHistogram(String name, StatusReply.Durations durations) {
+    double[] boundsSeconds = new double[durations.getCountsCount()];
+    Arrays.setAll(boundsSeconds, index -> (1L << index) / 1e3);
+    boundsSeconds[boundsSeconds.length - 1] = Double.POSITIVE_INFINITY;
+    metrics.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(prefix + name + "_duration_seconds")
+            .help("Durations since the latest start.")
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(
+                            boundsSeconds, Longs.toArray(durations.getCountsList())))
+                    .sum(durations.getSumMillis() / 1e3)
+                    .build())
+            .build());
   }
 
   private void addGauge(String name, String help, Number value) {

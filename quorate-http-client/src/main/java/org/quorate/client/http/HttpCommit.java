@@ -7,6 +7,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.client.RepeatedCalls;
+import org.quorate.client.TimingRecorder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +19,20 @@ final class HttpCommit {
   private final HttpWatches watches;
   private final TransactionId id;
   private final int callTag;
+  private final TimingRecorder timings;
   private boolean hasUnansweredRequest;
 
-  HttpCommit(Gateways gateways, HttpWatches watches, TransactionId id, int callTag) {
+  HttpCommit(
+      Gateways gateways,
+      HttpWatches watches,
+      TransactionId id,
+      int callTag,
+      TimingRecorder timings) {
     this.gateways = gateways;
     this.watches = watches;
     this.id = id;
     this.callTag = callTag;
+    this.timings = timings;
   }
 
   /** Returns whether a request of this call may have committed without saying so. */
@@ -35,6 +43,7 @@ final class HttpCommit {
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */
   @Nullable TransactionResult sendRequest(
       TransactionRequest request, boolean isFromFunction, long timeoutMillis) {
+    timings.startGatewayCommit();
     String target =
         "transactions/"
             + id
@@ -73,6 +82,7 @@ final class HttpCommit {
 
   /** Ends a function's call without a request. Returns {@code refusal} once the ID is aborted. */
   TransactionResult cancelFunction(TransactionResult.Refused refusal, long timeoutMillis) {
+    timings.startGatewayCommit();
     GatewayCall.Decoder<TransactionResult> decoder =
         answer ->
             switch (ApiJson.decodeOutcome(answer)) {

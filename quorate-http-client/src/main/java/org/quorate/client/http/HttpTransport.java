@@ -27,6 +27,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.ClientTransport;
+import org.quorate.client.TimingRecorder;
 import org.quorate.protocol.PageRequest;
 
 /** Carries a client's calls over version 1 of the HTTP API. */
@@ -117,8 +118,12 @@ final class HttpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<TransactionResult> startCommit(
-      TransactionId id, int callTag, TransactionRequest request, long timeoutMillis) {
-    HttpCommit commit = createCommit(id, callTag);
+      TransactionId id,
+      int callTag,
+      TransactionRequest request,
+      TimingRecorder timings,
+      long timeoutMillis) {
+    HttpCommit commit = createCommit(id, callTag, timings);
     return runInBackground(
         () ->
             requireNonNull(
@@ -130,12 +135,13 @@ final class HttpTransport implements ClientTransport {
       TransactionId id,
       int callTag,
       @Nullable Supplier<TransactionId> idSource,
+      TimingRecorder timings,
       long timeoutMillis) {
-    return new HttpFunctionCall(this, id, createCommit(id, callTag), timeoutMillis);
+    return new HttpFunctionCall(this, id, createCommit(id, callTag, timings), timeoutMillis);
   }
 
-  private HttpCommit createCommit(TransactionId id, int callTag) {
-    return new HttpCommit(gateways, watches, id, callTag);
+  private HttpCommit createCommit(TransactionId id, int callTag, TimingRecorder timings) {
+    return new HttpCommit(gateways, watches, id, callTag, timings);
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.MemberRights;
@@ -61,6 +62,7 @@ public final class DelegationService {
   private record Result(long startNumber, DelegationReply reply) {}
 
   private final OwnerContext context;
+  private final DurationHistogram durations;
   private final Coordinator coordinator;
   private final MemberQuota<DelegationId> quota;
   private final Set<DelegationId> running = new HashSet<>();
@@ -77,6 +79,7 @@ public final class DelegationService {
   /** Creates a service with no delegation. */
   public DelegationService(OwnerContext context, IdScope idScope) {
     this.context = context;
+    this.durations = context.peer().environment().counters().getHistogram("delegation");
     coordinator = new Coordinator(context.peer(), idScope);
     quota =
         new MemberQuota<>(
@@ -175,6 +178,7 @@ public final class DelegationService {
     TransactionRequest request = DelegationCodec.decodeRequest(message.getEntriesList());
     TransactionId memberId = TransactionId.fromByteArray(id.transactionId().toByteArray());
     long startNumber = maxTicket++;
+    long startMillis = context.peer().getMonotonicMillis();
     running.add(id);
     runningBytes += byteCount;
     commitRequest(
@@ -183,6 +187,7 @@ public final class DelegationService {
         request,
         message,
         reply -> {
+          durations.addSample(context.peer().getMonotonicMillis() - startMillis);
           running.remove(id);
           runningBytes -= byteCount;
           results.put(id, new Result(startNumber, reply));

@@ -8,6 +8,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.PageRequest;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.SheddingRanks;
+import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.AdmissionLimit;
 import org.quorate.protocol.wire.LockRequest;
@@ -21,6 +22,7 @@ public final class LoadShedder {
   private static final int MAX_CO_OWNER_COUNT = 1_024;
 
   private final Environment environment;
+  private final DurationHistogram queueWaits;
   private final AdmissionRate nodeRate = new AdmissionRate();
 
   /** Limits a sender that overloads the node alone, as a gateway can, and spares the others. */
@@ -34,12 +36,14 @@ public final class LoadShedder {
   /** Creates a shedder that admits everything. */
   public LoadShedder(Environment environment) {
     this.environment = environment;
+    this.queueWaits = environment.counters().getHistogram("queue_wait");
   }
 
   /** Measures the load, and returns true if it has answered {@code message} with a rejection. */
   boolean rejectMessage(Peer sender, Message message) {
     int rank = message.getSheddingRank();
     SheddingRanks.checkRank(rank);
+    queueWaits.addSample(environment.network().getQueueDelayMillis());
     if (message.hasHeartbeat()) {
       coOwners.add(sender);
       environment.network().prioritizeSender(sender);

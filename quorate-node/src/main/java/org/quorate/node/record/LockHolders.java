@@ -24,6 +24,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -59,6 +60,7 @@ final class LockHolders {
   private static final long LOCK_CHECK_MILLIS = 15_000;
 
   private final OwnerContext context;
+  private final DurationHistogram holdDurations;
   private final UnreportedIds unreportedIds;
   private final DroppedIdLog droppedIds;
   private final JobWindow queries;
@@ -68,6 +70,7 @@ final class LockHolders {
 
   LockHolders(OwnerContext context, Consumer<AttemptOutcome> onOutcome) {
     this.context = context;
+    this.holdDurations = context.peer().environment().counters().getHistogram("lock_hold");
     this.queries = new JobWindow(context.peer(), MAX_QUERY_COUNT, QUERY_SLICE_MILLIS);
     this.onOutcome = onOutcome;
     this.droppedIds =
@@ -229,6 +232,7 @@ final class LockHolders {
     if (holder == null) {
       return ImmutableList.of();
     }
+    holdDurations.addSample(context.peer().getMonotonicMillis() - holder.startMillis);
     holder.timer.cancel();
     holder.query.cancel();
     holder.releaseCharge();

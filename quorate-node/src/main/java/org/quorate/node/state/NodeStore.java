@@ -15,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.CorruptStoreException;
+import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.runtime.KeyRange;
 import org.quorate.protocol.runtime.Storage;
 import org.quorate.protocol.wire.StoredRows;
@@ -80,6 +81,7 @@ public final class NodeStore {
   private final Storage storage;
   private final LongSupplier monotonicClock;
   private final Deque<Long> syncStartMillis = new ArrayDeque<>();
+  private DurationHistogram syncDurations = new DurationHistogram();
   private long sequence;
   private long syncedSequence;
   private long changeCount;
@@ -211,10 +213,14 @@ public final class NodeStore {
     syncStartMillis.add(monotonicClock.getAsLong());
     storage.sync(
         () -> {
-          syncStartMillis.remove();
+          syncDurations.addSample(monotonicClock.getAsLong() - syncStartMillis.remove());
           syncedSequence = number;
           callback.run();
         });
+  }
+
+  public void setSyncDurations(DurationHistogram syncDurations) {
+    this.syncDurations = syncDurations;
   }
 
   /** Returns the highest write sequence number that is durable. */

@@ -1,6 +1,7 @@
 package org.quorate.protocol.rpc;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.NetworkClock;
@@ -17,6 +18,7 @@ import org.quorate.protocol.wire.Voter;
  * What a client or a node needs in order to call the owners of a key.
  *
  * @param epochObserver is told the key and epoch of each reply
+ * @param lookupObserver is told the position of each route lookup, and whether it is pending
  */
 public record PeerContext(
     Environment environment,
@@ -24,7 +26,8 @@ public record PeerContext(
     RouteCache routes,
     RouteResolver resolver,
     NetworkClock clock,
-    ObjLongConsumer<ByteString> epochObserver) {
+    ObjLongConsumer<ByteString> epochObserver,
+    BiConsumer<Long, Boolean> lookupObserver) {
 
   private static final long MIN_WIDE_AREA_ROUND_TRIP_MILLIS = 50;
 
@@ -35,11 +38,24 @@ public record PeerContext(
       RouteCache routes,
       RouteResolver resolver,
       NetworkClock clock) {
-    this(environment, requester, routes, resolver, clock, (key, epoch) -> {});
+    this(
+        environment,
+        requester,
+        routes,
+        resolver,
+        clock,
+        (key, epoch) -> {},
+        (position, isPending) -> {});
   }
 
   public PeerContext withEpochObserver(ObjLongConsumer<ByteString> observer) {
-    return new PeerContext(environment, requester, routes, resolver, clock, observer);
+    return new PeerContext(
+        environment, requester, routes, resolver, clock, observer, lookupObserver);
+  }
+
+  public PeerContext withLookupObserver(BiConsumer<Long, Boolean> observer) {
+    return new PeerContext(
+        environment, requester, routes, resolver, clock, epochObserver, observer);
   }
 
   /**

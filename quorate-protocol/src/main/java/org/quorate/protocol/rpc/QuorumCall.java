@@ -465,12 +465,14 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
   }
 
   private void lookUpRoute(Target<T> target, @Nullable ShardRoute route) {
+    context.lookupObserver().accept(target.position, true);
     context
         .resolver()
         .resolveRoute(
             target.position,
             route == null ? 0 : route.getEpoch(),
             () -> {
+              context.lookupObserver().accept(target.position, false);
               target.checkedRoute = route;
               sendRerouted();
             });

@@ -58,6 +58,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public PhaseObserver getPhaseObserver() {
+    return body.getPhaseObserver();
+  }
+
+  @Override
   public int getCallTag() {
     return body.getCallTag();
   }

@@ -20,6 +20,11 @@ record ResolvingBody(TransactionBody replacedBody, String cause) implements Tran
   }
 
   @Override
+  public PhaseObserver getPhaseObserver() {
+    return replacedBody.getPhaseObserver();
+  }
+
+  @Override
   public void execute(TransactionContext context) {
     context.cancel();
   }

@@ -68,6 +68,10 @@ public interface TransactionBody {
     return ImmutableMap.of();
   }
 
+  default PhaseObserver getPhaseObserver() {
+    return PhaseObserver.NONE;
+  }
+
   /** Reports a step of the commit protocol, for measurement and fault injection. */
   default void observeStep(CommitStep step) {}
 

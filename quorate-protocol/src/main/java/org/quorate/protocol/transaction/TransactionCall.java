@@ -49,6 +49,7 @@ final class TransactionCall implements Attempt.Listener {
   private final PeerContext context;
   private final TransactionId id;
   private final TransactionBody body;
+  private final PhaseTracker phases;
   private final Delegation delegation;
   private final CallAttempts attempts;
   private final Consumer<TransactionResult> callback;
@@ -96,7 +97,11 @@ final class TransactionCall implements Attempt.Listener {
     this.body = body;
     this.callback = callback;
     this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
-    this.context = context.withEpochObserver(new EpochSpanObserver(body)::observeEpoch);
+    this.phases = new PhaseTracker(body.getPhaseObserver());
+    this.context =
+        context
+            .withEpochObserver(new EpochSpanObserver(body)::observeEpoch)
+            .withLookupObserver(phases::observeLookup);
     this.delegation = new Delegation(context, id, body);
     this.attempts = new CallAttempts(this.context, id, body, timeoutMillis, this, this::renewId);
   }
@@ -132,6 +137,7 @@ final class TransactionCall implements Attempt.Listener {
         state,
         next);
     state = next;
+    phases.observeState(next);
   }
 
   // Steps.
@@ -165,7 +171,9 @@ final class TransactionCall implements Attempt.Listener {
 
   /** Runs {@code action}, which sends requests for {@code keys}, once the owners admit it. */
   void runAdmittedStep(CallState next, Set<ByteString> keys, Runnable action) {
-    runStep(next, () -> attempts.getAdmission().runWhenAdmitted(keys, action));
+    runStep(
+        next,
+        () -> attempts.getAdmission().runWhenAdmitted(keys, phases.startAdmission(next, action)));
   }
 
   /** Runs {@code action} in the state {@code next}, now and after each failed attempt. */
@@ -264,7 +272,15 @@ final class TransactionCall implements Attempt.Listener {
 
   @Override
   public void handleStep(CommitStep step) {
+    if (step == CommitStep.SENDING_LOCKS) {
+      body.getPhaseObserver().countAttempt();
+    }
     body.observeStep(step);
+  }
+
+  @Override
+  public void handleLocksGranted() {
+    phases.startStep(PhaseObserver.Phase.COMMIT);
   }
 
   @Override

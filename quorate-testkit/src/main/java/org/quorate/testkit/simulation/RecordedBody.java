@@ -2,6 +2,7 @@ package org.quorate.testkit.simulation;
 
 import java.util.function.Consumer;
 import org.quorate.protocol.transaction.ObservedContext;
+import org.quorate.protocol.transaction.PhaseObserver;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -14,6 +15,11 @@ record RecordedBody(TransactionBody body, CallRecorder call, Consumer<CommitStep
   public void execute(TransactionContext context) {
     call.startExecution();
     body.execute(new ObservedContext(context, call::recordReads, call::recordRequest));
+  }
+
+  @Override
+  public PhaseObserver getPhaseObserver() {
+    return body.getPhaseObserver();
   }
 
   @Override

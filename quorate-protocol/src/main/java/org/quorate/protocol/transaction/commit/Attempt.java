@@ -55,6 +55,9 @@ public final class Attempt implements RegisterCall.Listener {
   public interface Listener {
     default void handleStep(CommitStep step) {}
 
+    /** The attempt has all its locks, and waits for no rival from now on. */
+    default void handleLocksGranted() {}
+
     /** The attempt has ended. {@code failure} applies unless it has committed. */
     void handleOutcome(AttemptOutcome outcome, AttemptFailure failure);
   }
@@ -139,6 +142,9 @@ public final class Attempt implements RegisterCall.Listener {
         next);
     state = next;
     stateOperation.cancel();
+    if (next == AttemptState.COMMITTING) {
+      listener.handleLocksGranted();
+    }
   }
 
   // Step 0: the decision shard's quorum, and the queue of a contended key.

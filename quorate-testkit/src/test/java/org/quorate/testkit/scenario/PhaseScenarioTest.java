@@ -1,0 +1,71 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKind;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.api.TransactionId;
+import org.quorate.protocol.transaction.PhaseObserver;
+import org.quorate.protocol.transaction.PhaseObserver.Phase;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** The phase in which a call waits for each kind of request. */
+class PhaseScenarioTest extends ShardedScenario {
+  private final List<Phase> phases = new ArrayList<>();
+  private int attemptCount;
+
+  @ParameterizedTest
+  @CsvSource({
+    "ROUTE_REQUEST, ROUTE",
+    "ADMISSION_REQUEST, ADMISSION",
+    "LOCK_REQUEST, LOCK",
+    "REGISTER_REQUEST, COMMIT"
+  })
+  void reportsPhaseOfDelayedRequest(Message.BodyCase kind, Phase expected) {
+    startShardedCluster(createSettings());
+    SimulatedClient client = expected == Phase.ROUTE ? cluster.addClient() : addClient();
+    TransactionId id = client.createTransactionId();
+    client.getSession().getRequester().getPolicy().setOverloaded(expected == Phase.ADMISSION);
+    MessageRule requests = holdMessages(matchKind(kind).and(matchSenders(client)));
+
+    Call call = startTransaction(client, id, new ObservedTransfer());
+    awaitMatches(requests, 1);
+
+    assertThat(phases).endsWith(expected);
+    phases.clear();
+    requests.release();
+    assertCommitted(call);
+    assertThat(phases).endsWith(Phase.COMMIT);
+    assertThat(attemptCount).isOne();
+  }
+
+  private final class ObservedTransfer implements TransactionBody, PhaseObserver {
+    @Override
+    public void execute(TransactionContext transaction) {
+      TransferLoad.createTransfer(KEY, otherKey, records -> {}).execute(transaction);
+    }
+
+    @Override
+    public PhaseObserver getPhaseObserver() {
+      return this;
+    }
+
+    @Override
+    public void enterPhase(Phase phase) {
+      phases.add(phase);
+    }
+
+    @Override
+    public void countAttempt() {
+      attemptCount++;
+    }
+  }
+}
