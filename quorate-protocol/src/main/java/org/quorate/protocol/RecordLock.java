@@ -79,7 +79,7 @@ public final class RecordLock {
 
   /** Returns the lock without what differs between owners. */
   public Lock encodeForExport() {
-    return encodeForMerge().toBuilder().clearMaxTimestamp().build();
+    return encodeForMerge().toBuilder().clearMaxTimestamp().clearFirstEpoch().build();
   }
 
   /** Returns what a waiter needs in order to apply the lock itself, less a large change. */
@@ -160,6 +160,11 @@ public final class RecordLock {
             .addAllPredecessorIds(Lists.transform(predecessors, RecordLock::getAttemptId)));
   }
 
+  /** Notes that a request has created this read lock in {@code epoch}. */
+  public RecordLock markCreatedIn(long epoch) {
+    return new RecordLock(wire.toBuilder().setFirstEpoch(epoch));
+  }
+
   public RecordLock markCommitted(long timestamp) {
     return new RecordLock(wire.toBuilder().setCommitTimestamp(timestamp));
   }
@@ -172,6 +177,7 @@ public final class RecordLock {
             ? source.wire.toBuilder()
             : wire.toBuilder()
                 .setMaxTimestamp(Math.max(getMaxTimestamp(), source.getMaxTimestamp()))
+                .setFirstEpoch(Math.min(getFirstEpoch(), source.getFirstEpoch()))
                 .setProvisional(isProvisional() && source.isProvisional())
                 .setCommitTimestamp(Math.max(getCommitTimestamp(), source.getCommitTimestamp()));
     if (source.hasChange() && !merged.hasChange()) {
@@ -316,6 +322,11 @@ public final class RecordLock {
   /** Returns the lowest commit timestamp that this owner's grant permits, or 0. */
   public long getGrantTimestamp() {
     return wire.getGrantTimestamp();
+  }
+
+  /** Returns the earliest epoch in which a request has created this read lock, or 0 if unknown. */
+  public long getFirstEpoch() {
+    return wire.getFirstEpoch();
   }
 
   /** Returns 0 unless the lock is committed. */

@@ -17,6 +17,7 @@ import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Ballots;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
@@ -320,9 +321,13 @@ public final class DecisionOwner {
         context.rows().getPosition(receiptKey), receiptTimers.getPriority(receiptKey), starter);
   }
 
-  /** Delivers the writes of a chosen COMMIT, and then passes it to {@code refusals}. */
-  Timer submitWrites(AttemptOutcome outcome, List<KeyChange> writes, RefusedWriteCheck refusals) {
-    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, refusals);
+  /** Delivers the writes of a chosen COMMIT, and passes the result to {@code callback}. */
+  Timer submitWrites(
+      AttemptOutcome outcome,
+      List<KeyChange> writes,
+      RefusedWriteCheck refusals,
+      Consumer<WriteDelivery.Result> callback) {
+    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, refusals, callback);
     delivery.submitJobs(
         writePushes,
         receiptTimers.getPriority(Keys.getReceiptKey(outcome.getTransactionId())),
@@ -358,7 +363,8 @@ public final class DecisionOwner {
       checkArgument(
           write.getKey().size() <= Limits.MAX_KEY_BYTES
               && replace.getValue().size() <= Limits.MAX_VALUE_BYTES
-              && Records.isSelfContained(write.getChange()),
+              && Records.isSelfContained(write.getChange())
+              && (!write.getIrrevocable() || Ballots.isRecovery(request.getBallot())),
           "proposal has an invalid write");
       if (Keys.isReceiptKey(write.getKey())) {
         checkArgument(

@@ -53,7 +53,7 @@ import org.quorate.protocol.wire.Votes;
  * SUSPECTED  all owners' empty promises prove ABANDON to anyone who counts them
  *   |        the learner has a quorum of empty promises, or this owner's rank is due
  * RECOVERING a {@link Recovery} runs, and after a COMMIT a {@link WriteDelivery}; if the recovery
- *            is rejected, the state is SUSPECTED again
+ *            is rejected or the delivery proves no COMMIT, the state is SUSPECTED again
  * </pre>
  */
 final class OpenAttempt {
@@ -99,6 +99,9 @@ final class OpenAttempt {
   private Timer recovery = Timer.NONE;
   private @Nullable Peer coordinator;
   private @Nullable Peer learner;
+
+  /** The result of the latest delivery, on which the next recovery acts, or null. */
+  private WriteDelivery.@Nullable Result deliveryResult;
 
   /** The request with a proposal that has conditions, or null. */
   private @Nullable Message conditionalRequest;
@@ -441,6 +444,7 @@ final class OpenAttempt {
             peer,
             transactionId,
             attemptId,
+            deliveryResult,
             owner::applyOutcome,
             this::deliverWrites,
             this::backOff);
@@ -458,7 +462,19 @@ final class OpenAttempt {
   /** Frees the recovery's part of the window, because a record shard may have no quorum. */
   private void deliverWrites(AttemptOutcome outcome, List<KeyChange> writes) {
     recovery.cancel();
-    recovery = owner.submitWrites(outcome, writes, refusals);
+    recovery =
+        owner.submitWrites(
+            outcome,
+            writes,
+            refusals,
+            result -> {
+              if (result == WriteDelivery.Result.DELIVERED || writes.get(0).getIrrevocable()) {
+                refusals.submitOutcome(outcome);
+              } else {
+                deliveryResult = result;
+                backOff(highestBallot);
+              }
+            });
   }
 
   private void backOff(long promisedBallot) {

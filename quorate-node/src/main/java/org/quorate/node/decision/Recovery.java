@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
@@ -26,11 +27,15 @@ import org.quorate.protocol.wire.RegisterRequest;
 /**
  * One try to settle an attempt without its coordinator: Paxos on its register. A COMMIT with writes
  * goes to {@code onUndeliveredCommit}, because nobody may learn of it before they are durable.
+ *
+ * <p>Such a COMMIT is conditional, because a break may exclude a write. If its delivery proves
+ * nothing, a later ballot replaces it, once, by ABANDON or by an irrevocable COMMIT.
  */
 final class Recovery implements RegisterCall.Listener {
   private final PeerContext context;
   private final ByteString transactionId;
   private final long attemptId;
+  private final WriteDelivery.@Nullable Result deliveryResult;
   private final Consumer<AttemptOutcome> onOutcome;
   private final BiConsumer<AttemptOutcome, List<KeyChange>> onUndeliveredCommit;
   private final LongConsumer onRejection;
@@ -40,12 +45,14 @@ final class Recovery implements RegisterCall.Listener {
       PeerContext context,
       ByteString transactionId,
       long attemptId,
+      WriteDelivery.@Nullable Result deliveryResult,
       Consumer<AttemptOutcome> onOutcome,
       BiConsumer<AttemptOutcome, List<KeyChange>> onUndeliveredCommit,
       LongConsumer onRejection) {
     this.context = context;
     this.transactionId = transactionId;
     this.attemptId = attemptId;
+    this.deliveryResult = deliveryResult;
     this.onOutcome = onOutcome;
     this.onUndeliveredCommit = onUndeliveredCommit;
     this.onRejection = onRejection;
@@ -84,7 +91,26 @@ final class Recovery implements RegisterCall.Listener {
       context.countEvent("accepted_values_adopted");
       proposal.setDecision(adopted.getAccepted()).addAllWrites(adopted.getWritesList());
     }
+    if (deliveryResult != null
+        && Iterables.any(proposal.getWritesList(), Recovery::isConditional)) {
+      resolveCondition(proposal);
+    }
     propose(ballot, proposal.build());
+  }
+
+  private void resolveCondition(Proposal.Builder commit) {
+    if (deliveryResult == WriteDelivery.Result.BROKEN) {
+      context.countEvent("broken_commits_abandoned");
+      commit.setDecision(Records.ABANDON).clearWrites();
+      return;
+    }
+    for (int index = 0; index < commit.getWritesCount(); index++) {
+      commit.setWrites(index, commit.getWrites(index).toBuilder().setIrrevocable(true));
+    }
+  }
+
+  private static boolean isConditional(KeyChange write) {
+    return !Keys.isReceiptKey(write.getKey()) && !write.getIrrevocable();
   }
 
   private void propose(long ballot, Proposal proposal) {

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -19,10 +21,19 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
 
 /**
- * Brings the writes of a recovered COMMIT to their quorums, and only then reports its outcome. Each
- * record shard has a job of its own, so a shard with no quorum fills only its own queue.
+ * Brings the writes of a recovered COMMIT to their quorums, and reports the result. Each record
+ * shard has a job of its own, so a shard with no quorum fills only its own queue.
  */
 final class WriteDelivery {
+  enum Result {
+    /** The COMMIT is proven. */
+    DELIVERED,
+    /** Nothing is left to deliver, but another recovery may have found a break that is gone now. */
+    UNPROVEN,
+    /** A chosen break excludes one of the writes. */
+    BROKEN
+  }
+
   /** Groups the keys whose route is unknown. */
   private static final long UNKNOWN_SHARD = -1;
 
@@ -30,8 +41,15 @@ final class WriteDelivery {
   private final AttemptOutcome outcome;
   private final RefusedWriteCheck refusals;
   private final Map<Long, Timer> jobsByShard = new LinkedHashMap<>();
+  private final Consumer<Result> callback;
+  private Result result = Result.DELIVERED;
 
-  WriteDelivery(PeerContext context, AttemptOutcome outcome, RefusedWriteCheck refusals) {
+  WriteDelivery(
+      PeerContext context,
+      AttemptOutcome outcome,
+      RefusedWriteCheck refusals,
+      Consumer<Result> callback) {
+    this.callback = callback;
     this.context = context;
     this.outcome = outcome;
     this.refusals = refusals;
@@ -68,13 +86,24 @@ final class WriteDelivery {
     return push::close;
   }
 
-  /** An owner that knows the outcome shows that all writes were durable. */
-  private void finishJob(long shard, boolean isOutcomeKnown) {
+  private void finishJob(long shard) {
     requireNonNull(jobsByShard.remove(shard)).cancel();
-    if (isOutcomeKnown || jobsByShard.isEmpty()) {
-      close();
-      refusals.submitOutcome(outcome);
+    if (jobsByShard.isEmpty()) {
+      finishDelivery(result);
     }
+  }
+
+  private void finishDelivery(Result finalResult) {
+    close();
+    callback.accept(finalResult);
+  }
+
+  /** No retransmission can deliver an expired write, or a refused one, which belongs to a fork. */
+  private static boolean isFinal(Vote vote, KeyChange write) {
+    return vote.getKind() == Vote.Kind.ACKNOWLEDGED
+        || vote.getKind() == Vote.Kind.EXPIRED
+        || vote.getRefusesWrite()
+        || (vote.getKind() == Vote.Kind.BROKEN && write.getIrrevocable());
   }
 
   private final class WritePush extends QuorumCall<Vote> {
@@ -85,8 +114,7 @@ final class WriteDelivery {
       super(
           WriteDelivery.this.context,
           changes.keySet(),
-          // A refused write belongs to a fork, so no retransmission can deliver it.
-          vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED || vote.getRefusesWrite());
+          vote -> isFinal(vote, requireNonNull(changes.get(vote.getKey()))));
       this.changes = changes;
       this.shard = shard;
     }
@@ -122,9 +150,24 @@ final class WriteDelivery {
         if (vote.getRefusesWrite()) {
           refusals.addRefusal(sender);
         }
+        if (isFinal(vote, requireNonNull(changes.get(vote.getKey())))) {
+          if (vote.getKind() != Vote.Kind.ACKNOWLEDGED || vote.getMayLackBreak()) {
+            result = Result.UNPROVEN;
+          }
+        } else if (vote.getKind() == Vote.Kind.BROKEN
+            && admitVoter(getTarget(vote.getKey()), vote.getVoter())) {
+          finishDelivery(Result.BROKEN);
+          return;
+        }
       }
-      if (isComplete() || reply.getOutcomeReply().hasDecision()) {
-        finishJob(shard, reply.getOutcomeReply().hasDecision());
+      if (reply.getOutcomeReply().hasDecision()) {
+        // An owner's ABANDON may come from a fork, or from a member, so the register decides.
+        finishDelivery(
+            Records.isCommit(reply.getOutcomeReply().getDecision())
+                ? Result.DELIVERED
+                : Result.UNPROVEN);
+      } else if (isComplete()) {
+        finishJob(shard);
       }
     }
   }

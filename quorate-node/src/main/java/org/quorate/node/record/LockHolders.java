@@ -66,9 +66,11 @@ final class LockHolders {
   private final JobWindow queries;
   private final Multiset<ByteString> chargedSenders = HashMultiset.create();
   private final Consumer<AttemptOutcome> onOutcome;
+  private final LockBreaker breaker;
   private final Map<Long, Holder> holdersByAttempt = new HashMap<>();
 
-  LockHolders(OwnerContext context, Consumer<AttemptOutcome> onOutcome) {
+  LockHolders(OwnerContext context, LockBreaker breaker, Consumer<AttemptOutcome> onOutcome) {
+    this.breaker = breaker;
     this.context = context;
     this.holdDurations = context.peer().environment().counters().getHistogram("lock_hold");
     this.queries = new JobWindow(context.peer(), MAX_QUERY_COUNT, QUERY_SLICE_MILLIS);
@@ -292,6 +294,9 @@ final class LockHolders {
     if (!holder.keys.contains(key)) {
       holder.keys.add(key);
     }
+    if (holder.isOverdue) {
+      breaker.handleOverdueLock(key, attemptId);
+    }
     return holder;
   }
 
@@ -328,6 +333,7 @@ final class LockHolders {
     private void markOverdue() {
       isOverdue = true;
       submitQuery();
+      keys.forEach(key -> breaker.handleOverdueLock(key, attemptId));
       timer = context.peer().schedule(LOCK_CHECK_MILLIS, this::checkLocks);
     }
 

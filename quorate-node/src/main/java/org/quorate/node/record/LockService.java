@@ -50,6 +50,7 @@ final class LockService {
   private final LockVoter voter;
   private final MemberLocks memberLocks;
   private final RecordRepairer repairer;
+  private final LockBreaker breaker;
   private final DecisionOwner decisions;
 
   LockService(
@@ -57,6 +58,7 @@ final class LockService {
       LockHolders holders,
       LockVoter voter,
       RecordRepairer repairer,
+      LockBreaker breaker,
       DecisionOwner decisions) {
     this.context = context;
     this.locks = context.rows().getLockTable();
@@ -64,6 +66,7 @@ final class LockService {
     this.voter = voter;
     this.memberLocks = new MemberLocks(context, holders);
     this.repairer = repairer;
+    this.breaker = breaker;
     this.decisions = decisions;
   }
 
@@ -373,6 +376,9 @@ final class LockService {
         }
       } else if (vote.getKind() == Vote.Kind.LATE) {
         decisions.handleLateRequest(request, replica, row.getKey());
+      } else if (vote.getKind() == Vote.Kind.RECOVERING
+          && entry.getMode() == LockRequest.Mode.WRITE) {
+        breaker.handleBlockedWrite(row.getKey(), request);
       }
     }
 

@@ -20,6 +20,7 @@ import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Network;
@@ -27,6 +28,7 @@ import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Vote;
 
 /**
@@ -135,6 +137,7 @@ final class LockVoter {
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
+      vote.setMayLackBreak(mayLackBreak(replica, entry));
     } else if (kind == Vote.Kind.GRANTED) {
       List<RecordLock> predecessors =
           listBlockingLocks(replica, row, request.getAttemptId(), entry);
@@ -162,9 +165,12 @@ final class LockVoter {
     if (RequestGate.lacksReadLock(replica, entry)) {
       return Vote.Kind.LATE;
     }
+    Register breakRegister = row.getBreakRegister(request.getAttemptId());
     if (entry.getMode() == LockRequest.Mode.WRITE) {
-      // COMMIT may be chosen already, and then nothing may keep its writes from a quorum.
-      return Vote.Kind.ACKNOWLEDGED;
+      return classifyWrite(replica, breakRegister, request, entry);
+    }
+    if (LockBreaks.blocksVotes(breakRegister)) {
+      return Vote.Kind.RECOVERING;
     }
     Change change = entry.getChange();
     long version = row.getRecord().getVersion();
@@ -176,7 +182,8 @@ final class LockVoter {
         && entry.getExpectedValueHash() != Records.hashValue(row.getRecord())) {
       return Vote.Kind.STALE;
     }
-    if (Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
+    if (Keys.isReceiptKey(row.getKey())
+        && Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
       return Vote.Kind.RECOVERING;
     }
     if (replica.isBelowLockWatermark(request.getTransactionId())) {
@@ -211,6 +218,28 @@ final class LockVoter {
     return Records.isRecordRead(entry)
         ? classifyReadLock(row, request, queue.hasOlderWaiter())
         : classifyVote(replica, row, request, entry, queue);
+  }
+
+  /** COMMIT may be chosen already, and then only a break may keep its write from a quorum. */
+  private static Vote.Kind classifyWrite(
+      Replica replica, Register breakRegister, LockRequest request, LockRequest.Entry entry) {
+    if (replica.isBelowDeleteWatermark(request.getTransactionId())) {
+      return Vote.Kind.EXPIRED;
+    }
+    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())) {
+      return Vote.Kind.BROKEN;
+    }
+    // The lost owners of a revived shard may have kept the lock, and acknowledged this write.
+    return LockBreaks.isUndecided(breakRegister) && !replica.getConfiguration().hasPendingRevival()
+        ? Vote.Kind.RECOVERING
+        : Vote.Kind.ACKNOWLEDGED;
+  }
+
+  /** R7: a revival or a resumption since the read lock of {@code entry} may have lost its break. */
+  private static boolean mayLackBreak(Replica replica, LockRequest.Entry entry) {
+    return entry.getMode() == LockRequest.Mode.WRITE
+        && (replica.getConfiguration().hasPendingRevival()
+            || entry.getLockOrigin().getBranch() != replica.getVoter().getBranch());
   }
 
   /** A read lock would serialize the updates of a busy record, or copy a large value twice. */

@@ -36,8 +36,8 @@ import org.quorate.protocol.wire.Record;
  * The owner of records: reads, locks, and the outcomes that end them.
  *
  * <p>R8: a lock ends only with its attempt's outcome, and after a COMMIT only once this owner has
- * the new version. A write lock also ends with a newer version. An overdue lock only prompts a
- * question to the decision owners.
+ * the new version. A write lock also ends with a newer version. An overdue lock prompts a question
+ * to the decision owners, and a {@link LockBreaker} acts if they have no quorum.
  */
 public final class RecordOwner {
   private static final int MIN_BULK_RECORD_COUNT = 32;
@@ -61,6 +61,7 @@ public final class RecordOwner {
   private final LockHolders holders;
   private final ReleaseReporter releases;
   private final RecordRepairer repairer;
+  private final BreakAcceptor breaks;
   private final DecisionOwner decisions;
   private final ActivityMeter activity = new ActivityMeter();
 
@@ -68,7 +69,8 @@ public final class RecordOwner {
   public RecordOwner(OwnerContext context, BackgroundBudget budget) {
     this.context = context;
     locks = context.rows().getLockTable();
-    holders = new LockHolders(context, this::applyOutcome);
+    LockBreaker breaker = new LockBreaker(context);
+    holders = new LockHolders(context, breaker, this::applyOutcome);
     releases = new ReleaseReporter(context.peer(), context.store());
     reads = new ReadService(context, holders);
     listings = new ListService(context);
@@ -78,9 +80,10 @@ public final class RecordOwner {
     exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
     repairer = new RecordRepairer(context);
+    breaks = new BreakAcceptor(context, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
     voter = new LockVoter(context, holders);
-    lockRequests = new LockService(context, holders, voter, repairer, decisions);
+    lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.replicas().addListener(this::handleReplicaChange);
   }
@@ -106,6 +109,7 @@ public final class RecordOwner {
         .put(
             Message.BodyCase.OUTCOME_ANNOUNCEMENT,
             (sender, message) -> applyOutcome(message.getOutcomeAnnouncement()))
+        .put(Message.BodyCase.BREAK_REQUEST, breaks::handleRequest)
         .put(Message.BodyCase.DELEGATION_NOTICE, decisions::handleDelegationNotice)
         .put(Message.BodyCase.PROGRESS, decisions::handleProgress)
         .put(Message.BodyCase.REGISTER_REQUEST, decisions::handleRegisterRequest)
@@ -372,7 +376,8 @@ public final class RecordOwner {
 
   /** Takes charge of the locks and registers that a merge or an activation brought. */
   private void handleMerge(LiveRow row) {
-    if (context.replicas().findActiveReplica(row.getPosition()) == null) {
+    Replica replica = context.replicas().findActiveReplica(row.getPosition());
+    if (replica == null) {
       return;
     }
     removeAppliedLocks(row);
@@ -380,6 +385,8 @@ public final class RecordOwner {
     repairer.scheduleFold(row);
     if (Keys.isReceiptKey(row.getKey())) {
       decisions.adoptRow(row);
+    } else {
+      breaks.adoptRow(replica, row);
     }
     releaseRow(row);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
@@ -28,7 +29,9 @@ public final class LiveRow {
   /** Shared by the rows of a key's text and of its hashed key. */
   final Map<Long, RecordLock> locks;
 
-  final Map<Long, Register> registers = new LinkedHashMap<>(2);
+  /** Shared likewise. */
+  final Map<Long, Register> registers;
+
   private final LargeRecordCache cache;
   private final LongUnaryOperator versionFloors;
 
@@ -44,9 +47,10 @@ public final class LiveRow {
       ByteString storageKey,
       LargeRecordCache cache,
       LongUnaryOperator versionFloors,
-      Map<Long, RecordLock> locks) {
+      @Nullable LiveRow twin) {
     this.storageKey = storageKey;
-    this.locks = locks;
+    this.locks = twin == null ? new LinkedHashMap<>(2) : twin.locks;
+    this.registers = twin == null ? new LinkedHashMap<>(2) : twin.registers;
     this.key = key;
     this.position = position;
     this.cache = cache;
@@ -124,6 +128,20 @@ public final class LiveRow {
   public Register getRegister(long attemptId) {
     Register register = registers.get(attemptId);
     return register != null ? register : Register.newBuilder().setAttemptId(attemptId).build();
+  }
+
+  /** Returns the break register of {@code attemptId}; the default instance if there is none. */
+  public Register getBreakRegister(long attemptId) {
+    Register register = registers.isEmpty() ? null : registers.get(attemptId);
+    return register != null && register.hasLockBreak() ? register : Register.getDefaultInstance();
+  }
+
+  /** R8: returns whether the record, alone or with a chosen break, ends {@code lock}. */
+  boolean isObsolete(RecordLock lock) {
+    Record record = getRecord();
+    return lock.isObsolete(record)
+        || (!lock.isCommitted()
+            && LockBreaks.isBrokenAt(getBreakRegister(lock.getAttemptId()), record.getVersion()));
   }
 
   /** Returns whether the row has locks or registers. */

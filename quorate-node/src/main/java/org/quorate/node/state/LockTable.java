@@ -121,6 +121,8 @@ public final class LockTable {
       lock = confirmLock(row, lock, readMarks);
     } else if (row.getLock(request.getAttemptId()) == null && lock.isShared() && row.isBusy()) {
       lock = lock.markProvisional();
+    } else if (row.getLock(request.getAttemptId()) == null && Records.isRecordRead(entry)) {
+      lock = lock.markCreatedIn(epoch);
     }
     if (!lock.isGrantedIn(epoch)) {
       checkState(
@@ -280,7 +282,7 @@ public final class LockTable {
   // Memory and the store.
 
   private void updateLock(LiveRow row, RecordLock lock) {
-    if (lock.isObsolete(row.getRecord())) {
+    if (row.isObsolete(lock)) {
       removeLock(row, lock.getAttemptId());
     } else if (!lock.equals(row.getLock(lock.getAttemptId()))) {
       writeLock(row, lock);

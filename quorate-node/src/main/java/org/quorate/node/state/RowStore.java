@@ -1,7 +1,9 @@
 package org.quorate.node.state;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Environment;
@@ -59,6 +62,7 @@ public final class RowStore {
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
   private long loadedBytes;
+  private int breakRegisterCount;
 
   /** Loads every lock and register. */
   public RowStore(Environment environment, NodeStore store, KeyLayout layout) {
@@ -75,6 +79,7 @@ public final class RowStore {
     for (Row stored : store.loadTable(NodeStore.Table.REGISTERS, Row.parser())) {
       Register register = StoredRegisters.migrateRegister(stored.getRegisters(0));
       getRow(stored.getRecord().getKey()).registers.put(register.getAttemptId(), register);
+      breakRegisterCount += register.hasLockBreak() ? 1 : 0;
     }
   }
 
@@ -163,9 +168,29 @@ public final class RowStore {
   public void putRegister(LiveRow row, Register register) {
     Register previous = row.registers.put(register.getAttemptId(), register);
     store.putTransientMessage(
-        NodeStore.Table.REGISTERS.createKey(register.getAttemptId(), row.key),
+        createRegisterKey(row, register.getAttemptId()),
         createStoredRow(row).addRegisters(register).build(),
         /* isAbsent= */ previous == null);
+    if (register.hasLockBreak()) {
+      breakRegisterCount += previous == null ? 1 : 0;
+      locks.removeLocks(row, row::isObsolete);
+    }
+  }
+
+  /** Deletes the register of {@code attemptId}, which {@code row} must have. */
+  public void removeRegister(LiveRow row, long attemptId) {
+    breakRegisterCount -= requireNonNull(row.registers.remove(attemptId)).hasLockBreak() ? 1 : 0;
+    store.delete(createRegisterKey(row, attemptId));
+    handleLockRemoval(row);
+  }
+
+  public int getBreakRegisterCount() {
+    return breakRegisterCount;
+  }
+
+  private static ByteString createRegisterKey(LiveRow row, long attemptId) {
+    return NodeStore.Table.REGISTERS.createKey(
+        attemptId, Keys.isReceiptKey(row.key) ? row.key : row.storageKey);
   }
 
   /**
@@ -184,8 +209,10 @@ public final class RowStore {
     largeRecords.setRecord(row, record);
     updateTwin(row);
     countLoadedBytes(record);
-    locks.removeLocks(row, lock -> lock.isObsolete(record));
-    removeRegisters(row);
+    locks.removeLocks(row, row::isObsolete);
+    if (Keys.isReceiptKey(row.key)) {
+      removeRegisters(row);
+    }
     return true;
   }
 
@@ -238,8 +265,11 @@ public final class RowStore {
     for (RecordLock lock : RecordLock.decodeAll(source.getLocksList())) {
       locks.mergeLock(row, lock);
     }
-    if (row.getRecord().getVersion() == 0) {
-      for (Register register : source.getRegistersList()) {
+    for (Register register : source.getRegistersList()) {
+      if (register.hasLockBreak()) {
+        putRegister(
+            row, LockBreaks.mergeRegisters(row.getRegister(register.getAttemptId()), register));
+      } else if (row.getRecord().getVersion() == 0) {
         mergeRegister(row, register);
       }
     }
@@ -298,11 +328,9 @@ public final class RowStore {
   }
 
   private void removeRegisters(LiveRow row) {
-    for (long attemptId : row.registers.keySet()) {
-      store.delete(NodeStore.Table.REGISTERS.createKey(attemptId, row.key));
-      addEvictionCandidate(row);
+    for (long attemptId : ImmutableList.copyOf(row.registers.keySet())) {
+      removeRegister(row, attemptId);
     }
-    row.registers.clear();
   }
 
   private LiveRow loadRow(ByteString key) {
@@ -316,7 +344,7 @@ public final class RowStore {
         storageKey,
         largeRecords,
         position -> versionFloors.applyAsLong(position),
-        twin == null ? new LinkedHashMap<>(2) : twin.locks);
+        twin);
   }
 
   private void writeRecord(ByteString storageKey, Record record) {

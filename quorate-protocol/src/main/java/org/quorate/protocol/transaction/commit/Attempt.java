@@ -410,6 +410,8 @@ public final class Attempt implements RegisterCall.Listener {
     Decision decision = proof.findDecision();
     if (decision != null) {
       handleOutcome(createOutcome(decision));
+    } else if (state == AttemptState.COMMITTING && requireNonNull(writes).needsRecovery()) {
+      requestRecovery(AttemptState.RECOVERING);
     } else if (state != AttemptState.CLOSED) {
       deadlocks.checkQuorums();
     }

@@ -233,7 +233,7 @@ abstract class LockRound extends QuorumCall<Vote> {
       case ESCROW_FULL -> Kind.DENIED;
       case GUARD, STALE -> Kind.CHECK_FAILED;
       case DECLINED -> Kind.NEEDS_SNAPSHOT;
-      case RECOVERING -> Kind.RECOVERED;
+      case RECOVERING, BROKEN -> Kind.RECOVERED;
       case OVERLOADED -> Kind.OVERLOADED;
       case EXPIRED -> Kind.EXPIRED;
       case LATE, UNRECOGNIZED -> Kind.CONFLICT;

@@ -57,6 +57,7 @@ final class WritePhase {
   private boolean waitsForSharedLock;
   private boolean mayBeDeadlocked;
   private boolean hasRepeatedRound;
+  private boolean needsRecovery;
 
   /** The completed confirmations that have reported the order, since a floor round last failed. */
   private int orderReportCount;
@@ -102,6 +103,11 @@ final class WritePhase {
   /** Returns whether a wait for another attempt's shared lock may be part of a deadlock. */
   boolean mayBeDeadlocked() {
     return mayBeDeadlocked;
+  }
+
+  /** Returns whether a vote shows that the acknowledgements will not prove the COMMIT. */
+  boolean needsRecovery() {
+    return needsRecovery;
   }
 
   /** Returns whether a confirmation has had to wait for another attempt's shared lock. */
@@ -253,6 +259,7 @@ final class WritePhase {
     protected void observeVote(Peer sender, Vote vote) {
       mayFail |= !isUsable(vote);
       isGuardInDoubt |= isRefusal(vote);
+      needsRecovery |= vote.getMayLackBreak() || vote.getKind() == Vote.Kind.BROKEN;
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class OutcomeProof {
 
   /** Counts {@code vote} if it is an acknowledgement. */
   public void addVote(Vote vote) {
-    if (vote.getKind() != Vote.Kind.ACKNOWLEDGED) {
+    if (vote.getKind() != Vote.Kind.ACKNOWLEDGED || vote.getMayLackBreak()) {
       return;
     }
     long position = layout.computePosition(vote.getKey());

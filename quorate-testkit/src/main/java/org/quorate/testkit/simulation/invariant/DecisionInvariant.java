@@ -1,11 +1,15 @@
 package org.quorate.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
@@ -15,7 +19,8 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /**
  * Each attempt has one decision, whether it is announced or only accepted by a quorum, and each
- * transaction has at most one committed attempt.
+ * transaction has at most one committed attempt. Only a chosen break overturns a COMMIT, and only
+ * an unannounced one with writes.
  */
 public final class DecisionInvariant implements MessageObserver {
   private record Ballot(Attempt attempt, long ballot) {}
@@ -24,6 +29,12 @@ public final class DecisionInvariant implements MessageObserver {
   private final WriteOnceMap<Ballot, Long> proposals = new WriteOnceMap<>("two_proposals");
   private final WriteOnceMap<ByteString, Attempt> winners = new WriteOnceMap<>("two_commits");
   private final QuorumCounter<Ballot> accepts = new QuorumCounter<>();
+
+  private final QuorumCounter<Ballot> breakAccepts = new QuorumCounter<>();
+  private final Set<Attempt> brokenAttempts = new HashSet<>();
+
+  /** The attempts whose only decision so far is a chosen COMMIT with writes. */
+  private final Set<Attempt> conditionalCommits = new HashSet<>();
 
   private final Predicate<ByteString> isExempt;
 
@@ -54,6 +65,22 @@ public final class DecisionInvariant implements MessageObserver {
       checkReply(message.getRegisterReply(), sender);
     } else if (message.hasRegisterCopy()) {
       checkReply(message.getRegisterCopy(), sender);
+    } else if (message.hasBreakReply()) {
+      countBreak(message.getBreakReply());
+    }
+  }
+
+  private void countBreak(BreakReply reply) {
+    LockBreak state = reply.getRegister().getLockBreak();
+    Attempt attempt = new Attempt(state.getTransactionId(), reply.getRegister().getAttemptId());
+    if (state.hasBrokenVersion()
+        && breakAccepts.addVote(
+            new Ballot(attempt, reply.getRegister().getAcceptedBallot()), reply.getVoter())) {
+      brokenAttempts.add(attempt);
+      if (conditionalCommits.remove(attempt)) {
+        commitTimestamps.removeValue(attempt);
+        winners.removeValue(attempt.transactionId());
+      }
     }
   }
 
@@ -64,7 +91,21 @@ public final class DecisionInvariant implements MessageObserver {
       checkDecision(attempt, register.getChosen(), sender);
     } else if (reply.getKind() == RegisterReply.Kind.ACCEPTED
         && accepts.addVote(new Ballot(attempt, reply.getBallot()), reply.getVoter())) {
-      checkDecision(attempt, register.getAccepted(), sender);
+      checkChosenValue(attempt, reply, sender);
+    }
+  }
+
+  private void checkChosenValue(Attempt attempt, RegisterReply reply, SimulatedHost sender) {
+    boolean hasWrites = reply.getWriteIdsCount() > 0;
+    if (hasWrites && brokenAttempts.contains(attempt)) {
+      return;
+    }
+    boolean isConditional =
+        hasWrites
+            && (conditionalCommits.contains(attempt) || !commitTimestamps.containsKey(attempt));
+    checkDecision(attempt, reply.getRegister().getAccepted(), sender);
+    if (isConditional) {
+      conditionalCommits.add(attempt);
     }
   }
 
@@ -72,6 +113,7 @@ public final class DecisionInvariant implements MessageObserver {
     if (isExempt.test(Keys.getReceiptKey(attempt.transactionId()))) {
       return;
     }
+    conditionalCommits.remove(attempt);
     commitTimestamps.checkValue(attempt, decision.getCommitTimestamp(), sender);
     if (decision.getCommitTimestamp() != 0) {
       winners.checkValue(attempt.transactionId(), attempt, sender);

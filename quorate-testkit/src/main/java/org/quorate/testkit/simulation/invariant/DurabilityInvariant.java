@@ -35,6 +35,8 @@ public final class DurabilityInvariant implements MessageObserver {
 
   private record RegisterBallot(long attemptId, boolean accepted) implements Field {}
 
+  private record BreakPromise(long attemptId) implements Field {}
+
   private record SuccessorBallot(long shard, long epoch, boolean accepted) implements Field {}
 
   /** The highest durable value of each field; an outcome may delete it before the reply leaves. */
@@ -68,6 +70,9 @@ public final class DurabilityInvariant implements MessageObserver {
         boolean accepted = reply.getKind() == RegisterReply.Kind.ACCEPTED;
         checkDurable(sender, new RegisterBallot(reply.getAttemptId(), accepted), reply.getBallot());
       }
+    } else if (message.hasBreakReply()) {
+      Register register = message.getBreakReply().getRegister();
+      checkDurable(sender, new BreakPromise(register.getAttemptId()), register.getPromisedBallot());
     } else if (message.getSuccessorReply().getGranted()) {
       SuccessorReply reply = message.getSuccessorReply();
       RoleId role = reply.getRole();
@@ -94,7 +99,11 @@ public final class DurabilityInvariant implements MessageObserver {
           new GrantEpoch(lock.getAttemptId(), row.getRecord().getKey()), lock.getGrantEpoch());
     } else if (tablePrefix == REGISTER_PREFIX) {
       Register register = NodeStore.parseValue(Row.parser(), value).getRegisters(0);
-      sink.accept(new RegisterBallot(register.getAttemptId(), false), register.getPromisedBallot());
+      sink.accept(
+          register.hasLockBreak()
+              ? new BreakPromise(register.getAttemptId())
+              : new RegisterBallot(register.getAttemptId(), false),
+          register.getPromisedBallot());
       if (register.hasAccepted()) {
         sink.accept(
             new RegisterBallot(register.getAttemptId(), true), register.getAcceptedBallot());

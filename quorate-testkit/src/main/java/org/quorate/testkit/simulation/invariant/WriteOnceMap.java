@@ -25,4 +25,12 @@ final class WriteOnceMap<K, V> {
               .formatted(key, first.value(), first.sender(), value, sender));
     }
   }
+
+  boolean containsKey(K key) {
+    return observations.containsKey(key);
+  }
+
+  void removeValue(K key) {
+    observations.remove(key);
+  }
 }

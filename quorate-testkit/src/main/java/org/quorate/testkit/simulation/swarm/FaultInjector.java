@@ -29,6 +29,7 @@ final class FaultInjector implements MessageObserver {
           Message.BodyCase.REGISTER_COPY,
           Message.BodyCase.OUTCOME_REPLY,
           Message.BodyCase.OUTCOME_ANNOUNCEMENT,
+          Message.BodyCase.BREAK_REPLY,
           Message.BodyCase.STAGE_REPLY,
           Message.BodyCase.SUCCESSOR_REQUEST,
           Message.BodyCase.SUCCESSOR_REPLY,
@@ -208,6 +209,7 @@ final class FaultInjector implements MessageObserver {
       case REORDERED_ATTEMPTS -> applyNow(networkFaults::reorderAttempts);
       case REPLAYED_ROUNDS -> networkFaults.replayRounds();
       case UNEVEN_CLIENT_LINKS -> applyNow(networkFaults::delayClientLinks);
+      case UNREACHABLE_DECISIONS -> applyNow(networkFaults::cutOffDecisionRecords);
       case RESTART_WHILE_QUEUED -> applyLater(() -> awaitsQueuedAttempt = true);
       case PAUSE -> applyNow(() -> transientFaults.pauseNodes(victim));
       case CRASH -> applyNow(() -> transientFaults.crashNodes(context.drawVictims(victim)));

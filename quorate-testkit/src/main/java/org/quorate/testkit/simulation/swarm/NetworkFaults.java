@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation.swarm;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,7 +14,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -35,6 +39,9 @@ final class NetworkFaults implements LinkModel {
   private static final double MAX_TOLERATED_LOSS_PROBABILITY = 0.1;
 
   private static final long MAX_TOLERATED_MEAN_DELAY_MICROS = 150_000;
+
+  /** About the time after which a break starts, so that delayed writes race with its ballots. */
+  private static final int MIN_CUT_OFF_MILLIS = 4_000;
 
   private record AttemptAtOwner(long attemptId, SimulatedHost owner) {}
 
@@ -157,6 +164,63 @@ final class NetworkFaults implements LinkModel {
           isReplaying = false;
         });
     return true;
+  }
+
+  /**
+   * Cuts the owners of records off from the decision records of some transactions, even within one
+   * shard, so that they break locks. Writes, outcomes and the ballots of breaks arrive seconds
+   * late.
+   */
+  void cutOffDecisionRecords() {
+    int transactionDivisor = choices.drawElement(List.of(1, 2, 5));
+    double writeProbability = choices.drawElement(List.of(0.5, 0.8, 1.0));
+    double ballotProbability = choices.drawElement(List.of(0.0, 0.2, 0.5));
+    cluster.logEvent("1 in " + transactionDivisor + " decision records is unreachable");
+    Map<AttemptAtOwner, Boolean> delaysWrites = new HashMap<>();
+    MessageRule rule =
+        cluster.holdMessages(
+            envelope -> {
+              Message message = envelope.message();
+              if (message.hasBreakRequest()) {
+                return choices.drawChance(ballotProbability);
+              }
+              ByteString id = findDecisionRecordId(message);
+              return !id.isEmpty()
+                  && id.byteAt(id.size() - 1) % transactionDivisor == 0
+                  && (!message.hasLockRequest()
+                      || delaysWrites.computeIfAbsent(
+                          new AttemptAtOwner(getAttemptId(message), envelope.recipient()),
+                          unused -> choices.drawChance(writeProbability)));
+            });
+    rule.setDelayMillis(
+        () -> {
+          long delayMillis = choices.drawInteger(MIN_CUT_OFF_MILLIS, 2 * MIN_CUT_OFF_MILLIS);
+          recordDelay(delayMillis * EventQueue.MICROS_PER_MILLI);
+          return delayMillis;
+        });
+    context.scheduleRepair(
+        MIN_CUT_OFF_MILLIS + context.drawDurationMillis(),
+        context.health.markNetworkImpaired(rule::remove));
+  }
+
+  /** Returns the ID in a change, an outcome or the read of a receipt; otherwise an empty one. */
+  private static ByteString findDecisionRecordId(Message message) {
+    return switch (message.getBodyCase()) {
+      case LOCK_REQUEST ->
+          message.getLockRequest().getEntriesList().stream().anyMatch(LockRequest.Entry::hasChange)
+              ? message.getLockRequest().getTransactionId()
+              : ByteString.EMPTY;
+      case OUTCOME_REPLY -> message.getOutcomeReply().getTransactionId();
+      case OUTCOME_ANNOUNCEMENT -> message.getOutcomeAnnouncement().getTransactionId();
+      case READ_REQUEST ->
+          message.getReadRequest().getEntriesList().stream()
+              .map(ReadRequest.Entry::getKey)
+              .filter(Keys::isReceiptKey)
+              .map(Keys::getTransactionId)
+              .findFirst()
+              .orElse(ByteString.EMPTY);
+      default -> ByteString.EMPTY;
+    };
   }
 
   /** Slows the links of some clients, each by a constant of its own or each datagram by its own. */

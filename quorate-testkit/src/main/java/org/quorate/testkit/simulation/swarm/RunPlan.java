@@ -109,6 +109,7 @@ record RunPlan(
                   FaultKind.REORDERED_ATTEMPTS,
                   FaultKind.REPLAYED_ROUNDS,
                   FaultKind.UNEVEN_CLIENT_LINKS,
+                  FaultKind.UNREACHABLE_DECISIONS,
                   FaultKind.RESTART_WHILE_QUEUED)));
     }
     return List.copyOf(faults);

@@ -1,0 +1,114 @@
+package org.quorate.node.record;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quorate.protocol.Ballots;
+import org.quorate.protocol.LockBreaks;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.wire.BreakReply;
+import org.quorate.protocol.wire.LockBreak;
+import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.Register;
+
+/** One ballot on a break register: both Paxos phases, and the announcement of the chosen value. */
+final class BreakBallot {
+  private final PeerContext context;
+  private final ByteString key;
+  private final QuorumOrigin origin;
+  private final boolean mayBreak;
+  private final Runnable onEnd;
+  private Timer phase = Timer.NONE;
+
+  /**
+   * Creates a ballot of an owner in the configuration {@code origin}.
+   *
+   * @param mayBreak if false, the ballot keeps the lock unless it has to adopt a break
+   * @param onEnd runs after the announcement, a rejection or a stall
+   */
+  BreakBallot(
+      PeerContext context, ByteString key, QuorumOrigin origin, boolean mayBreak, Runnable onEnd) {
+    this.context = context;
+    this.key = key;
+    this.origin = origin;
+    this.mayBreak = mayBreak;
+    this.onEnd = onEnd;
+  }
+
+  /** Starts phase 1 above the promise of this owner's {@code stored} register. */
+  void start(ByteString transactionId, Register stored) {
+    Register prepared =
+        Register.newBuilder()
+            .setAttemptId(stored.getAttemptId())
+            .setPromisedBallot(
+                Ballots.createBallotAbove(
+                    stored.getPromisedBallot(), context.environment().random()))
+            .setLockBreak(LockBreak.newBuilder().setTransactionId(transactionId))
+            .build();
+    startPhase(prepared, promises -> proposeValue(prepared, promises));
+  }
+
+  /** Stops without a callback. */
+  void close() {
+    phase.cancel();
+  }
+
+  private void proposeValue(Register prepared, List<BreakReply> promises) {
+    Register highest = prepared;
+    boolean keepsLock = !mayBreak;
+    long version = 0;
+    for (BreakReply promise : promises) {
+      if (promise.getRegister().getAcceptedBallot() > highest.getAcceptedBallot()) {
+        highest = promise.getRegister();
+      }
+      keepsLock |= promise.getHasChange();
+      version = Math.max(version, promise.getVersion());
+    }
+    LockBreak.Builder value = highest.getLockBreak().toBuilder();
+    if (!LockBreaks.hasValue(highest)) {
+      value = keepsLock ? value.setKept(true) : value.setBrokenVersion(version);
+    }
+    Register proposal =
+        prepared.toBuilder()
+            .setAcceptedBallot(prepared.getPromisedBallot())
+            .setLockBreak(value)
+            .build();
+    startPhase(proposal, accepts -> handleChosen(proposal));
+  }
+
+  private void handleChosen(Register proposal) {
+    context.countEvent(proposal.getLockBreak().getKept() ? "locks_kept" : "locks_broken");
+    announceValue(LockBreaks.markChosen(proposal));
+  }
+
+  private void announceValue(Register chosen) {
+    startCall(chosen, replies -> onEnd.run());
+  }
+
+  private void startPhase(Register request, Consumer<List<BreakReply>> onSuccess) {
+    startCall(
+        request,
+        replies -> {
+          List<Register> registers = Lists.transform(replies, BreakReply::getRegister);
+          Register chosen =
+              Iterables.find(registers, register -> register.getLockBreak().getChosen(), null);
+          if (chosen != null) {
+            announceValue(chosen);
+          } else if (Iterables.all(
+              registers, register -> register.getPromisedBallot() == request.getPromisedBallot())) {
+            onSuccess.accept(replies);
+          } else {
+            onEnd.run();
+          }
+        });
+  }
+
+  private void startCall(Register request, Consumer<List<BreakReply>> onQuorum) {
+    BreakCall call = new BreakCall(context, key, origin, request, onQuorum, onEnd);
+    phase = call::close;
+    call.start();
+  }
+}

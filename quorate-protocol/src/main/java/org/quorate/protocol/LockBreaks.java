@@ -1,0 +1,58 @@
+package org.quorate.protocol;
+
+import org.quorate.protocol.wire.LockBreak;
+import org.quorate.protocol.wire.Register;
+
+/**
+ * The rules of a break register, in which the owners of a record choose whether one attempt's read
+ * lock ends without that attempt's outcome. See model/LockBreak.tla.
+ *
+ * <p>Invariant: the write that a chosen break excludes never has a quorum of acknowledgements or
+ * votes, so its attempt has no proof of COMMIT.
+ */
+public final class LockBreaks {
+  private LockBreaks() {}
+
+  /** Returns whether {@code register} has an accepted value. */
+  public static boolean hasValue(Register register) {
+    return register.getLockBreak().getValueCase() != LockBreak.ValueCase.VALUE_NOT_SET;
+  }
+
+  /** Returns whether the owner of {@code register} gives its attempt no grant or vote. */
+  public static boolean blocksVotes(Register register) {
+    LockBreak state = register.getLockBreak();
+    return register.hasLockBreak() && !(state.getChosen() && state.getKept());
+  }
+
+  /** Returns whether {@code register} has promised a ballot, and knows no chosen value. */
+  public static boolean isUndecided(Register register) {
+    return register.hasLockBreak() && !register.getLockBreak().getChosen();
+  }
+
+  /**
+   * Returns whether a chosen break ends the lock on a record of {@code version}, and excludes a
+   * write that expects it. A write of the break's own version may have committed before the break.
+   */
+  public static boolean isBrokenAt(Register register, long version) {
+    LockBreak state = register.getLockBreak();
+    return state.getChosen() && state.hasBrokenVersion() && version >= state.getBrokenVersion();
+  }
+
+  /** R5: returns the highest promise, and the chosen value or else that of the highest ballot. */
+  public static Register mergeRegisters(Register local, Register source) {
+    boolean takesSource =
+        !local.getLockBreak().getChosen()
+            && (source.getLockBreak().getChosen()
+                || source.getAcceptedBallot() >= local.getAcceptedBallot());
+    Register newest = takesSource ? source : local;
+    return newest.toBuilder()
+        .setPromisedBallot(Math.max(local.getPromisedBallot(), source.getPromisedBallot()))
+        .build();
+  }
+
+  public static Register markChosen(Register register) {
+    return register.toBuilder()
+        .setLockBreak(register.getLockBreak().toBuilder().setChosen(true))
+        .build();
+  }
+}
