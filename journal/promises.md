@@ -210,7 +210,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 
 ## Other promises
 
-- V1 `declareWrites` changes no result; a function with one `getAll` and declared writes commits in three round trips, or four across shards. (docs/java-api.md)
+- V1 `declareWrites` changes no result; a function with one `getAll` and declared writes commits in two round trips. (docs/java-api.md)
 - V2 Several `add`s or `append`s to one key in a function stay one guarded update, and need no read. (CHANGELOG.md)
 - V3 Overlapping guarded updates usually commit in one round, even if their client vanishes after its proposal. Readers write no records. (CHANGELOG.md)
 - V5 A transaction that begins after its ID's shard has lost its quorum locks no record of another shard. (docs/protocol.md)

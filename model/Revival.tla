@@ -51,8 +51,12 @@ LockReceipt(owner) ==
 
 LockRecord ==
   /\ readVersion = None /\ LostChainRuns
-  /\ HasReceiptQuorum \/ Weakening = "RecordBeforeReceipt"
   /\ readVersion' = lostVersion
+  /\ UNCHANGED <<receipt, accepted, promised, decision>>
+
+(* The receipt's quorum is late, so the coordinator no longer counts its read lock. *)
+ExpireReadLock ==
+  /\ ~HasReceiptQuorum /\ readVersion' = None
   /\ UNCHANGED <<receipt, accepted, promised, decision>>
 
 (* A restart erases cached routes, so no owner rejects the proposal for its origin. *)
@@ -127,7 +131,9 @@ CommitLater ==
 
 ---- (* The operator *)
 
+(* The operator has waited for as long as a read lock counts without the receipt's. *)
 ListReceiptLocks(owner) ==
+  /\ readVersion = None \/ HasReceiptQuorum \/ Weakening = "CountLateReceipt"
   /\ stage = "taking" /\ barrier[owner] # "clear"
   /\ LET isListed == receipt[owner] = "held" /\ (Weakening = "AwaitAcceptsOnly" => owner \in accepted)
      IN barrier' = [barrier EXCEPT ![owner] = IF isListed THEN "waiting" ELSE "clear"]
@@ -136,7 +142,7 @@ Next ==
   /\ UNCHANGED lostVersion
   /\ \/ /\ \/ \E owner \in Owners : LockReceipt(owner) \/ Accept(owner) \/ EndReceiptLock(owner)
            \/ \E quorum \in Quorums : Recover(quorum)
-           \/ LockRecord
+           \/ LockRecord \/ ExpireReadLock
         /\ UNCHANGED <<shardVariables, barrier>>
      \/ /\ \/ WriteToLostChain \/ WriteToRevivedShard \/ EndWriteLock
            \/ Revive \/ SetFloor \/ RaiseRecordAndOpen \/ CommitLater

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -24,10 +25,9 @@ import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Voter;
 
 /**
- * Waits until every attempt that held its receipt at the start has ended, in every shard. An
- * attempt locks its receipt before any record of another shard, and a COMMIT ends that lock only
- * once its writes are delivered. No write under a lock of a stopped chain can therefore follow the
- * barrier.
+ * Waits until every attempt that may have a lock of a stopped chain has ended, in every shard. Such
+ * an attempt has its receipt's lock within {@link Records#MAX_RECEIPT_DELAY_MILLIS} or never
+ * proposes, and a COMMIT ends that lock only once its writes are delivered.
  */
 final class ReceiptBarrier {
   /** Twice the time in which an ID settles. */
@@ -55,7 +55,7 @@ final class ReceiptBarrier {
   /** Starts to wait for {@code shards}, which cover all positions and may have split since. */
   void start(Iterable<Long> shards) {
     shards.forEach(shard -> waitingQueries.add(new Query(shard, Shards.getStart(shard))));
-    startQueries();
+    context.schedule(Records.MAX_RECEIPT_DELAY_MILLIS, this::startQueries);
   }
 
   private void startQueries() {

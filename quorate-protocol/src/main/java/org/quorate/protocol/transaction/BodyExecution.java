@@ -172,7 +172,7 @@ final class BodyExecution implements TransactionContext {
       attempts.releaseAttempt(/* isDeclined= */ false);
     }
     attempts.acquireAttempt(
-        lockedKeys,
+        /* changedKeys= */ ImmutableSet.of(),
         key -> findQueueEntry(key, keys),
         attempt ->
             attempt.readRecords(

@@ -3,7 +3,9 @@ package org.quorate.protocol.transaction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -112,14 +114,14 @@ final class CallAttempts {
   }
 
   /**
-   * Passes the open attempt, or a new one that is about to lock {@code keys}. A new one first waits
-   * for the key that stopped an earlier one.
+   * Passes the open attempt, or a new one that is about to send changes of {@code changedKeys}. A
+   * new one first waits for the key that stopped an earlier one.
    *
    * @param findQueueEntry returns the lock that the caller needs on a key, or null if it may need
    *     none
    */
   void acquireAttempt(
-      Set<ByteString> keys,
+      Set<ByteString> changedKeys,
       Function<ByteString, LockRequest.@Nullable Entry> findQueueEntry,
       Consumer<Attempt> next) {
     if (openAttempt != null) {
@@ -131,7 +133,10 @@ final class CallAttempts {
     boolean isBlocked = contention != null && contention.kind() == Kind.BLOCKED;
     Runnable step = () -> next.accept(created);
     created.lockReceiptBefore(
-        keys, entry == null ? step : () -> created.waitForKey(entry, isBlocked, step));
+        entry != null && entry.hasChange()
+            ? Sets.union(changedKeys, ImmutableSet.of(entry.getKey()))
+            : changedKeys,
+        entry == null ? step : () -> created.waitForKey(entry, isBlocked, step));
   }
 
   /** Lets the proposal go out with the changes, and shows the decision owners a live ID. */

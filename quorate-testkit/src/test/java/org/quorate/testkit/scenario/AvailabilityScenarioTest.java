@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import okhttp3.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,7 +57,9 @@ class AvailabilityScenarioTest extends ShardedScenario {
     Call call = startCommit(client, createRemoteId(client), request);
 
     assertRefused(call, RefusalReason.UNAVAILABLE);
-    assertThat(getCount(client, "attempts")).isOne();
+    // An attempt with a read lock frees it, and the next one waits for the receipt alone.
+    assertThat(getCount(client, "attempts"))
+        .isEqualTo(outage == Outage.DECISION_SHARD_WITH_READ ? 2 : 1);
     stopped.forEach(SimulatedNode::start);
     cluster.waitUntilSettled();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);

@@ -311,6 +311,30 @@ class LockBreakScenarioTest extends Scenario {
     verifyRecord(2, "7");
   }
 
+  /** The lost owners may have kept the lock at a higher ballot, and acknowledged the write. */
+  @Test
+  void revivedShardTakesWriteDespiteUnchosenBreak() {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    MessageRule probes = dropMessages(PROBE);
+    MessageRule writes = dropMessages(Messages.CHANGE);
+    MessageRule accepts = dropMessages(BREAK_ACCEPT.and(Messages.matchRecipients(nodeB, nodeC)));
+    Call call = startOrphan();
+    awaitMatches(accepts, 2);
+    runSeconds(1);
+    nodeB.crash();
+    nodeC.crash();
+    probes.remove();
+    writes.remove();
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(15);
+
+    recoverShards();
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(getFloor() + 2, "7"));
+  }
+
   /** Starts to write "7" under a read lock. The client crashes just after its round 2. */
   private Call startOrphan() {
     Call call = startCommit(createBlindPut("7"));

@@ -3,11 +3,14 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import okhttp3.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
@@ -15,6 +18,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
@@ -26,9 +30,8 @@ import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Records of healthy shards while another shard of some attempts has no quorum. */
 class LostShardScenarioTest extends ShardedScenario {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void attemptThatBeginsAfterOutageLocksNoRecord(boolean readsRecord) {
+  @Test
+  void attemptThatReadsNothingLocksNoRecordAfterOutage() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
     TransactionId id = createRemoteId(client);
@@ -37,11 +40,7 @@ class LostShardScenarioTest extends ShardedScenario {
     List<Envelope> requests =
         watchMessages(Messages.LOCK_REQUEST.and(Messages.matchRecipients(keyOwners)));
 
-    if (readsRecord) {
-      startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
-    } else {
-      startCommit(client, id, createBlindPut("0"));
-    }
+    startCommit(client, id, createCheckedPut("0"));
     runSeconds(2);
     client.crash();
 
@@ -51,6 +50,91 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(30);
     assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
     verifyRecord(2, "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void servesRecordOfReadingOrphanWithinTenSeconds(
+      boolean locksBeforeOutage, boolean hasStaleRoute) {
+    startShardedCluster(createSettings());
+    SimulatedClient client = hasStaleRoute ? cluster.addClient() : addClient();
+    SimulatedClient rival = addClient();
+    TransactionId id = createRemoteId(client);
+    if (hasStaleRoute) {
+      installUnsplitRoute(client);
+    }
+    List<SimulatedNode> victims = decisionOwners.subList(0, 4);
+    List<Envelope> changes = watchMessages(Messages.CHANGE.and(Messages.matchSenders(client)));
+    if (locksBeforeOutage) {
+      startTransaction(
+          client,
+          id,
+          transaction ->
+              transaction.read(
+                  List.of(KEY), records -> victims.forEach(SimulatedNode::pause), () -> {}));
+    } else {
+      victims.forEach(SimulatedNode::pause);
+      startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    }
+    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
+    cluster.runFor(Duration.ofMillis(100));
+    client.crash();
+    long crashMillis = cluster.getQueue().getMillis();
+
+    assertThat(rival.readSnapshot(List.of(KEY))).containsEntry(KEY, createValue(1, "10"));
+    assertCommitted(startCommit(rival, createIdInShardOf(rival, KEY), createCheckedPut("9")));
+    assertThat(cluster.getQueue().getMillis() - crashMillis).isLessThan(10_000);
+    assertThat(changes).isEmpty();
+    assertThat(cluster.sumCounters()).containsKey("locks_broken");
+
+    victims.forEach(SimulatedNode::resume);
+    runSeconds(30);
+    assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
+    verifyRecord(2, "9");
+  }
+
+  @Test
+  void liveCallWaitsForLostDecisionShardWithoutRecordLock() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    TransactionId id = createRemoteId(client);
+    List<SimulatedNode> victims = decisionOwners.subList(0, 4);
+    victims.forEach(SimulatedNode::pause);
+    Call call = startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    runSeconds(3);
+    assertThat(keyOwners).allMatch(owner -> countStoredLocks(owner, KEY) == 0);
+
+    victims.forEach(SimulatedNode::resume);
+    assertCommitted(call);
+    verifyRecord(2, "0");
+  }
+
+  /**
+   * The shard of the record may have been revived meanwhile, behind a barrier that saw no receipt.
+   */
+  @Test
+  void proposesNoWriteUnderReadLockFromLongBeforeReceipt() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    dropMessages(Messages.RECOVERY);
+    MessageRule grants = holdMessages(Messages.VOTES.and(Messages.matchRecipients(client)));
+    List<Envelope> changes = watchMessages(Messages.CHANGE);
+    Call call =
+        startTransaction(
+            client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("0")));
+    long attemptId = awaitMessage(Messages.LOCK_REQUEST).message().getLockRequest().getAttemptId();
+    cluster.runFor(Duration.ofMillis(100));
+    dropMessages(Messages.LOCK_REQUEST);
+    dropMessages(Messages.REGISTER_REPLY.or(Messages.OUTCOME));
+    cluster.runFor(Duration.ofMillis(Records.MAX_RECEIPT_DELAY_MILLIS));
+    grants.release();
+    runSeconds(1);
+    assertThat(changes)
+        .noneMatch(change -> change.message().getLockRequest().getAttemptId() == attemptId);
+
+    removeNetworkFaults();
+    assertCommitted(call);
+    verifyRecord(2, "0");
   }
 
   /** The client's route is from before the first split, so it expects one shard for both keys. */
@@ -63,7 +147,7 @@ class LostShardScenarioTest extends ShardedScenario {
     decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
     List<Envelope> votes = watchMessages(Messages.matchVote(Vote.Kind.UNLOCKED));
 
-    startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    startCommit(client, id, createCheckedPut("0"));
     runSeconds(2);
     client.crash();
 
@@ -94,7 +178,7 @@ class LostShardScenarioTest extends ShardedScenario {
         watchMessages(
             Messages.matchVote(Vote.Kind.GRANTED).and(Messages.matchSenders(keyOwners.get(0))));
 
-    startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    startCommit(client, id, createCheckedPut("0"));
     runSeconds(2);
 
     assertThat(unlockedVotes).isNotEmpty();

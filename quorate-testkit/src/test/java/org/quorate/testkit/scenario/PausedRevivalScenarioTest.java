@@ -57,6 +57,8 @@ class PausedRevivalScenarioTest extends Scenario {
     nodeA.resume();
 
     waitUntil(() -> getCount(nodeA, "shards_revived") == 1);
+    nodeB.crash();
+    nodeC.crash();
     removeNetworkFaults();
     recoverShards();
     assertThat(addClient().readSnapshot(List.of(KEY)))

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -207,7 +206,7 @@ class SettlementBoundScenarioTest extends ShardedScenario {
     startTransaction(client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("0")));
     boolean isLocked =
         cluster.pollUntil(() -> !grants.isEmpty(), Duration.ofMillis(1), Duration.ofSeconds(2));
-    assertThat(isLocked).isEqualTo(stoppedCount < Shards.getQuorumSize(decisionOwners.size()));
+    assertThat(isLocked).isTrue();
     client.crash();
     cluster.runFor(SETTLE_BOUND);
     return reader.startSnapshot(List.of(KEY)).awaitResult().isPresent();

@@ -1,5 +1,6 @@
 package org.quorate.testkit.scenario;
 
+import okhttp3.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
@@ -177,6 +178,8 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
             NodeState.getPhase(nodeA, route.getShard(), route.getEpoch()) != RolePhase.ROLE_ACTIVE);
     runSeconds(unreachableSeconds);
     outage.remove();
+    List<Envelope> queries = watchMessages(OUTCOME_REQUEST.and(matchSenders(nodeA)));
+    cluster.waitUntil(() -> !queries.isEmpty(), Duration.ofMillis(1_500));
     runSeconds(10);
 
     assertAllAborted();

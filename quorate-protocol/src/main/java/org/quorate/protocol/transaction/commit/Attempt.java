@@ -150,8 +150,9 @@ public final class Attempt implements RegisterCall.Listener {
   // Step 0: the decision shard's quorum, and the queue of a contended key.
 
   /**
-   * Runs {@code next}, which locks {@code keys}. If one of them is outside the decision shard, the
-   * receipt is locked first, because only a quorum of that shard could end the key's lock.
+   * Runs {@code next}, which sends changes of {@code keys}. If one of them is outside the decision
+   * shard, the receipt is locked first, because only a quorum of that shard could end a lock with a
+   * change.
    */
   public void lockReceiptBefore(Set<ByteString> keys, Runnable next) {
     if (context.routes().hasKeyOutsideShard(receiptKey, keys)) {
@@ -218,6 +219,10 @@ public final class Attempt implements RegisterCall.Listener {
 
   private void finishRead(
       ReadPlan read, ReadRound round, Consumer<Map<ByteString, Record>> callback) {
+    if (round.hasLateReceipt()) {
+      abandon(new AttemptFailure(Kind.BLOCKED, receiptKey));
+      return;
+    }
     Map<ByteString, LockedRecord> records = round.getRecords();
     if (!addOrigins(Collections2.transform(records.values(), LockedRecord::origin))) {
       return;

@@ -6,7 +6,7 @@ import java.util.Set;
 /** The states of an {@link Attempt}. */
 enum AttemptState {
   NEW,
-  /** The receipt alone is requested, because a record is outside the decision shard. */
+  /** The receipt alone is requested, because a change is outside the decision shard. */
   LOCKING_RECEIPT,
   /** The attempt waits for one contended key before it locks any other record. */
   QUEUED,

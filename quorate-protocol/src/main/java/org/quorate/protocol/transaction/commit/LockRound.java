@@ -28,16 +28,17 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   protected final Attempt attempt;
 
-  /** Whether the owners of other shards than the receipt's answer without a lock. */
+  /** Whether the owners of other shards than the receipt's answer without storing a change. */
   private boolean isTentative;
 
   private boolean hasUnlockedVote;
 
-  LockRound(Attempt attempt, Collection<ByteString> keys) {
+  LockRound(Attempt attempt, Collection<ByteString> keys, boolean hasChanges) {
     super(attempt.getContext(), keys, LockRound::isFinal);
     this.attempt = attempt;
     isTentative =
-        keys.size() > 1
+        hasChanges
+            && keys.size() > 1
             && keys.contains(attempt.getReceiptKey())
             && !attempt.getOwners().hasDecisionQuorum();
   }
@@ -154,7 +155,6 @@ abstract class LockRound extends QuorumCall<Vote> {
       attempt.abandon(new AttemptFailure(Kind.BLOCKED, attempt.getReceiptKey()));
       return;
     }
-    // A revival finds the attempts that may hold its locks by their receipt locks.
     if (isTentative
         && hasUnlockedVote
         && getTarget(attempt.getReceiptKey()).getTally().hasQuorum(LockRound::isGrant)

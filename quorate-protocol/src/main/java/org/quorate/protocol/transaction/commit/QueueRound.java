@@ -24,7 +24,7 @@ final class QueueRound extends LockRound {
    */
   QueueRound(
       Attempt attempt, LockRequest.Entry entry, boolean waitsForPredecessors, Runnable onGranted) {
-    super(attempt, ImmutableSet.of(attempt.getReceiptKey(), entry.getKey()));
+    super(attempt, ImmutableSet.of(attempt.getReceiptKey(), entry.getKey()), entry.hasChange());
     this.entry = entry;
     this.waitsForPredecessors = waitsForPredecessors;
     this.onGranted = onGranted;

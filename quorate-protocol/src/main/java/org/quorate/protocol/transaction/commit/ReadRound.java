@@ -15,6 +15,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
@@ -44,14 +45,21 @@ final class ReadRound extends LockRound {
   /** The elapsed time at which a predecessor last ended. */
   private long decisionMillis;
 
+  /** A suspend stops the monotonic clock, and not this one. */
+  private final long startWallClockMillis;
+
+  /** The time that the receipt's quorum has taken by either clock, or 0. */
+  private long receiptMillis;
+
   /**
    * Creates a round for the {@code keys} that {@code plan} lacks, which may include the receipt's.
    */
   ReadRound(Attempt attempt, Set<ByteString> keys, ReadPlan plan, Consumer<ReadRound> onComplete) {
-    super(attempt, keys);
+    super(attempt, keys, /* hasChanges= */ false);
     this.request = attempt.getRequests().createReadRequest(keys).build();
     this.plan = plan;
     this.onComplete = onComplete;
+    this.startWallClockMillis = getWallClockMillis();
     this.startMillis = context.getMonotonicMillis();
     this.latestWriterMillis = startMillis;
     this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
@@ -64,6 +72,16 @@ final class ReadRound extends LockRound {
   /** Returns whether predecessors have made this round slower than nearly any other. */
   boolean hasWaited() {
     return !predecessors.isEmpty() && getElapsedMillis() > context.getSlowRoundTripMillis();
+  }
+
+  /** Returns whether a revival of another shard may have missed this attempt's lock there. */
+  boolean hasLateReceipt() {
+    return receiptMillis > Records.MAX_RECEIPT_DELAY_MILLIS
+        && !Iterables.all(
+            records.values(),
+            locked ->
+                Shards.containsPosition(
+                    locked.origin().getShard(), Keys.computePosition(attempt.getReceiptKey())));
   }
 
   /** Returns the records of the keys that are locked so far. */
@@ -143,6 +161,9 @@ final class ReadRound extends LockRound {
         subscribeToPredecessors(target);
       } else if (!locked.lacksValue() || !plan.needsValue(key)) {
         records.put(key, locked);
+        if (key.equals(attempt.getReceiptKey())) {
+          receiptMillis = Math.max(getElapsedMillis(), getWallClockMillis() - startWallClockMillis);
+        }
       }
     }
     if (Iterables.all(getTargets(), this::isSatisfied)) {
@@ -208,6 +229,10 @@ final class ReadRound extends LockRound {
       // Rivals split the owners, so each of them may need the reply of every owner.
       sendDuplicates(ImmutableList.of(target));
     }
+  }
+
+  private long getWallClockMillis() {
+    return context.environment().scheduler().getWallClockMillis();
   }
 
   private KeyGrants getGrants(ByteString key) {

@@ -233,7 +233,7 @@ final class WritePhase {
     private boolean isWaitingForMoreVotes;
 
     Round(LockRequest header) {
-      super(WritePhase.this.attempt, keys);
+      super(WritePhase.this.attempt, keys, /* hasChanges= */ true);
       this.header = header;
       this.timestamp = Records.getOfferedTimestamp(header);
     }
