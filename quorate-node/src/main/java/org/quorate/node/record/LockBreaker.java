@@ -19,7 +19,6 @@ import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Register;
-import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -84,9 +83,8 @@ final class LockBreaker {
    */
   private static boolean isFromCurrentBranch(RecordLock lock, Route route) {
     return Epochs.getGeneration(lock.getFirstEpoch()) == Epochs.getGeneration(route.getEpoch())
-        && lock.getFirstEpoch()
-            > Iterables.getLast(route.getResumptionsList(), Resumption.getDefaultInstance())
-                .getEpoch();
+        && Iterables.all(
+            route.getResumptionsList(), resumption -> resumption.getEpoch() < lock.getFirstEpoch());
   }
 
   /** The tries for one attempt on one key. */
