@@ -160,11 +160,19 @@ final class CredentialExchange {
 
   private void verifyCredential(Pairing pairing, Credential credential)
       throws InvalidProtocolBufferException {
+    ByteString point = Identity.applyInstanceId(pairing.remoteKey, pairing.remoteInstanceId);
+    ByteString claims = credential.getClaims();
+    ContactCache contacts = keyRing.getContacts(pairing.isAnyNode);
+    if (contacts != null && contacts.hasVerifiedClaims(point, claims)) {
+      keyRing.storePairing(pairing, claims);
+      return;
+    }
     counters.increment(TransportCounters.CREDENTIAL_CHECKS);
-    Verifier signer =
-        authority.verifyCredential(
-            credential, Identity.applyInstanceId(pairing.remoteKey, pairing.remoteInstanceId));
-    keyRing.storePairing(pairing, signer == null ? ByteString.EMPTY : credential.getClaims());
+    Verifier signer = authority.verifyCredential(credential, point);
+    if (contacts != null && signer != null) {
+      contacts.setVerifiedClaims(point, claims);
+    }
+    keyRing.storePairing(pairing, signer == null ? ByteString.EMPTY : claims);
     pairing.messageKey = pairing.isAnyNode ? signer : null;
   }
 }

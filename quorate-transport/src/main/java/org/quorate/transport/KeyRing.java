@@ -37,11 +37,15 @@ final class KeyRing {
   private final Map<ByteString, Pairing> anyNodePairings = new BoundedMap<>(MAX_ANY_NODE_PAIRINGS);
   private int cachedClaimsBytes;
 
+  /** Null for a client, whose peers all fit in {@link #pairings}. Has no any-node secrets. */
+  private final @Nullable ContactCache contacts;
+
   KeyRing(Membership membership, int maxCachedKeys, Counters counters) {
     identity = membership.identity;
     networkSecret = membership.invite.getSecret();
     this.maxCachedKeys = maxCachedKeys;
     this.counters = counters;
+    contacts = membership.isNode ? new ContactCache(ContactCache.NODE_BUCKET_COUNT) : null;
     ByteString invitedKey = membership.invite.getData().getAnyNodeKey();
     anyNode =
         membership.invite.getPrincipal().isMember()
@@ -91,11 +95,11 @@ final class KeyRing {
     if (local == null || remoteKey.size() != Peer.KEY_BYTES) {
       return null;
     }
-    counters.increment(TransportCounters.KEY_AGREEMENTS);
     ByteString localKey = local.getPublicKey();
     ByteString boundKey = remoteKey.equals(Peer.UNKNOWN_KEY) ? anyNodeKey : remoteKey;
     byte[] sharedSecret =
-        local.computeSharedSecret(Identity.applyInstanceId(boundKey, remoteInstanceId));
+        getSharedSecret(
+            local, Identity.applyInstanceId(boundKey, remoteInstanceId), getContacts(isAnyNode));
     if (sharedSecret == null) {
       return null;
     }
@@ -141,6 +145,24 @@ final class KeyRing {
     if (pairings.get(pairing.remoteKey) == null) {
       storePairing(pairing, pairing.claims);
     }
+  }
+
+  /** Returns the cache for pairings of this kind, if there is one. */
+  @Nullable ContactCache getContacts(boolean isAnyNode) {
+    return isAnyNode ? null : contacts;
+  }
+
+  private byte @Nullable [] getSharedSecret(
+      Identity local, ByteString point, @Nullable ContactCache cache) {
+    byte[] sharedSecret = cache == null ? null : cache.findSharedSecret(point);
+    if (sharedSecret == null) {
+      counters.increment(TransportCounters.KEY_AGREEMENTS);
+      sharedSecret = local.computeSharedSecret(point);
+      if (sharedSecret != null && cache != null) {
+        cache.addSharedSecret(point, sharedSecret);
+      }
+    }
+    return sharedSecret;
   }
 
   /** Returns two concatenated keys. */

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Random;
+import org.quorate.api.Invite;
+import org.quorate.api.Principal;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.wire.Message;
@@ -40,11 +44,19 @@ final class CpuBenchmark {
     measureFirstContacts();
   }
 
-  /** Prints the CPU time and heap that 40,000 new clients cost a node, without sockets. */
+  /** Prints the CPU time and heap that 40,000 members cost a node, without sockets. */
   private static void measureFirstContacts() {
-    int clientCount = 40_000;
+    int memberCount = 40_000;
     TestNetwork network = new TestNetwork(/* seed= */ 1);
-    TestNetwork.Host node = network.addHost();
+    Issuer issuer = new Issuer(INVITE);
+    Identity identity = Identity.generate(network.random);
+    Principal volunteer =
+        new Principal(Principal.Kind.NODE, "laptop", List.of(), 0, Principal.NO_EXPIRY, 0);
+    Invite nodeInvite = issuer.issueInvite(volunteer, identity.toBytes());
+    TestNetwork.Host node =
+        network
+        .new Host(
+            new Membership(nodeInvite, identity, /* isNode= */ true), TransportOptions.DEFAULT);
     node.handler = node.transport::send;
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long heapBefore = measureHeapBytes();
@@ -58,19 +70,28 @@ final class CpuBenchmark {
             cpuNanos[0] += threads.getCurrentThreadCpuTime() - startNanos;
           }
         };
-    for (int index = 0; index < clientCount; index++) {
-      TestNetwork.Host client = network.addHost();
-      client.sendMessage(node, createMessage(1, 150));
-      client.transport.close();
-      client.disconnect();
-      network.runFor(1);
-      node.deliveries.clear();
+    for (String label : List.of("first", "second")) {
+      Random keys = new Random(2);
+      cpuNanos[0] = 0;
+      for (int index = 0; index < memberCount; index++) {
+        Identity member = Identity.generate(keys);
+        Invite invite =
+            issuer.issueInvite(Principal.createMember("m" + index, List.of()), member.toBytes());
+        TestNetwork.Host client = network.new Host(member, invite, TransportOptions.DEFAULT);
+        client.sendMessage(node, createMessage(1, 150));
+        client.transport.close();
+        client.disconnect();
+        network.runFor(10);
+        node.deliveries.clear();
+      }
+      System.out.printf(
+          "%d %s contacts: %.0f us of CPU each to receive, %d key agreements in all, %.1f MB of heap%n",
+          memberCount,
+          label,
+          cpuNanos[0] / 1000.0 / memberCount,
+          node.getCount(TransportCounters.KEY_AGREEMENTS),
+          (measureHeapBytes() - heapBefore) / 1e6);
     }
-    System.out.printf(
-        "%d first contacts: %.0f us of CPU each to receive, %.1f MB of heap%n",
-        node.getCount(TransportCounters.KEY_AGREEMENTS),
-        cpuNanos[0] / 1000.0 / clientCount,
-        (measureHeapBytes() - heapBefore) / 1e6);
   }
 
   private static long measureHeapBytes() {

@@ -81,6 +81,38 @@ class CredentialExchangeTest {
   }
 
   @Test
+  void newPairingOfKnownMemberNeedsNoPublicKeyOperation() {
+    sendAndGetPrincipal(member, node);
+
+    assertThat(sendAndGetPrincipal(addMember(memberInvite, 8), node)).isEqualTo(ADA);
+
+    assertThat(node.getCount(TransportCounters.KEY_AGREEMENTS)).isEqualTo(1);
+    assertThat(node.getCount(TransportCounters.CREDENTIAL_CHECKS)).isEqualTo(1);
+  }
+
+  @Test
+  void knownMemberNeverProvesAlteredClaims() {
+    Invite altered =
+        alterClaims(
+            memberInvite, Principal.createMember("ada", List.of(Permission.parse("write:*"))));
+    sendAndGetPrincipal(member, node);
+
+    assertThat(sendAndGetPrincipal(addMember(altered, 8), node)).isEqualTo(Principal.ANONYMOUS);
+    assertThat(sendAndGetPrincipal(addMember(altered, 9), node)).isEqualTo(Principal.ANONYMOUS);
+    assertThat(sendAndGetPrincipal(addMember(memberInvite, 10), node)).isEqualTo(ADA);
+  }
+
+  @Test
+  void anyNodeSecretIsNotReusedForTheOwnKey() {
+    sendToAnyNode(member, node, ROUTE_REQUEST);
+
+    assertThat(sendAndGetPrincipal(addMember(memberInvite, 8), node)).isEqualTo(ADA);
+    sendToAnyNode(addMember(memberInvite, 9), node, ROUTE_REQUEST);
+
+    assertThat(node.getMessages()).containsExactly(ROUTE_REQUEST, MESSAGE, ROUTE_REQUEST);
+  }
+
+  @Test
   void restartedNodeAsksForCredentialAndLosesNoMessage() {
     node.handler = node.transport::send;
     sendAndGetPrincipal(member, node);

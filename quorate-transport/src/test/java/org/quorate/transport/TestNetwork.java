@@ -35,7 +35,7 @@ final class TestNetwork implements Scheduler {
   private final TimerQueue timers = new TimerQueue();
   private final Map<InetSocketAddress, Host> hosts = new HashMap<>();
   private long nowMillis;
-  private int nextPort = 1;
+  private int addressCount;
 
   record Datagram(InetSocketAddress source, InetSocketAddress target, byte[] bytes) {}
 
@@ -146,7 +146,7 @@ final class TestNetwork implements Scheduler {
   }
 
   InetSocketAddress createAddress() {
-    return new InetSocketAddress(InetAddresses.forString("127.0.0.1"), nextPort++);
+    return new InetSocketAddress(InetAddresses.forString("127.0.0.1"), 1 + addressCount++ % 65_535);
   }
 
   /** Returns a list that receives every later datagram. */
