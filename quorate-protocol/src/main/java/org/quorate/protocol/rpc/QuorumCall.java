@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,7 +116,7 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     }
   }
 
-  /** Returns the request for one peer that owns {@code owned}. */
+  /** Returns the request for the peers that own exactly {@code owned}. */
   protected abstract Message.Builder buildRequest(List<Target<T>> owned);
 
   /** Handles a reply other than a route update. */
@@ -518,21 +519,30 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         }
       }
     }
-    targetsByPeer.forEach(this::sendToOwner);
+    Map<List<Target<T>>, Message> requests = new HashMap<>();
+    targetsByPeer.forEach((owner, owned) -> sendToOwner(owner, owned, requests));
   }
 
-  private void sendToOwner(Peer owner, List<Target<T>> owned) {
-    Message.Builder request = buildRequest(owned).setRequestId(getRequestId());
-    for (Target<T> target : owned) {
-      requireNonNull(target.route).getId().addressRequest(request);
-    }
+  /** Owners of the same keys share one of {@code requests}, which the transport encodes once. */
+  private void sendToOwner(
+      Peer owner, List<Target<T>> owned, Map<List<Target<T>>, Message> requests) {
+    int rank = SheddingRanks.EXEMPT;
     if (admission != null && !rejections.isServedBy(owner)) {
-      request.setSheddingRank(admission.getRank());
+      rank = admission.getRank();
       rejections.removeRejection(owner);
     }
-    Message message = request.build();
+    Message message = requests.get(owned);
+    if (message == null || message.getSheddingRank() != rank) {
+      Message.Builder request = buildRequest(owned).setRequestId(getRequestId());
+      for (Target<T> target : owned) {
+        requireNonNull(target.route).getId().addressRequest(request);
+      }
+      message = request.setSheddingRank(rank).build();
+      requests.put(owned, message);
+    }
     if (message.getSerializedSize() > Network.MAX_PART_BYTES && owned.size() > 1) {
-      Lists.partition(owned, (owned.size() + 1) / 2).forEach(part -> sendToOwner(owner, part));
+      Lists.partition(owned, (owned.size() + 1) / 2)
+          .forEach(part -> sendToOwner(owner, part, requests));
     } else {
       context.environment().network().send(owner, message, estimateReplyBytes(owned));
     }
