@@ -47,6 +47,7 @@ final class Connection {
   long expectedReplyBytes;
 
   boolean flushPending;
+  boolean hasDeferredAck;
   long lastUsedMillis;
   Timer challengeTimer = Timer.NONE;
   @Nullable BulkSender bulkSender;

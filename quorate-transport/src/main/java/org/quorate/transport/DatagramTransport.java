@@ -93,6 +93,7 @@ public final class DatagramTransport implements Network {
     if (peer.publicKey().equals(Peer.UNKNOWN_KEY)) {
       encoded = credentials.signAnyNodeMessage(encoded);
     }
+    reassembler.sendDeferredAcks(connection, connection.lastUsedMillis);
     if (encoded.length <= Frame.Whole.MAX_MESSAGE_BYTES) {
       outbox.queueFrame(connection, new Frame.Whole(encoded), expectedReplyBytes);
       return;

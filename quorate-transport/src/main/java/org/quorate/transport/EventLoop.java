@@ -38,6 +38,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   /** Generations of timers without delay that run before the sockets are polled again. */
   private static final int MAX_IMMEDIATE_ROUNDS = 4;
 
+  /** Dividing by a constant is cheaper than the conversion of {@link TimeUnit}. */
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
   private final Selector selector;
   private final Thread thread;
   private final long originNanos = System.nanoTime();
@@ -105,7 +108,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos);
+    return (System.nanoTime() - originNanos) / NANOS_PER_MILLI;
   }
 
   @Override

@@ -22,7 +22,21 @@ final class Reassembler {
   private static final int MAX_FINISHED_TRANSFERS = 2_048;
 
   /** The address is not part of the key, so a transfer survives a change of address. */
-  private record TransferKey(ByteString senderKey, int transferId, boolean isAnyNode) {}
+  private record TransferKey(ByteString senderKey, int transferId, boolean isAnyNode) {
+    // The generated equals and hashCode use method handles, which only the C2 compiler inlines.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof TransferKey key
+          && transferId == key.transferId
+          && isAnyNode == key.isAnyNode
+          && senderKey.equals(key.senderKey);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * senderKey.hashCode() + transferId;
+    }
+  }
 
   private static final class Transfer {
     final TransferKey key;
@@ -44,6 +58,10 @@ final class Reassembler {
     Transfer(TransferKey key, Connection connection) {
       this.key = key;
       this.connection = connection;
+    }
+
+    boolean isShort() {
+      return received.length() <= CHUNKS_PER_ACK;
     }
   }
 
@@ -99,14 +117,27 @@ final class Reassembler {
       removeTransfer(transfer);
       finished.put(key, true);
     }
-    if (complete || ++transfer.unacknowledgedCount >= CHUNKS_PER_ACK) {
+    if (complete && transfer.isShort()) {
+      transfer.unacknowledgedCount++;
+      connection.hasDeferredAck = true;
+    } else if (complete || ++transfer.unacknowledgedCount >= CHUNKS_PER_ACK) {
       sendAck(transfer, nowMillis);
     }
-    // No later acknowledgement covers the loss of the last, so a long transfer repeats it.
-    if (!complete || transfer.received.length() > CHUNKS_PER_ACK) {
-      scheduleAck(transfer);
-    }
+    scheduleAck(transfer);
     return complete ? message : null;
+  }
+
+  /** Lets the last acknowledgement of a short transfer share the datagram of its reply. */
+  void sendDeferredAcks(Connection connection, long nowMillis) {
+    if (!connection.hasDeferredAck) {
+      return;
+    }
+    connection.hasDeferredAck = false;
+    for (Transfer transfer : pendingAcks) {
+      if (transfer.connection.equals(connection) && transfer.unacknowledgedCount > 0) {
+        sendAck(transfer, nowMillis);
+      }
+    }
   }
 
   boolean isReceivingFrom(ByteString senderKey) {
@@ -193,7 +224,8 @@ final class Reassembler {
     long nowMillis = context.getNowMillis();
     for (Transfer transfer : pendingAcks) {
       transfer.ackPending = false;
-      if (transfer.unacknowledgedCount > 0 || transfer.message == null) {
+      // No later acknowledgement covers the loss of the last, so a long transfer repeats it.
+      if (transfer.unacknowledgedCount > 0 || (transfer.message == null && !transfer.isShort())) {
         sendAck(transfer, nowMillis);
       }
     }

@@ -48,6 +48,24 @@ class BulkTransferTest {
     assertThat(sender.transport.getPendingBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void answersShortTransferWithOneDatagram(boolean sendsReply) {
+    if (sendsReply) {
+      receiver.handler =
+          (peer, message) ->
+              network.schedule(5, () -> receiver.transport.send(peer, createMessage(1, 100)));
+    }
+
+    sender.sendMessage(receiver, createMessage(1, 2_000));
+    network.runFor(5_000);
+
+    assertThat(receiver.getCount(TransportCounters.DATAGRAMS_SENT)).isEqualTo(1);
+    assertThat(sender.deliveries).hasSize(sendsReply ? 1 : 0);
+    assertThat(sender.getCount(TransportCounters.CHUNKS_LOST)).isZero();
+    assertThat(sender.transport.getPendingBytes()).isZero();
+  }
+
   @Test
   void ignoresEqualMessageOnlyWhileInTransfer() {
     for (int count = 0; count < 3; count++) {
