@@ -124,8 +124,7 @@ final class Overlay {
         RANGE_OVERHEAD_BYTES + start.size() + end.size() + RANGE_WEIGHT * encodedRows.size();
   }
 
-  /** Merges newer entries into the visits of older ones. */
-  static final class Merge {
+  private static final class Merge {
     private final Iterator<Entry> newerEntries;
     private final Predicate<Entry> visitor;
     private @Nullable Entry nextEntry;

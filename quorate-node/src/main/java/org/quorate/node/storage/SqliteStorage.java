@@ -62,7 +62,6 @@ public final class SqliteStorage implements Storage, Closeable {
   private final StoreOptions options;
   private final Scheduler scheduler;
   private final RowTable rowTable;
-  private final ValueLog valueLog;
   private final LeafReader leaves;
   private final RowReader rowReader;
   private final OpenFileGuard rowsFileGuard;
@@ -125,12 +124,8 @@ public final class SqliteStorage implements Storage, Closeable {
     rowTable = new RowTableOpener(options.engine(), directory).openTable(resources);
     leaves = closedLast.register(new LeafReader(rowsFile));
     rowTable.locateLeaves(leaves);
+    usedBytes = rowTable.getLatestIndex().countUsedBytes();
     rowReader = openReader(rowsFile);
-    valueLog = resources.register(new ValueLog(directory));
-    List<Entry> lostRanges = new ArrayList<>();
-    valueLog.recoverIndex(rowReader.readEntry(ValueLog.MANIFEST_KEY).value(), lostRanges::add);
-    migrateRecords();
-    usedBytes = rowTable.getLatestIndex().countUsedBytes() + valueLog.countUsedBytes();
     rowsFileGuard = new OpenFileGuard(rowsFile);
     redoLog = resources.register(new RedoLog(directory, syncer));
     boolean isLogComplete =
@@ -140,7 +135,6 @@ public final class SqliteStorage implements Storage, Closeable {
               overlay.putEntry(entry);
               loggedBytes += entry.getPayloadBytes() + BATCH_ENTRY_BYTES;
             });
-    lostRanges.forEach(overlay::putEntry);
     lastSequence = redoLog.getLastSequence();
     sequenceFile = resources.register(new SequenceFile(directory, syncer));
     rolledBack = !isLogComplete || sequenceFile.readSequence() > lastSequence;
@@ -247,7 +241,7 @@ public final class SqliteStorage implements Storage, Closeable {
     }
     if (entry == null) {
       try {
-        entry = ValueLog.isRecordKey(key) ? valueLog.readEntry(key) : rowReader.readEntry(key);
+        entry = rowReader.readEntry(key);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
@@ -347,41 +341,13 @@ public final class SqliteStorage implements Storage, Closeable {
     return new RowReader(new PageTable(connection, leaves), rowsFile, rowTable::getLatestIndex);
   }
 
-  /** Moves the records that an earlier release kept in pages, one transaction for each chunk. */
-  private void migrateRecords() throws IOException {
-    while (true) {
-      Overlay records = new Overlay();
-      rowReader.scanEntries(
-          ValueIndex.getLowKey(0),
-          ValueIndex.getLowKey(ValueIndex.BUCKET_COUNT),
-          entry -> {
-            if (ValueLog.isRecordKey(entry.key())) {
-              records.putEntry(entry);
-            }
-            return records.getHeapBytes() < MIN_BACKLOG_BYTES;
-          });
-      if (records.getHeapBytes() == 0) {
-        return;
-      }
-      Overlay rest = valueLog.prepareCheckpoint(records);
-      records.sortEntries().forEachRemaining(entry -> rest.putEntry(new Entry(entry.key(), null)));
-      rowTable.writeEntries(rest, rowTable.readCheckpoint().sequence());
-      rowTable.flushWriteAheadLog();
-      valueLog.finishCheckpoint();
-      rowReader.adoptLatestIndex();
-    }
-  }
-
   private long getBacklogLimitBytes() {
     return Longs.constrainToRange(options.checkpointBytes(), MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES);
   }
 
   private void scanRows(KeyRange range, Predicate<Entry> visitor) {
     try {
-      Overlay.Merge merge =
-          new Overlay.Merge(valueLog.scanEntries(range.start(), range.end()), visitor);
-      rowReader.scanEntries(range.start(), range.end(), merge::visitBaseEntry);
-      merge.visitRemainingEntries();
+      rowReader.scanEntries(range.start(), range.end(), visitor);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -446,7 +412,6 @@ public final class SqliteStorage implements Storage, Closeable {
     checkpointWorker.submitOperation(
         () -> {
           rowsFileGuard.verifyFile(/* minSize= */ 1);
-          valueLog.verifyNextSegment();
           return rowTable.verifyNextPages(SCRUB_PAGE_COUNT);
         },
         unused -> {
@@ -542,13 +507,12 @@ public final class SqliteStorage implements Storage, Closeable {
     checkpointWorker.submitOperation(
         () -> {
           if (rowTable.readCheckpoint().sequence() < sequence) {
-            rowTable.writeEntries(valueLog.prepareCheckpoint(frozen), sequence);
+            rowTable.writeEntries(frozen, sequence);
           }
           rowTable.flushWriteAheadLog();
           rowTable.locateLeaves(leaves);
-          valueLog.finishCheckpoint();
           redoLog.deleteFilesBefore(sequence + 1);
-          return rowTable.getLatestIndex().countUsedBytes() + valueLog.countUsedBytes();
+          return rowTable.getLatestIndex().countUsedBytes();
         },
         tableBytes -> {
           usedBytes = tableBytes;
