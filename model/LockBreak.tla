@@ -6,7 +6,7 @@ EXTENDS Epochs
 
 CONSTANTS Ballots,  \* of the break register
           Mode,     \* T's change: "written" in the proposal, "voted", or a "shared" update
-          Event     \* what creates epoch 2: "handoff", "revival", "fork" or "late fork";
+          Event     \* what creates epoch 2: "handoff", "revival" or "fork";
                     \* with "resumption", co-owners merge each other's rows instead
 
 VARIABLES rows, serving,
@@ -40,7 +40,7 @@ Init ==
   /\ isExpired = FALSE
   /\ written = [t |-> IF Mode = "shared" THEN {} ELSE {"t"}, u |-> {}]
 
-IsFork(r) == r[1] = 2 /\ Event \in {"fork", "late fork"}
+IsFork(r) == r[1] = 2 /\ Event = "fork"
 IsRevived(r) == r[1] = 2 /\ Event = "revival"
 IsCommitted == (hasAccepts /\ HasQuorum(votes)) \/ register \in {"irrevocable", "overturned"}
 IsAbandoned == register \in {"abandon", "overturned"}
@@ -68,7 +68,7 @@ MergeRows(sources) ==
 (* A ballot stays on its branch; the highest one is the fork's. *)
 Answers(r, b) ==
   /\ ~isExpired /\ ~IsRevived(r)
-  /\ Event \in {"fork", "late fork"} => (IsFork(r) <=> b = Max(Ballots))
+  /\ Event = "fork" => (IsFork(r) <=> b = Max(Ballots))
 
 Promise(r, b) ==
   /\ Answers(r, b) /\ rows[r].promised <= b /\ ~rows[r].chosen
@@ -182,8 +182,8 @@ StartEpoch ==
                  rows' = [r \in Replicas |-> IF r[1] = 2 THEN rows[survivor] ELSE EmptyRow]
             /\ serving' = ReplicasOf(2)
        [] OTHER ->
-            (* The backups of a late fork may hold a break that is accepted and not chosen. *)
-            /\ Event = "fork" => \A r \in serving : rows[r].accepted >= 0 => HasQuorum(accepts[rows[r].ballot])
+            (* A fork would adopt a break that is accepted and not chosen, so it has none. *)
+            /\ \A r \in serving : rows[r].accepted >= 0 => HasQuorum(accepts[rows[r].ballot])
             /\ rows' = [r \in Replicas |-> IF r[1] = 2 THEN MergeRows({rows[s] : s \in serving}) ELSE rows[r]]
             /\ serving' = Replicas
 

@@ -21,6 +21,8 @@ reason, an attempt that is in flight when its decision shard is lost still block
 In one simulated run each of `standard --scale 0.03 --duration 30s --datagrams`, the booking p50 rose from 1,171 to 1,507 ms, the p99
 from 1,626 to 2,038 ms, and the nodes' traffic by 5%.
 
+[Lock breaks](../lock-breaks.md) have since replaced that round for transactions that read.
+
 **A failed attempt** also deleted the report of released attempts, as the decision owners now know each ID first. Real nodes and
 the simulator then had late settlements: a cut-off former owner can be the only one that has granted the receipt's lock.
 
