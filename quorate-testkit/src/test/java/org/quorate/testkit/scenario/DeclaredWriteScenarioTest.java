@@ -15,6 +15,7 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -100,6 +101,12 @@ class DeclaredWriteScenarioTest extends Scenario {
     Call debit = startBooking(client, "item", createDebit(7));
     waitUntil(() -> changes.size() >= 3);
     assertThat(listModes(changes)).containsOnly(LockRequest.Mode.VOTE);
+    long requestId = changes.get(0).message().getRequestId();
+    assertThat(
+            awaitMessage(
+                matchSenders(nodeA)
+                    .and(Messages.matchMessage(reply -> reply.getRequestId() == requestId))))
+        .matches(Messages.matchVote(Vote.Kind.WAITING));
 
     commit.release();
 
