@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Commit protocol](commit-protocol.md)
 - [Locking reads with queued grants](locking-reads.md)
+- [Validation in place of the lock check](validation.md)
 - [Breaking read locks](lock-breaks.md)
 - [The voted path](voted-path.md)
 - [Guarded updates](guarded-updates.md)

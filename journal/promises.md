@@ -44,7 +44,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 ## Reads, snapshots and watches
 
 - R1 Snapshots, watches and exports are strictly serializable: they have every commit acknowledged before they began. (docs/guarantees.md)
-- R2 One execution reads one snapshot, even if discarded, plus its own writes. (Transaction.java)
+- R2 One execution reads one snapshot, even if discarded, plus its own writes. Only a discarded one may see two unrelated, concurrent commits out of real-time order. (Transaction.java)
 - R3 A watch gives the current state, then snapshots with no lower and at least one higher version; it may skip versions. After a fork it returns to the network's records. (QuorateClient.java, docs/guarantees.md)
 - R4 A watch never falls below what its own client has read or committed. (docs/guarantees.md)
 - R5 `DISCONNECTED` comes within about 25 s (45 s if some owner answers); the watch reconnects, with missed changes before `CONNECTED`. (docs/java-api.md)
