@@ -4,9 +4,10 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.GarbageCollectorMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
@@ -22,21 +23,18 @@ final class HeapSizer {
   private static final Duration MAX_QUIET_CPU_TIME = INTERVAL.dividedBy(3);
 
   /** A heap of this size is not worth the pause of a full collection. */
-  private static final long MIN_HEAP_BYTES = 48 << 20;
+  private static final long MIN_HEAP_BYTES = 56 << 20;
 
   private static final long MAX_BACKOFF_COUNT = 60;
   private static final long SATURATED_HEAP_BYTES = 256 << 20;
   private static final long MIN_SATURATED_BYTES_PER_SECOND = 32 << 20;
-
-  /** The launcher's {@code NewRatio} makes the eden a fifth of the heap. */
-  private static final int HEAP_TO_EDEN_RATIO = 5;
 
   // The launcher's limits on the free part of the old generation after a full collection.
   private static final long MIN_FREE_PERCENT = 30;
   private static final long MAX_FREE_PERCENT = 35;
 
   private Duration previousCpuTime = Duration.ZERO;
-  private long previousCollectionCount;
+  private long previousAllocatedBytes;
   private boolean isEnlarged;
   private long skippedCount;
   private long backoffCount;
@@ -69,6 +67,7 @@ final class HeapSizer {
 
   /** Returns the free part of the old generation that gives a heap of {@code heapBytes}. */
   static long computeFreePercent(long liveBytes, long heapBytes) {
+    // The launcher sets NewRatio to 3.
     long oldGenerationBytes = heapBytes * 3 / 4;
     return Longs.constrainToRange(99 - 100 * liveBytes / oldGenerationBytes, MIN_FREE_PERCENT, 99);
   }
@@ -76,9 +75,9 @@ final class HeapSizer {
   private void resizeHeap() {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     Duration usedCpuTime = cpuTime.minus(previousCpuTime);
-    long edenBytes = Runtime.getRuntime().totalMemory() / HEAP_TO_EDEN_RATIO;
-    long allocatedBytes = (countCollections() - previousCollectionCount) * edenBytes;
-    boolean isSaturated = isSaturated(usedCpuTime, allocatedBytes, isEnlarged);
+    long allocatedBytes = countAllocatedBytes();
+    boolean isSaturated =
+        isSaturated(usedCpuTime, allocatedBytes - previousAllocatedBytes, isEnlarged);
     if (isSaturated && !isEnlarged) {
       enlargeHeap();
     } else if (!isSaturated && isEnlarged) {
@@ -89,7 +88,7 @@ final class HeapSizer {
     }
     isEnlarged = isSaturated;
     previousCpuTime = cpuTime;
-    previousCollectionCount = countCollections();
+    previousAllocatedBytes = allocatedBytes;
   }
 
   /** The minimum holds for one collection only, or it would multiply any growth of live data. */
@@ -117,10 +116,10 @@ final class HeapSizer {
     }
   }
 
-  private static long countCollections() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
-        .sum();
+  /** Returns the bytes that the live threads have ever allocated. */
+  private static long countAllocatedBytes() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Arrays.stream(threads.getThreadAllocatedBytes(threads.getAllThreadIds())).sum();
   }
 
   private static void setFreePercent(String optionName, long percent) {
