@@ -1,5 +1,6 @@
 package org.quorate.transport;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.modes.ChaCha20Poly1305;
@@ -13,6 +14,7 @@ final class DatagramCipher {
 
   private final ChaCha20Poly1305 encryptor = new ChaCha20Poly1305();
   private final ChaCha20Poly1305 decryptor = new ChaCha20Poly1305();
+  private final byte[] openedPayload = new byte[DatagramTransport.MAX_DATAGRAM_BYTES];
 
   /** Encrypts {@code payload} into {@code datagram} after its header; returns the total length. */
   int sealPayload(byte[] key, byte[] datagram, int headerBytes, byte[] payload, int payloadBytes) {
@@ -26,15 +28,16 @@ final class DatagramCipher {
     }
   }
 
-  /** Returns the payload, or null if {@code datagram} was not sealed with {@code key}. */
-  byte @Nullable [] openPayload(byte[] key, byte[] datagram, int headerBytes) {
+  /**
+   * Returns the payload, which the next call overwrites, or null if {@code datagram} was not sealed
+   * with {@code key}.
+   */
+  @Nullable ByteBuffer openPayload(byte[] key, byte[] datagram, int headerBytes) {
     initialize(decryptor, false, key, datagram, headerBytes);
     int sealedBytes = datagram.length - headerBytes;
-    byte[] payload = new byte[sealedBytes - TAG_BYTES];
-    int length = decryptor.processBytes(datagram, headerBytes, sealedBytes, payload, 0);
+    int length = decryptor.processBytes(datagram, headerBytes, sealedBytes, openedPayload, 0);
     try {
-      decryptor.doFinal(payload, length);
-      return payload;
+      return ByteBuffer.wrap(openedPayload, 0, length + decryptor.doFinal(openedPayload, length));
     } catch (InvalidCipherTextException exception) {
       return null;
     }

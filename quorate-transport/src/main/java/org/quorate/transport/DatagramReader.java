@@ -2,6 +2,7 @@ package org.quorate.transport;
 
 import com.google.protobuf.ByteString;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ final class DatagramReader {
             ? cached
             : keyRing.derivePairing(
                 header.senderKey(), header.instanceId(), header.hasFlag(Header.ANY_NODE));
-    byte[] payload =
+    ByteBuffer payload =
         pairing == null
             ? null
             : cipher.openPayload(pairing.receiveKey, datagram, Header.getLength(header.flags()));
@@ -143,7 +144,7 @@ final class DatagramReader {
   }
 
   private @Nullable Accepted acceptPayload(
-      @Nullable Connection connection, Pairing pairing, Header header, byte[] payload) {
+      @Nullable Connection connection, Pairing pairing, Header header, ByteBuffer payload) {
     if (connection == null) {
       return dropDatagram(TransportCounters.DROPPED_UNAUTHENTIC);
     }

@@ -38,11 +38,10 @@ sealed interface Frame {
   }
 
   /** Returns the frames before the padding, or null if any is malformed. */
-  static @Nullable List<Frame> parseAll(byte[] payload) {
+  static @Nullable List<Frame> parseAll(ByteBuffer input) {
     List<Frame> frames = new ArrayList<>();
-    ByteBuffer input = ByteBuffer.wrap(payload);
     try {
-      while (input.hasRemaining() && payload[input.position()] != 0) {
+      while (input.hasRemaining() && input.get(input.position()) != 0) {
         int prefix = input.getChar();
         frames.add(parseBody(prefix >> LENGTH_BITS, prefix & ((1 << LENGTH_BITS) - 1), input));
       }
