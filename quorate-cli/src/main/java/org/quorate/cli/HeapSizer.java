@@ -23,7 +23,7 @@ final class HeapSizer {
   private static final Duration MAX_QUIET_CPU_TIME = INTERVAL.dividedBy(3);
 
   /** A heap of this size is not worth the pause of a full collection. */
-  private static final long MIN_HEAP_BYTES = 56 << 20;
+  private static final long MIN_HEAP_BYTES = 48 << 20;
 
   private static final long MAX_BACKOFF_COUNT = 60;
   private static final long SATURATED_HEAP_BYTES = 256 << 20;
