@@ -45,6 +45,7 @@ Each file records one design decision: the problem, every option with its number
 - [Nodes behind home routers](home-networks.md)
 - [The node's store](storage.md)
 - [Store format 2](store-format-2.md)
+- [The store's CPU time and disk writes](store-cost.md)
 - [Locking a directory inside someone else's process](directory-lock.md)
 - [Assumptions about libraries and the operating system](library-assumptions.md)
 
