@@ -40,6 +40,7 @@ import org.quorate.testkit.history.HistoryRecorder;
 import org.quorate.testkit.history.Operation;
 import org.quorate.testkit.history.check.CheckReport;
 import org.quorate.testkit.history.check.HistoryChecker;
+import org.quorate.testkit.simulation.invariant.BreakInvariant;
 import org.quorate.testkit.simulation.invariant.ConfigurationInvariant;
 import org.quorate.testkit.simulation.invariant.DecisionInvariant;
 import org.quorate.testkit.simulation.invariant.DurabilityInvariant;
@@ -351,6 +352,7 @@ public final class SimulatedCluster {
     if (agreementInvariants.isEmpty()) {
       agreementInvariants.add(new ConfigurationInvariant());
       agreementInvariants.add(new DecisionInvariant(key -> isExempt.test(key)));
+      agreementInvariants.add(new BreakInvariant(key -> isExempt.test(key)));
       agreementInvariants.add(new VersionInvariant(key -> isExempt.test(key)));
       agreementInvariants.forEach(network::addObserver);
     }

@@ -1,6 +1,5 @@
 package org.quorate.testkit.scenario;
 
-import okhttp3.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.FINAL_MERGE;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import okhttp3.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

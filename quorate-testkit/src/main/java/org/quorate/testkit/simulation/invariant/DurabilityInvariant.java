@@ -1,5 +1,6 @@
 package org.quorate.testkit.simulation.invariant;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,7 +45,11 @@ public final class DurabilityInvariant implements MessageObserver {
 
   /** Returns the listener to the durable writes of a process that starts on {@code host}. */
   public BiConsumer<ByteString, @Nullable ByteString> watchStore(SimulatedHost host) {
-    Map<Field, Long> values = new HashMap<>();
+    // A break register answers without a new write, also in a later process.
+    Map<Field, Long> values =
+        new HashMap<>(
+            Maps.filterKeys(
+                durableValuesByHost.getOrDefault(host, Map.of()), BreakPromise.class::isInstance));
     durableValuesByHost.put(host, values);
     return (key, value) -> {
       if (value != null) {

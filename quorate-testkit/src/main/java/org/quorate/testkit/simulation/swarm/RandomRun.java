@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.runtime.Counters;
@@ -47,9 +48,14 @@ public final class RandomRun {
 
   /** Draws the run of {@code seed}. */
   public RandomRun(long seed) {
+    this(seed, plan -> plan);
+  }
+
+  /** Creates the run of {@code seed}, with {@code changePlan} applied to its drawn plan. */
+  RandomRun(long seed, UnaryOperator<RunPlan> changePlan) {
     this.seed = seed;
     SplittableRandom seeds = new SplittableRandom(seed);
-    plan = RunPlan.drawPlan(new Choices(new Random(seeds.nextLong())));
+    plan = changePlan.apply(RunPlan.drawPlan(new Choices(new Random(seeds.nextLong()))));
     cluster = new SimulatedCluster(plan.createSettings(seeds.nextLong()));
     hasChangeFeed = seeds.nextDouble() < CHANGE_FEED_FRACTION;
     cluster.getQueue().setMaxEventCount(MAX_EVENT_COUNT);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.network.DatagramSettings;
@@ -71,6 +72,28 @@ record RunPlan(
             (double) choices.drawLogUniform(1, 16)),
         choices.drawChance(0.25),
         choices.drawChance(0.3));
+  }
+
+  /** Returns this plan with {@code kind} as its first fault and as half of the later ones. */
+  RunPlan emphasizeFault(FaultKind kind, long minFaultPhaseMillis) {
+    return new RunPlan(
+        Math.max(nodeCount, 3),
+        maxDelayMillis,
+        syncLatencyMicros,
+        datagrams,
+        retentionMillis,
+        eligibilityMillis,
+        splitBytes,
+        settlesFirst,
+        Math.max(faultPhaseMillis, minFaultPhaseMillis),
+        faultGapMillis,
+        maxFaultMillis,
+        triggeredFraction,
+        faults.stream().flatMap(other -> Stream.of(kind, other)).toList(),
+        workload,
+        cpuSlowdowns,
+        hasMembers,
+        hasPartitions);
   }
 
   boolean hasShortRetention() {
