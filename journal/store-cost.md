@@ -43,6 +43,9 @@ over 30 s. Equal nodes differed by 1 to 4%. No history had a violation.
 The last three were not run alone. By thread, checkpoints gave 2.8 of those 4 points, which is the longer
 log. The event loop and the log thread each changed by less than the noise.
 
+The longer log filled a disk with 60 MiB free, as the shorter one did with 30. The node then stalled, because no
+checkpoint could delete it. An eighth of the free space now bounds the log too.
+
 ## One sync
 
 [The second sync](bugs/redo-tail-damage.md) told a damaged last batch from a torn one. The log now does that
@@ -74,6 +77,9 @@ It gained 7.9, 8.5 and 6.8% saturated and 2% in F, below the required 10%, and w
 It passed the tests of `node.storage` and the fixtures, but the former use keys that stay in pages. Two tests of
 whole nodes failed; they damage records in `rows.db`. It also replaces nothing: outcomes are too small and
 too many for an index in memory. It needs 16 bytes of heap for each record, and a scan reads each record separately.
+
+**Do not restore it as it is.** On real processes, a damaged page of the manifest made it truncate every segment,
+writes to a deleted segment were acknowledged, and one flipped bit cost 8 records where a page is corrected.
 
 ## Roofline
 

@@ -41,6 +41,12 @@ public final class SqliteStorage implements Storage, Closeable {
   /** Bounds the redo log, as a multiple of the overlay's size, when writes keep coalescing. */
   private static final int LOG_SIZE_FACTOR = 4;
 
+  /** Also bounds the log, because the checkpoint that deletes it cannot run on a full disk. */
+  private static final int FREE_SPACE_DIVISOR = 8;
+
+  /** The free space is measured whenever the log has grown by this much. */
+  private static final long LOG_STEP_BYTES = 1 << 20;
+
   /** The approximate heap cost of an entry in a batch, beyond its payload. */
   private static final int BATCH_ENTRY_BYTES = 100;
 
@@ -59,6 +65,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private static final int SCRUB_PAGE_COUNT = 256;
 
   private final Closer resources;
+  private final Path directory;
   private final StoreOptions options;
   private final Scheduler scheduler;
   private final RowTable rowTable;
@@ -98,6 +105,7 @@ public final class SqliteStorage implements Storage, Closeable {
   private long lastSequence;
 
   private long usedBytes;
+  private long freeSpaceBytes = Long.MAX_VALUE;
   private boolean closed;
 
   private static final class Batch {
@@ -116,6 +124,7 @@ public final class SqliteStorage implements Storage, Closeable {
       Runnable lockCheck)
       throws IOException {
     this.resources = resources;
+    this.directory = directory;
     this.options = options;
     this.scheduler = scheduler;
     DurableFiles.createDirectory(directory);
@@ -389,8 +398,13 @@ public final class SqliteStorage implements Storage, Closeable {
         * (overlay.getHeapBytes() + (frozenOverlay == null ? 0 : frozenOverlay.getHeapBytes()));
   }
 
-  private boolean exceedsCheckpointSize(long limitBytes) {
-    return overlay.getHeapBytes() >= limitBytes || loggedBytes >= LOG_SIZE_FACTOR * limitBytes;
+  private boolean exceedsCheckpointSize(int factor) {
+    long logLimitBytes =
+        Math.min(
+            LOG_SIZE_FACTOR * options.checkpointBytes(),
+            Math.max(LOG_STEP_BYTES, freeSpaceBytes / FREE_SPACE_DIVISOR));
+    return overlay.getHeapBytes() >= factor * options.checkpointBytes()
+        || loggedBytes >= factor * logLimitBytes;
   }
 
   private void expireOverlay() {
@@ -428,18 +442,18 @@ public final class SqliteStorage implements Storage, Closeable {
   /** Starts to commit the open batch if possible. Called only at the start of a task. */
   private void cutBatch() {
     // While a checkpoint lags, batches wait, so the backlog grows and the caller sheds load.
-    boolean checkpointLagging =
-        frozenOverlay != null && exceedsCheckpointSize(2 * options.checkpointBytes());
+    boolean checkpointLagging = frozenOverlay != null && exceedsCheckpointSize(/* factor= */ 2);
     if (closed || committingBatch != null || checkpointLagging) {
       return;
     }
     cutTimer.cancel();
     Batch batch = openBatch;
     openBatch = new Batch();
+    boolean measuresFreeSpace = loggedBytes % LOG_STEP_BYTES + batch.sizeBytes >= LOG_STEP_BYTES;
     loggedBytes += batch.sizeBytes;
     // Above the disk limit, only a checkpoint shows whether deletions have freed enough space.
     boolean checkpointDue =
-        exceedsCheckpointSize(options.checkpointBytes())
+        exceedsCheckpointSize(/* factor= */ 1)
             || isOverlayOld
             || (exceedsDiskLimit() && loggedBytes > 0);
     Overlay checkpointOverlay = frozenOverlay == null && checkpointDue ? freezeOverlay() : null;
@@ -459,12 +473,13 @@ public final class SqliteStorage implements Storage, Closeable {
           if (checkpointOverlay != null) {
             redoLog.rotateFile();
           }
-          return batchSequence;
+          return measuresFreeSpace ? directory.toFile().getUsableSpace() : freeSpaceBytes;
         },
-        sequence -> {
+        freeBytes -> {
+          freeSpaceBytes = freeBytes;
           committingBatch = null;
           if (checkpointOverlay != null) {
-            startCheckpoint(checkpointOverlay, sequence);
+            startCheckpoint(checkpointOverlay, batchSequence);
           }
           // An empty batch would complete at once, ahead of this batch's callbacks.
           if (!openBatch.callbacks.isEmpty() && !openBatch.entries.isEmpty()) {

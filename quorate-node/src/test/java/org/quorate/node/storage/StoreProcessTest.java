@@ -57,6 +57,15 @@ class StoreProcessTest {
 
   @Test
   void fullFileSystemStallsTheStoreUntilSpaceReturns() throws Exception {
+    assertThat(runOnSmallFileSystem("fill")).containsExactly("stalled", "recovered 400 tasks");
+  }
+
+  @Test
+  void redoLogDoesNotFillSmallFileSystem() throws Exception {
+    assertThat(runOnSmallFileSystem("overwrite")).containsExactly("warnings: []");
+  }
+
+  private List<String> runOnSmallFileSystem(String mode) throws Exception {
     Path mountPoint = Files.createDirectory(root.resolve("mount"));
     // The mount is private to the child, and ends with it.
     List<String> launcher =
@@ -70,18 +79,22 @@ class StoreProcessTest {
     probe.add("true");
     assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "cannot mount a tmpfs");
 
-    Process child = startChild(launcher, "fill", mountPoint.resolve("data"));
+    Process child = startChild(launcher, mode, mountPoint.resolve("data"));
     try (BufferedReader output = child.inputReader()) {
-      assertThat(output.lines()).containsExactly("stalled", "recovered 400 tasks");
+      return output.lines().toList();
     } finally {
       child.destroyForcibly().waitFor();
     }
   }
 
-  /** The child process. Its arguments are "kill" or "fill", and a data directory. */
+  /** The child process. Its arguments are "kill", "fill" or "overwrite", and a data directory. */
   public static void main(String[] arguments) throws IOException {
     Path path = Path.of(arguments[1]);
     ManualLoop loop = new ManualLoop();
+    if (arguments[0].equals("overwrite")) {
+      overwriteValues(path, loop);
+      return;
+    }
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       OpenedStore store = openStore(directory, loop);
       store.recordIdentity();
@@ -94,6 +107,21 @@ class StoreProcessTest {
       }
     }
     System.out.println("recovered " + verifyStore(path) + " tasks");
+  }
+
+  /** Writes 100 MB to 2 MB of values, with the default options. */
+  private static void overwriteValues(Path path, ManualLoop loop) throws IOException {
+    StoreOptions options = new StoreOptions(new JdbcSqliteEngine(), Long.MAX_VALUE);
+    try (SqliteStorage storage = SqliteStorage.open(path, options, loop, loop)) {
+      Random random = new Random(9);
+      for (int index = 0; index < 500 && storage.getWarnings().isEmpty(); index++) {
+        storage.put(
+            copyFromUtf8("key " + index % 10), StorageContract.createBytes(random, 200_000));
+        storage.sync(() -> {});
+        loop.waitUntil(() -> storage.getBacklogBytes() == 0 || !storage.getWarnings().isEmpty());
+      }
+      System.out.println("warnings: " + storage.getWarnings());
+    }
   }
 
   private static void writeUntilKilled(SqliteStorage storage, ManualLoop loop) {
