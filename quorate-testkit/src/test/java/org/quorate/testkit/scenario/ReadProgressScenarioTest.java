@@ -3,6 +3,7 @@ package org.quorate.testkit.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -78,6 +81,38 @@ class ReadProgressScenarioTest extends Scenario {
         .isNotEmpty()
         .hasSizeLessThan(snapshots.size() / 4);
     calls.forEach(Scenario::assertCommitted);
+    cluster.checkHistory();
+  }
+
+  /** At these delays an append is nearly always pending, so a validation of its key would fail. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void readsAndWatchOfLedgerWithSteadyAppendsNeedNoBarrier(int keyCount) {
+    startCluster(7);
+    List<String> keys = List.of("ledger/ada", KEY, "stock/absent").subList(0, keyCount);
+    String ledgerKey = keys.get(0);
+    cluster.getRecorder().declareLedgers("ledger/");
+    SimulatedClient writer = addClient();
+    SimulatedClient reader = addClient();
+    List<Map<String, VersionedValue>> events = new ArrayList<>();
+    addClient().startWatch(keys, events::add);
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300)));
+    List<Call> calls = new ArrayList<>();
+    List<PendingResult<Optional<Map<String, VersionedValue>>>> snapshots = new ArrayList<>();
+
+    for (int index = 0; index < 60; index++) {
+      calls.add(
+          startCommit(writer, TransactionRequest.newBuilder().append(ledgerKey, index + ";").build()));
+      cluster.runFor(Duration.ofMillis(500));
+      snapshots.add(reader.startSnapshot(keys));
+    }
+
+    calls.forEach(Scenario::assertCommitted);
+    assertThat(snapshots).allSatisfy(snapshot -> assertThat(snapshot.awaitResult()).isPresent());
+    waitUntil(() -> requireNonNull(Iterables.getLast(events).get(ledgerKey)).getVersion() == 60);
+    assertThat(cluster.sumCounters()).doesNotContainKey("read_barriers");
     cluster.checkHistory();
   }
 

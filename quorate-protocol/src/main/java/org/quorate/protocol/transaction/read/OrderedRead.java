@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -96,7 +97,7 @@ public final class OrderedRead {
   public void start(Admission admission) {
     read.setAdmission(admission);
     read.resetLateRoundCount();
-    read.forgetBusyKey();
+    read.forgetBusyKeys();
     retryCount = 0;
     baseRecords = previousRecords;
     startRead(/* minTimestamp= */ 0);
@@ -148,7 +149,7 @@ public final class OrderedRead {
     if (ownsBarrier) {
       // The other readers of a busy key wait for the same commits, and end within a round trip.
       barrier.releaseLease(
-          read.hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
+          hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
     }
   }
 
@@ -183,12 +184,33 @@ public final class OrderedRead {
   }
 
   /**
-   * Returns whether {@code record} was committed before every later version of its key. That holds
-   * for the write of an exclusive lock, which names its writer. A guarded update may still be
-   * collecting locks when a later one commits.
+   * Returns whether {@code record} had all its votes before any later version of its key committed.
+   * That holds for the write of an exclusive lock, which names its writer, and for an append, for
+   * which later ones wait. An add may still be collecting locks when a later one commits.
    */
   private boolean precedesLaterCommits(Record record) {
-    return record.getWriter() != 0 || read.isLatestAtQuorum(record);
+    if (record.getWriter() != 0 || read.isLatestAtQuorum(record)) {
+      return true;
+    } else if (excludesAdds(record)) {
+      context.countEvent("reads_ordered_by_appends");
+      return true;
+    }
+    return false;
+  }
+
+  /** A value that is not an integer is neither the result of an add nor the base of one. */
+  private static boolean excludesAdds(@Nullable Record record) {
+    return record != null && Records.parseNumber(record) == null;
+  }
+
+  private boolean hasBusyKey() {
+    return !read.getBusyKeys().isEmpty();
+  }
+
+  /** If the other keys do not change, the first retry needs no validation of such a key. */
+  private boolean hasSoleBusyKeyWithAppends() {
+    return read.getBusyKeys().size() == 1
+        && excludesAdds(previousRecords.get(Iterables.getOnlyElement(read.getBusyKeys())));
   }
 
   private void finishIfCurrent(Map<ByteString, Record> records) {
@@ -231,7 +253,7 @@ public final class OrderedRead {
     int busyKeyCount = Collections2.filter(commitCounts, count -> count >= minCommitCount).size();
     // A call keeps its barrier once it has had a stale read.
     return (!ownsBarrier && barrier.isPeriodic())
-        || read.hasBusyKey()
+        || (hasBusyKey() && (retryCount > 0 || !hasSoleBusyKeyWithAppends()))
         || busyKeyCount > 1
         || retryCount >= MAX_RETRIES_WITHOUT_BARRIER;
   }
@@ -246,7 +268,7 @@ public final class OrderedRead {
   private void requestBarrier() {
     // A lead would only make the attempts in flight take longer.
     read.resetLateRoundCount();
-    barrier.requestLease(keys, /* isPeriodic= */ read.hasBusyKey() || !ownsBarrier);
+    barrier.requestLease(keys, /* isPeriodic= */ hasBusyKey() || !ownsBarrier);
   }
 
   private void finish(@Nullable Map<ByteString, Record> records) {

@@ -72,7 +72,7 @@ public final class SnapshotRead {
   private int lateRoundCount;
 
   private IntConsumer onLateRound = count -> {};
-  private boolean hasBusyKey;
+  private final Set<ByteString> busyKeys = new HashSet<>();
 
   /** A fold has no freshness check, and no need to ask for the outcomes that it waits for. */
   private boolean followsLocks;
@@ -151,8 +151,8 @@ public final class SnapshotRead {
   }
 
   /** Prepares for an unrelated later read of the same keys. */
-  void forgetBusyKey() {
-    hasBusyKey = false;
+  void forgetBusyKeys() {
+    busyKeys.clear();
   }
 
   /** Makes the next rounds start with no lead. */
@@ -236,9 +236,9 @@ public final class SnapshotRead {
     return requireNonNull(round).getTarget(key).getTally().getOrigin();
   }
 
-  /** Returns whether an owner has reported a busy key. */
-  boolean hasBusyKey() {
-    return hasBusyKey;
+  /** Returns the keys that an owner has reported as busy. */
+  Set<ByteString> getBusyKeys() {
+    return busyKeys;
   }
 
   private void addSeenVersion(Record record) {
@@ -314,7 +314,9 @@ public final class SnapshotRead {
       sampleTimes(sender, reply.getNetworkTimeMillis(), reply.getHeldMillis());
       for (ReadReply.Entry entry : reply.getEntriesList()) {
         addSeenVersion(entry.getRecord());
-        hasBusyKey |= entry.getBusy();
+        if (entry.getBusy()) {
+          busyKeys.add(entry.getRecord().getKey());
+        }
         if (entry.getOmittedValueBytes() > 0) {
           omittedBytesByKey.merge(
               entry.getRecord().getKey(), entry.getOmittedValueBytes(), Math::max);
