@@ -52,6 +52,9 @@ public final class OrderedRead {
   /** The highest timestamp of the commits that this client has reported since then. */
   private long requiredTimestamp;
 
+  /** For each key, the timestamp of a commit that an owner had reported before {@link #start}. */
+  private Map<ByteString, Long> reportedTimestamps = ImmutableMap.of();
+
   private Map<ByteString, Record> previousRecords = ImmutableMap.of();
 
   /** The first result of this read, or the last one of the previous read. */
@@ -95,6 +98,12 @@ public final class OrderedRead {
 
   /** Starts the read. If overloaded owners reject it, it waits for {@code admission}. */
   public void start(Admission admission) {
+    start(admission, /* reportedTimestamps= */ ImmutableMap.of());
+  }
+
+  /** Starts a read after owners have reported commits of some keys at {@code reportedTimestamps}. */
+  public void start(Admission admission, Map<ByteString, Long> reportedTimestamps) {
+    this.reportedTimestamps = ImmutableMap.copyOf(reportedTimestamps);
     read.setAdmission(admission);
     read.resetLateRoundCount();
     read.forgetBusyKeys();
@@ -165,7 +174,7 @@ public final class OrderedRead {
       return;
     }
     Map<ByteString, Record> recent =
-        Maps.filterValues(records, record -> !read.precedesStart(record));
+        Maps.filterValues(records, record -> !read.precedesStart(record) && !isReported(record));
     previousRecords = records;
     Set<ByteString> validatedKeys =
         recent.size() == 1 && Iterables.all(recent.values(), this::precedesLaterCommits)
@@ -181,6 +190,12 @@ public final class OrderedRead {
     context.countEvent("read_validations");
     validation = new Validation(validatedKeys, records);
     validation.start();
+  }
+
+  /** The commit of a guarded update, which names no writer, says nothing of the earlier ones. */
+  private boolean isReported(Record record) {
+    return record.getWriter() != 0
+        && record.getTimestamp() == reportedTimestamps.getOrDefault(record.getKey(), 0L);
   }
 
   /**

@@ -270,7 +270,7 @@ public final class KeyWatch {
       return;
     }
     if (isSynchronized) {
-      read.start(Admission.createExempt(context));
+      read.start(Admission.createExempt(context), reportedTimestamps);
     } else {
       handleSnapshot(null);
     }
