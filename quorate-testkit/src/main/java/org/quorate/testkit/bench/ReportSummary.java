@@ -31,6 +31,9 @@ public final class ReportSummary {
           report.path("watch_count"),
           report.path("watch_delay_count"));
       summary.addQuantiles("  after commit", report, "watch_delay");
+      if (report.has("normal_link_watch_delay_p50_ms")) {
+        summary.addQuantiles("  normal link", report, "normal_link_watch_delay");
+      }
     }
     summary.addFaults();
     summary.addMachineFaults();

@@ -96,6 +96,7 @@ final class Client {
   /** Starts the watch of {@code watcher}, if any. It lasts until the device goes silent. */
   void startWatch(Watchers.@Nullable Watcher watcher) {
     if (watcher != null) {
+      watcher.setSlowLink(link.isSlow());
       session.startWatch(watcher.getKeys(), watcher);
       process.setOnSuspension(watcher::recordEnd);
     }

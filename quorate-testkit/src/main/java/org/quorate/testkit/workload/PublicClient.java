@@ -62,6 +62,7 @@ final class PublicClient extends ClientInstrumentation {
           "cannot connect a client; each one needs three open files", exception);
     }
     if (watcher != null) {
+      watcher.setSlowLink(hasSlowLink());
       client.watch(watcher.getKeys(), watcher::recordSnapshot);
     }
   }

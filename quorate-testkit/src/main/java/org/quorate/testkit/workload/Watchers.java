@@ -59,6 +59,7 @@ final class Watchers {
 
     private long previousMicros = workload.getMicros();
     private long endMicros = Long.MAX_VALUE;
+    private boolean hasSlowLink;
 
     private Watcher(long clientId, List<String> keys) {
       this.clientId = clientId;
@@ -67,6 +68,10 @@ final class Watchers {
 
     List<String> getKeys() {
       return keys;
+    }
+
+    synchronized void setSlowLink(boolean isSlow) {
+      hasSlowLink = isSlow;
     }
 
     synchronized void recordSnapshot(Map<String, VersionedValue> records) {
@@ -116,11 +121,18 @@ final class Watchers {
       long untilMicros = delivery == null ? endMicros : delivery.getValue();
       long delayMillis = (untilMicros - commit.acknowledgedMicros()) / 1_000;
       if (delivery != null) {
-        measurements.getHistogram("watch_delay").addLatency((int) Math.max(delayMillis, 0));
+        addDelay(measurements, (int) Math.max(delayMillis, 0));
       } else if (delayMillis >= Workload.TIMEOUT_MILLIS) {
-        measurements.getHistogram("watch_delay").addLatency(LatencyHistogram.INFINITE);
+        addDelay(measurements, LatencyHistogram.INFINITE);
       } else if (delayMillis > 0) {
         measurements.addCount("watches_ended_before_delivery", 1);
+      }
+    }
+
+    private void addDelay(Measurements measurements, int delayMillis) {
+      measurements.getHistogram("watch_delay").addLatency(delayMillis);
+      if (!hasSlowLink) {
+        measurements.getHistogram("normal_link_watch_delay").addLatency(delayMillis);
       }
     }
   }

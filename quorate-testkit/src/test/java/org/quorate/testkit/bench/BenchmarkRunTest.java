@@ -89,6 +89,8 @@ class BenchmarkRunTest {
     assertThat(report.path("watch_count").asInt()).isPositive();
     assertThat(report.path("watch_delay_count").asInt()).isPositive();
     assertThat(report.path("watch_delay_p999_ms").asInt()).isPositive();
+    assertThat(report.path("normal_link_watch_delay_p999_ms").asInt())
+        .isBetween(1, report.path("watch_delay_p999_ms").asInt());
   }
 
   @Test
