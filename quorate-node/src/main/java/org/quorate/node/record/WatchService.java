@@ -20,6 +20,7 @@ import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CoalescedTask;
@@ -144,7 +145,9 @@ final class WatchService {
   /** Queues a notice for each watcher that lacks a commit in {@code row}. */
   void notifyWatchers(LiveRow row) {
     for (Watchers watchers : watchersByPosition.get(row.getPosition())) {
-      if (findCommitTimestamp(row) > watchers.commitTimestamp) {
+      // A watcher takes a notice as proof of a commit, and another key may share the position.
+      if (findCommitTimestamp(row) > watchers.commitTimestamp
+          && Keys.computeKeyHash(watchers.key).equals(Keys.computeKeyHash(row.getKey()))) {
         watchers.commitTimestamp = findCommitTimestamp(row);
         queueNotices(watchers);
       }

@@ -138,7 +138,8 @@ public final class Report {
     root.put("watch_ended_early_count", measurements.getCount("watches_ended_before_delivery"));
     addQuantiles(root, "watch_delay", delays);
     if (result.settings().profile().app().slowLinkFraction() > 0) {
-      addQuantiles(root, "normal_link_watch_delay", measurements.getHistogram("normal_link_watch_delay"));
+      addQuantiles(
+          root, "normal_link_watch_delay", measurements.getHistogram("normal_link_watch_delay"));
     }
   }
 

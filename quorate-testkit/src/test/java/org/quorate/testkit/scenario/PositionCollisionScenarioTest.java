@@ -3,6 +3,7 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ELECTION;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.Keys;
@@ -17,6 +18,21 @@ class PositionCollisionScenarioTest extends Scenario {
   void keysSharePosition() {
     assertThat(Keys.computePosition(Keys.encodeKey(FIRST_KEY)))
         .isEqualTo(Keys.computePosition(Keys.encodeKey(SECOND_KEY)));
+  }
+
+  @Test
+  void sendsNoNoticeOfCommitOnOtherKeyWithSamePosition() {
+    startCluster(3);
+    addClient().startWatch(List.of(FIRST_KEY), records -> {});
+    runSeconds(1);
+
+    writeRecords(Map.of(SECOND_KEY, "other"));
+    runSeconds(1);
+    assertThat(cluster.sumCounters()).doesNotContainKey("watch_notices");
+    writeRecords(Map.of(FIRST_KEY, "watched"));
+    runSeconds(1);
+
+    assertThat(cluster.sumCounters()).containsKey("watch_notices");
   }
 
   /** Only the merge of a resumption can bring the record to C. */

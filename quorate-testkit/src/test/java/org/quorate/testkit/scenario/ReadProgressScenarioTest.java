@@ -104,7 +104,8 @@ class ReadProgressScenarioTest extends Scenario {
 
     for (int index = 0; index < 60; index++) {
       calls.add(
-          startCommit(writer, TransactionRequest.newBuilder().append(ledgerKey, index + ";").build()));
+          startCommit(
+              writer, TransactionRequest.newBuilder().append(ledgerKey, index + ";").build()));
       cluster.runFor(Duration.ofMillis(500));
       snapshots.add(reader.startSnapshot(keys));
     }

@@ -101,7 +101,9 @@ public final class OrderedRead {
     start(admission, /* reportedTimestamps= */ ImmutableMap.of());
   }
 
-  /** Starts a read after owners have reported commits of some keys at {@code reportedTimestamps}. */
+  /**
+   * Starts a read after owners have reported commits of some keys at {@code reportedTimestamps}.
+   */
   public void start(Admission admission, Map<ByteString, Long> reportedTimestamps) {
     this.reportedTimestamps = ImmutableMap.copyOf(reportedTimestamps);
     read.setAdmission(admission);
@@ -157,8 +159,7 @@ public final class OrderedRead {
     }
     if (ownsBarrier) {
       // The other readers of a busy key wait for the same commits, and end within a round trip.
-      barrier.releaseLease(
-          hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
+      barrier.releaseLease(hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
     }
   }
 
