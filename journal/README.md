@@ -14,6 +14,7 @@ Each file records one design decision: the problem, every option with its number
 - [Cutting a chain of appends with a floor](append-floor.md)
 - [Reads in real-time order](read-order.md)
 - [The cost of ordered snapshots](snapshot-cost.md)
+- [Reading busy records](busy-records.md)
 - [Orphans that one owner knows](orphans.md)
 - [One ID, one outcome](transaction-ids.md)
 - [An ID belongs to one generation](id-generations.md)
