@@ -44,10 +44,10 @@ SetOutcome(a, value) ==
   /\ granted' = [granted EXCEPT ![a] = {}]
   /\ UNCHANGED <<locks, applied, refused>>
 
-(* Without tickets, a delegate that has forgotten a refusal runs a duplicate of the request. *)
+(* Without nonces, a delegate that has forgotten a refusal runs a duplicate of the request. *)
 Start(a) ==
   /\ \/ outcome[a] = "unsent" /\ (a = "honest" \/ ~refused)
-     \/ Weakening = "NoTicket" /\ a \in Delegates /\ outcome[a] = "abandon"
+     \/ Weakening = "NoNonce" /\ a \in Delegates /\ outcome[a] = "abandon"
   /\ SetOutcome(a, "open")
 
 Grant(a, k) ==
