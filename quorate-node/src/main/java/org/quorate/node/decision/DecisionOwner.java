@@ -368,7 +368,9 @@ public final class DecisionOwner {
           "proposal has an invalid write");
       if (Keys.isReceiptKey(write.getKey())) {
         checkArgument(
-            write.getKey().equals(receiptKey) && replace.getExpectedVersion() == 0,
+            (write.getKey().equals(receiptKey)
+                    || Keys.isMemberId(Keys.getTransactionId(write.getKey())))
+                && replace.getExpectedVersion() == 0,
             "invalid change of a receipt");
         Records.parseReceipt(replace.getValue());
       }

@@ -92,6 +92,9 @@ final class LockHolders {
     if (request.getPositionsCount() > 0) {
       holder.positions = request.getPositionsList();
     }
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      holder.subjectHash |= entry.getSubjectHash();
+    }
     holder.learner = request.getLearner();
     holder.startTimestamp = getStartTimestamp(request);
     // The decision owners take one delay to suspect the coordinator, and one to recover.
@@ -128,6 +131,12 @@ final class LockHolders {
   boolean exceedsSenderLimit(Peer sender, long attemptId) {
     return chargedSenders.count(getAccount(sender)) >= MAX_ATTEMPTS_PER_SENDER
         && !holdersByAttempt.containsKey(attemptId);
+  }
+
+  /** Returns whether a delegate runs {@code attemptId} for the member with {@code subjectHash}. */
+  boolean hasSubject(long attemptId, int subjectHash) {
+    Holder holder = holdersByAttempt.get(attemptId);
+    return holder != null && holder.subjectHash == subjectHash;
   }
 
   /** Returns the positions that {@code attemptId} has named in its lock requests. */
@@ -311,6 +320,7 @@ final class LockHolders {
     private @Nullable Peer coordinator;
     private ByteString learner = ByteString.EMPTY;
     private List<Long> positions = ImmutableList.of();
+    int subjectHash;
     private long startTimestamp = Long.MAX_VALUE;
     private long minCommitTimestamp;
     private boolean startsRecovery;

@@ -278,6 +278,9 @@ final class LockService {
     /** Whether this request, or an earlier one of its attempt that it replaces, was admitted. */
     private boolean isAdmitted;
 
+    /** See {@link #updateSubjectWait}. Such a request delays no other. */
+    private boolean waitsForSubject;
+
     KeyRequest(Peer sender, Message message, LockRequest.Entry entry, VoteCopyBudget budget) {
       this.sender = sender;
       this.message = message;
@@ -354,9 +357,10 @@ final class LockService {
 
     private void updateVote(Replica replica, LiveRow row) {
       boolean hadLock = vote.hasVoter() && hasLock(vote);
+      updateSubjectWait(row);
       LockVoter.QueueState queue =
           new LockVoter.QueueState(
-              !getOlderWaiters().isEmpty(),
+              waitsForSubject || !getOlderWaiters().isEmpty(),
               getOlderRequests()
                   .filter(other -> other.vote.getKind() == Vote.Kind.ADMITTED)
                   .transform(other -> other.entry.getClaim()),
@@ -380,6 +384,27 @@ final class LockService {
           && entry.getMode() == LockRequest.Mode.WRITE) {
         breaker.handleBlockedWrite(row.getKey(), request);
       }
+    }
+
+    /**
+     * Keeps a member that may not overwrite the key from filling its queue. Its next read lock
+     * follows the end of its previous one, and the requests that have waited for that.
+     */
+    private void updateSubjectWait(LiveRow row) {
+      waitsForSubject =
+          entry.getSubjectHash() != 0
+              && row.getLock(request.getAttemptId()) == null
+              && (Iterables.any(
+                      row.getLocks(),
+                      lock -> holders.hasSubject(lock.getAttemptId(), entry.getSubjectHash()))
+                  || (waitsForSubject && hasOtherWaiter()));
+    }
+
+    private boolean hasOtherWaiter() {
+      return FluentIterable.from(
+              locks.getOlderLockWaiters(entry.getKey(), new LockTable.Ticket(Long.MAX_VALUE, 0)))
+          .filter(KeyRequest.class)
+          .anyMatch(other -> other.vote.getKind() == Vote.Kind.WAITING && !other.waitsForSubject);
     }
 
     /** Tells the younger attempts that this one waits for them, and asks for holders' outcomes. */
@@ -449,6 +474,7 @@ final class LockService {
                   other.vote.getKind() == Vote.Kind.ADMITTED
                       ? claim == null
                       : other.vote.getKind() == Vote.Kind.WAITING
+                          && !other.waitsForSubject
                           && (other.request.getMayQueue() || other.entry.getOverdue())
                           && Claims.competeForRecord(other.claim, claim));
     }

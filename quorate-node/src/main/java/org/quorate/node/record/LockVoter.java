@@ -177,6 +177,12 @@ final class LockVoter {
     if (change.hasReplace() && version > change.getReplace().getExpectedVersion()) {
       return Vote.Kind.STALE;
     }
+    if (version > 0
+        && !request.getMemberTransactionId().isEmpty()
+        && Keys.isReceiptOf(row.getKey(), request.getMemberTransactionId())) {
+      // The grant on a receipt carries no record, so it stands for version 0.
+      return Vote.Kind.STALE;
+    }
     if (entry.hasExpectedValueHash()
         && version == change.getReplace().getExpectedVersion()
         && entry.getExpectedValueHash() != Records.hashValue(row.getRecord())) {

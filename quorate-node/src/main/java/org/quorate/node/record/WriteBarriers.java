@@ -40,13 +40,8 @@ final class WriteBarriers {
 
   private static final int DEFERRED_OVERHEAD_BYTES = 300;
 
-  /**
-   * An export's barrier has no {@code keys}, and covers all.
-   *
-   * @param transactionMillis see {@code BarrierRequest.transaction_millis}
-   */
-  private record Barrier(
-      Set<ByteString> keys, long timestamp, long transactionMillis, Timer expiry) {}
+  /** An export's barrier has no {@code keys}, and covers all. */
+  private record Barrier(Set<ByteString> keys, long timestamp, Timer expiry) {}
 
   private record DeferredRequest(
       Set<Long> barrierIds, int byteCount, Runnable task, Timer timeout) {}
@@ -73,28 +68,17 @@ final class WriteBarriers {
         granted.getBarrierId(),
         ImmutableSet.copyOf(granted.getKeysList()),
         granted.getTimestamp(),
-        granted.getTransactionMillis(),
         granted.getLeaseMillis());
   }
 
   /** Adds or renews a barrier on {@code keys}, or on all keys if there are none. */
   void putBarrier(long barrierId, Set<ByteString> keys, long timestamp, long leaseMillis) {
-    putBarrier(barrierId, keys, timestamp, /* transactionMillis= */ 0, leaseMillis);
-  }
-
-  private void putBarrier(
-      long barrierId,
-      Set<ByteString> keys,
-      long timestamp,
-      long transactionMillis,
-      long leaseMillis) {
     if (leaseMillis <= 0) {
       removeBarrier(barrierId);
     } else if (barriersById.size() < MAX_BARRIER_COUNT || barriersById.containsKey(barrierId)) {
       Timer expiry =
           context.schedule(Math.min(leaseMillis, MAX_LEASE_MILLIS), () -> removeBarrier(barrierId));
-      Barrier previous =
-          barriersById.put(barrierId, new Barrier(keys, timestamp, transactionMillis, expiry));
+      Barrier previous = barriersById.put(barrierId, new Barrier(keys, timestamp, expiry));
       if (previous != null) {
         previous.expiry().cancel();
       }
@@ -132,15 +116,12 @@ final class WriteBarriers {
       task.run();
       return;
     }
-    // Otherwise two members with barriers on one key would defer each other's delegates.
-    boolean hasOwnBarrier = hasTransactionBarrier(message.getLockRequest().getTransactionId());
     Set<Long> barrierIds = new HashSet<>();
     barriersById.forEach(
         (barrierId, barrier) -> {
           if (barrier.keys().isEmpty()
               ? Math.max(startTimestamp, commitTimestamp) > barrier.timestamp()
               : startTimestamp > barrier.timestamp()
-                  && !(hasOwnBarrier && barrier.transactionMillis() != 0)
                   && Iterables.any(keys, barrier.keys()::contains)) {
             barrierIds.add(barrierId);
           }
@@ -160,13 +141,6 @@ final class WriteBarriers {
     int byteCount = DEFERRED_OVERHEAD_BYTES + message.getSerializedSize();
     deferredBytes += byteCount;
     requests.add(new DeferredRequest(barrierIds, byteCount, task, timeout));
-  }
-
-  private boolean hasTransactionBarrier(ByteString transactionId) {
-    long creationMillis = Keys.getCreationMillis(transactionId);
-    return creationMillis != 0
-        && Iterables.any(
-            barriersById.values(), barrier -> barrier.transactionMillis() == creationMillis);
   }
 
   private void resumeRequests() {

@@ -244,6 +244,7 @@ public final class RouteRequester {
       if (!clock.isSynchronized() || clock.isContradicted(networkMillis, roundTripMillis)) {
         clock.replaceSamples(sender, networkMillis, roundTripMillis);
         requester.getRoundTrip().addSample(roundTripMillis);
+        requester.getShardLatencies().addOwnerSample(sender, roundTripMillis);
       }
       return true;
     }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Peer;
 
@@ -43,7 +44,20 @@ public final class ShardLatencies {
     return silentOwners.contains(owner);
   }
 
-  void addOwnerSample(Peer owner, long roundTripMillis) {
+  /** Returns the node with the shortest measured round trip, or null if none is measured. */
+  public @Nullable Peer findNearestNode() {
+    return millisByOwner.isEmpty()
+        ? null
+        : Collections.min(millisByOwner.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  /** Forgets the round trip of {@code node}, which has stopped answering. */
+  public void removeNode(Peer node) {
+    millisByOwner.remove(node);
+  }
+
+  /** Records that {@code owner} has answered after {@code roundTripMillis}. */
+  public void addOwnerSample(Peer owner, long roundTripMillis) {
     millisByOwner.merge(owner, roundTripMillis, ShardLatencies::mergeSample);
   }
 

@@ -20,6 +20,7 @@ import org.quorate.api.Principal;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.commit.Attempt;
@@ -44,6 +45,9 @@ final class BodyExecution implements TransactionContext {
 
   /** That of the attempt which has supplied the latest records. Null if a snapshot has. */
   private @Nullable ReadValidator validator;
+
+  /** The latest read, unless this client has made it without a delegate. */
+  private @Nullable DelegatedRead delegatedRead;
 
   /** Null until the body has submitted its request. */
   private @Nullable RequestCommit commit;
@@ -85,29 +89,20 @@ final class BodyExecution implements TransactionContext {
     if (refuseIfForbidden(MemberRights.findUnreadableKey(principal, keys))) {
       return;
     }
-    if (!Iterables.all(
-        Sets.union(allKeys, declaredKeys), key -> MemberRights.canLock(principal, key))) {
+    if (!canLock(allKeys)) {
       attempts.stopLocking();
       attempts.getRenewal().resumeTimer();
     }
     Consumer<Map<ByteString, Record>> deliverRecords =
         records -> {
           call.endStep(CallState.EXECUTING);
-          delegation.startFunctionTimer(readRecords.isEmpty());
+
           this.onDiscarded = () -> {};
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
           call.getBody().observeReadOrder(findValidator(allKeys) == null);
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
-    call.runAdmittedStep(
-        CallState.READING,
-        allKeys,
-        () -> {
-          if (MemberRights.hasPartialRights(principal)) {
-            delegation.selectDelegate();
-          }
-          readKeys(allKeys, deliverRecords);
-        });
+    call.runAdmittedStep(CallState.READING, allKeys, () -> readKeys(allKeys, deliverRecords));
   }
 
   @Override
@@ -116,7 +111,7 @@ final class BodyExecution implements TransactionContext {
       return;
     }
     commit = new RequestCommit(call, context, attempts, this, request);
-    delegation.stopFunctionTimer();
+
     declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
     if (attempts.getReadMode() == ReadMode.SNAPSHOT) {
       attempts.setReadMode(ReadMode.LOCKING);
@@ -149,6 +144,15 @@ final class BodyExecution implements TransactionContext {
   // Reads, for the body and for its commit.
 
   private void readKeys(Set<ByteString> keys, Consumer<Map<ByteString, Record>> next) {
+    if (attempts.getReadMode() == ReadMode.DELEGATED) {
+      delegatedRead = new DelegatedRead(call, context, attempts, delegation, this);
+      delegatedRead.start(keys, records -> compareReads(records, keys, next));
+      return;
+    }
+    delegatedRead = null;
+    if (MemberRights.hasPartialRights(principal)) {
+      delegation.selectDelegate();
+    }
     if (attempts.getReadMode() != ReadMode.LOCKING) {
       if (attempts.getReadMode() == ReadMode.OPTIMISTIC) {
         attempts.lockReceipt();
@@ -159,6 +163,12 @@ final class BodyExecution implements TransactionContext {
     } else {
       lockRecords(keys, keys, next);
     }
+  }
+
+  /** Returns whether this client may itself lock {@code keys} and the declared keys. */
+  boolean canLock(Set<ByteString> keys) {
+    return Iterables.all(
+        Sets.union(keys, declaredKeys), key -> MemberRights.canLock(principal, key));
   }
 
   /** Reads under locks, and continues unless an earlier read is stale. */
@@ -194,16 +204,23 @@ final class BodyExecution implements TransactionContext {
         new OrderedRead(
             context,
             keys,
-            delegation.getBarrier(),
             records -> {
               if (records == null) {
                 call.refuseUnread();
+                return;
+              }
+              if (records.isEmpty()) {
+                var unused = call.getBody().admitValue(keys.iterator().next(), Integer.MAX_VALUE);
                 return;
               }
               attempts.setSnapshotTimestamp(Records.findNewestTimestamp(records.values()) + 1);
               validator = null;
               compareReads(records, keys, next);
             });
+    if (commit == null && !call.getBody().getMemberTransactionId().isEmpty()) {
+      // A snapshot cannot charge its downloads to the member's quota.
+      read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
+    }
     call.setOperation(read::cancel);
     read.start(attempts.getAdmission());
   }
@@ -240,8 +257,17 @@ final class BodyExecution implements TransactionContext {
   }
 
   /** Returns the validator that a result which rests on {@code keys} needs, or null. */
-  @Nullable ReadValidator findValidator(Set<ByteString> keys) {
-    return validator == null || validator.permitsResult(keys) ? null : validator;
+  @Nullable ResultValidator findValidator(Set<ByteString> keys) {
+    if (delegatedRead != null) {
+      return delegatedRead.isValidated() ? null : delegatedRead;
+    }
+    return validator == null || validator.permitsResult(keys) ? null : validator::validateResult;
+  }
+
+  /** Returns whether a delegate may hold locks for this call, and so has to commit its request. */
+  boolean hasDelegate() {
+    return delegatedRead != null
+        || (attempts.getReadMode() == ReadMode.DELEGATED && delegation.hasSentStep());
   }
 
   Map<ByteString, Record> getReadRecords() {
@@ -256,7 +282,9 @@ final class BodyExecution implements TransactionContext {
 
   /** Checks the reads and the request on a snapshot with {@code key}, before any new lock. */
   void retryAfterSnapshot(ByteString key) {
-    if (commit == null) {
+    if (commit == null && Keys.isReceiptKey(key)) {
+      call.refuseCall(FailedCondition.MEMBER_RECEIPT);
+    } else if (commit == null) {
       attempts.setReadMode(ReadMode.SNAPSHOT);
       call.retryStep();
     } else {

@@ -37,16 +37,18 @@ final class CallAttempts {
   private final PeerContext context;
   private final TransactionId id;
   private final ByteString memberTransactionId;
-  private final long deadlineMillis;
+
   private final Attempt.Listener listener;
   private final IdRenewal renewal;
   private final RecoveryDelay recoveryDelay;
 
-  /** In network time. A suspend stops {@link #deadlineMillis}, but must not extend a delegation. */
-  private final long maxExpiryMillis;
-
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
+
+  private long deadlineMillis;
+
+  /** In network time. A suspend stops {@link #deadlineMillis}, but must not extend a delegation. */
+  private long maxExpiryMillis;
 
   private Admission admission;
   private ReadMode readMode = ReadMode.LOCKING;
@@ -70,15 +72,20 @@ final class CallAttempts {
     this.context = context;
     this.id = id;
     this.memberTransactionId = body.getMemberTransactionId();
-    this.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
-    this.maxExpiryMillis =
-        body.getMemberReceipt().isEmpty()
-            ? Long.MAX_VALUE
-            : context.clock().getMillis() + timeoutMillis;
+    setTimeout(timeoutMillis);
     this.listener = listener;
     this.renewal = new IdRenewal(context, onRenewalDue);
     this.recoveryDelay = new RecoveryDelay(context);
     this.admission = Admission.createExempt(context);
+  }
+
+  /** Makes the lock requests of new attempts expire after {@code timeoutMillis}. */
+  void setTimeout(long timeoutMillis) {
+    deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+    maxExpiryMillis =
+        memberTransactionId.isEmpty()
+            ? Long.MAX_VALUE
+            : context.clock().getMillis() + timeoutMillis;
   }
 
   /** Sets the priority and the read mode, which need a connected client. */
@@ -87,6 +94,8 @@ final class CallAttempts {
     if (context.requester().getRoundTrip().getMeanMillis() > MAX_LOCKING_ROUND_TRIP_MILLIS
         && !context.requester().hasRecentOverload()) {
       readMode = ReadMode.OPTIMISTIC;
+    } else if (MemberRights.hasPartialRights(context.environment().network().getLocalPrincipal())) {
+      readMode = ReadMode.DELEGATED;
     }
   }
 
@@ -172,7 +181,9 @@ final class CallAttempts {
     }
     releaseAttempt(/* isDeclined= */ false);
     renewal.cancelTimer();
-    readMode = ReadMode.SNAPSHOT;
+    if (readMode != ReadMode.DELEGATED) {
+      readMode = ReadMode.SNAPSHOT;
+    }
   }
 
   /** Aborts the ID in the background, if an attempt has made it known to any owner. */

@@ -8,7 +8,7 @@ enum CallState {
   NEW,
   /** The body runs. An attempt that fails meanwhile is replaced at the body's next request. */
   EXECUTING,
-  /** The body waits for records, from read locks or from a snapshot. */
+  /** The body waits for records, from read locks, a delegate or a snapshot. */
   READING,
   /** Large values go to their owners, ahead of the lock requests that refer to them. */
   UPLOADING,
@@ -16,7 +16,7 @@ enum CallState {
   DELEGATING,
   /** The request is checked, locked and proposed. */
   COMMITTING,
-  /** A conflict delays the retry of a step, or the rerun of the body. */
+  /** A conflict delays the retry of a step. */
   BACKING_OFF,
   /** A refusal rests on several records, and waits for their validation. */
   VALIDATING,
@@ -28,10 +28,11 @@ enum CallState {
   Set<CallState> getSuccessors() {
     return switch (this) {
       case NEW -> EnumSet.of(EXECUTING, FINISHED);
-      case EXECUTING -> EnumSet.of(READING, DELEGATING, COMMITTING, VALIDATING, ABORTING, FINISHED);
+      case EXECUTING ->
+          EnumSet.of(EXECUTING, READING, DELEGATING, COMMITTING, VALIDATING, ABORTING, FINISHED);
       case READING, BACKING_OFF -> EnumSet.complementOf(EnumSet.of(NEW, UPLOADING));
       case UPLOADING -> EnumSet.of(EXECUTING, COMMITTING, ABORTING, FINISHED);
-      case DELEGATING -> EnumSet.of(DELEGATING, BACKING_OFF, VALIDATING, ABORTING, FINISHED);
+      case DELEGATING -> EnumSet.of(EXECUTING, DELEGATING, VALIDATING, ABORTING, FINISHED);
       case COMMITTING -> EnumSet.complementOf(EnumSet.of(NEW, READING));
       case VALIDATING -> EnumSet.of(EXECUTING, ABORTING, FINISHED);
       case ABORTING -> EnumSet.of(ABORTING, FINISHED);

@@ -24,7 +24,6 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Outcome;
-import org.quorate.api.Principal;
 import org.quorate.api.RecordPage;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -41,15 +40,11 @@ import org.quorate.protocol.TransactionIdTag.TimeSource;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
-import org.quorate.protocol.transaction.commit.RequestPlanner;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.read.OrderedRead;
 import org.quorate.protocol.transaction.read.PageSources;
 import org.quorate.protocol.transaction.read.PartitionRead;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
-import org.quorate.protocol.wire.AdmissionLimit;
-import org.quorate.protocol.wire.Change;
-import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
 
 /**
@@ -429,60 +424,9 @@ public final class Coordinator {
     runTransaction(id, timeoutMillis, transaction -> transaction.commit(request), callback);
   }
 
-  /**
-   * Commits {@code request} under a new ID, together with the receipt of {@code memberId}. If
-   * overloaded owners reject {@code sheddingRank}, {@code callback} also gets their limit.
-   */
-  public void commitForMember(
-      Principal member,
-      TransactionId memberId,
-      long fingerprint,
-      TransactionRequest request,
-      Map<ByteString, Long> valueHashes,
-      int sheddingRank,
-      long timeoutMillis,
-      BiConsumer<TransactionResult, @Nullable AdmissionLimit> callback) {
-    TransactionBody body =
-        new TransactionBody() {
-          @Override
-          public void execute(TransactionContext transaction) {
-            transaction.commit(request);
-          }
-
-          @Override
-          public Map<ByteString, Long> getValueHashes() {
-            return valueHashes;
-          }
-
-          @Override
-          public Principal getDelegator() {
-            return member;
-          }
-
-          @Override
-          public ByteString getMemberTransactionId() {
-            return ByteString.copyFrom(memberId.toByteArray());
-          }
-
-          @Override
-          public Map<ByteString, Change> getMemberReceipt() {
-            return ImmutableMap.of(
-                Keys.getReceiptKey(getMemberTransactionId()),
-                RequestPlanner.createReceiptChange(
-                    Receipt.newBuilder().setRequestFingerprint(fingerprint)));
-          }
-        };
-    Admission admission = Admission.createDelegated(context, sheddingRank);
-    TransactionCall call =
-        new TransactionCall(
-            context,
-            ids.createDelegateId(memberId),
-            /* isOnlyUse= */ true,
-            timeoutMillis,
-            body,
-            result -> callback.accept(result, admission.findRejection()));
-    call.setAdmission(admission);
-    connect(ImmutableList.of(), timeoutMillis, call::start);
+  /** Returns a new ID under which this node commits for {@code memberId}. */
+  TransactionId createDelegateId(TransactionId memberId) {
+    return ids.createDelegateId(memberId);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
@@ -69,19 +70,24 @@ public final class DelegationCodec {
     return request.build();
   }
 
-  /** Returns the value hashes of the keys with an expected version, which need {@code read}. */
-  public static Map<ByteString, Long> decodeValueHashes(List<DelegationRequest.Entry> entries) {
-    Map<ByteString, Long> hashes = new LinkedHashMap<>();
-    for (DelegationRequest.Entry entry : entries) {
-      if (entry.hasExpectedVersion() && entry.hasExpectedValueHash()) {
-        hashes.put(Keys.encodeKey(entry.getKey()), entry.getExpectedValueHash());
+  /** Returns {@code keys}, each with its version and value hash in {@code knownRecords}, if any. */
+  static List<DelegationRequest.Entry> encodeReads(
+      Set<ByteString> keys, Map<ByteString, Record> knownRecords) {
+    List<DelegationRequest.Entry> entries = new ArrayList<>();
+    for (ByteString key : keys) {
+      DelegationRequest.Entry.Builder entry =
+          DelegationRequest.Entry.newBuilder().setKey(Keys.decodeKey(key));
+      Record known = knownRecords.get(key);
+      if (known != null) {
+        entry.setExpectedVersion(known.getVersion()).setExpectedValueHash(Records.hashValue(known));
       }
+      entries.add(entry.build());
     }
-    return hashes;
+    return entries;
   }
 
   /** Returns the reply that reports {@code result}. */
-  public static DelegationReply encodeResult(
+  public static DelegationReply.Builder encodeResult(
       TransactionResult result, @Nullable AdmissionLimit limit) {
     DelegationReply.Builder reply = DelegationReply.newBuilder();
     if (result instanceof TransactionResult.Refused refused) {
@@ -100,7 +106,7 @@ public final class DelegationCodec {
     } else if (result.isCommitted()) {
       reply.setState(DelegationReply.State.COMMITTED);
     }
-    return reply.build();
+    return reply;
   }
 
   static TransactionResult decodeResult(TransactionId id, DelegationReply reply) {
@@ -114,7 +120,7 @@ public final class DelegationCodec {
               : new FailedCondition(
                       RefusalKind.valueOf(reply.getKind()), reply.getKey(), reply.getDetail())
                   .createRefusal(id);
-      case UNKNOWN, RUNNING, UNRECOGNIZED -> new TransactionResult.Unknown(id);
+      case UNKNOWN, RUNNING, READ, TOO_LARGE, UNRECOGNIZED -> new TransactionResult.Unknown(id);
     };
   }
 

@@ -1,16 +1,12 @@
 package org.quorate.protocol.transaction;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.quorate.api.Principal;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.watch.WatchRegistry;
-import org.quorate.protocol.wire.Change;
 
 /** Tells a client's watches what one of its transactions reads and commits. */
 final class ObservedBody implements TransactionBody {
@@ -89,27 +85,7 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
-  public ByteString getMemberTransactionId() {
-    return body.getMemberTransactionId();
-  }
-
-  @Override
-  public Map<ByteString, Change> getMemberReceipt() {
-    return body.getMemberReceipt();
-  }
-
-  @Override
-  public Map<ByteString, Long> getValueHashes() {
-    return body.getValueHashes();
-  }
-
-  @Override
   public void observeStep(CommitStep step) {
     body.observeStep(step);
-  }
-
-  @Override
-  public Principal getDelegator() {
-    return body.getDelegator();
   }
 }

@@ -4,6 +4,8 @@ package org.quorate.protocol.transaction;
 enum ReadMode {
   /** At each read. */
   LOCKING,
+  /** At each read, through a delegate. */
+  DELEGATED,
   /** At the commit. The body reads snapshots. */
   SNAPSHOT,
   /** Never: the body reads snapshots, and the keys are committed as voted keys. */

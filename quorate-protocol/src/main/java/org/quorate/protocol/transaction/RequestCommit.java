@@ -76,7 +76,8 @@ final class RequestCommit {
   /** Passes the request to a node, and returns true, unless this client may coordinate it. */
   private boolean delegateIfRestricted(Map<ByteString, Record> records) {
     Principal principal = context.environment().network().getLocalPrincipal();
-    if (MemberRights.canCoordinate(principal, request, records.values())) {
+    if (!execution.hasDelegate()
+        && MemberRights.canCoordinate(principal, request, records.values())) {
       return false;
     }
     if (!refuseIfCheckFails(readRecords)) {

@@ -72,6 +72,14 @@ public interface TransactionBody {
     return PhaseObserver.NONE;
   }
 
+  /**
+   * Returns whether a read may keep {@code byteCount} bytes of the value of {@code key} in memory.
+   * A body that returns false ends the call in a later task.
+   */
+  default boolean admitValue(ByteString key, int byteCount) {
+    return true;
+  }
+
   /** Reports a step of the commit protocol, for measurement and fault injection. */
   default void observeStep(CommitStep step) {}
 

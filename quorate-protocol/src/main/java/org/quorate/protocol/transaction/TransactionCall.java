@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Principal;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
@@ -26,7 +28,6 @@ import org.quorate.protocol.transaction.commit.AttemptFailure;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.transaction.commit.FailedCondition;
-import org.quorate.protocol.transaction.commit.ReadValidator;
 import org.quorate.protocol.transaction.read.CommittedRead;
 import org.quorate.protocol.transaction.value.ValueUpload;
 import org.quorate.protocol.wire.AttemptOutcome;
@@ -53,9 +54,9 @@ final class TransactionCall implements Attempt.Listener {
   private final Delegation delegation;
   private final CallAttempts attempts;
   private final Consumer<TransactionResult> callback;
-  private final long deadlineMillis;
 
   private CallState state = CallState.NEW;
+  private long deadlineMillis;
 
   /** Null in NEW, ABORTING and FINISHED. */
   private @Nullable BodyExecution execution;
@@ -102,7 +103,7 @@ final class TransactionCall implements Attempt.Listener {
         context
             .withEpochObserver(new EpochSpanObserver(body)::observeEpoch)
             .withLookupObserver(phases::observeLookup);
-    this.delegation = new Delegation(context, id, body);
+    this.delegation = new Delegation(context, id, body, deadlineMillis);
     this.attempts = new CallAttempts(this.context, id, body, timeoutMillis, this, this::renewId);
   }
 
@@ -119,6 +120,10 @@ final class TransactionCall implements Attempt.Listener {
 
   CallState getState() {
     return state;
+  }
+
+  @Nullable Attempt getOpenAttempt() {
+    return attempts.getOpenAttempt();
   }
 
   TransactionBody getBody() {
@@ -154,12 +159,24 @@ final class TransactionCall implements Attempt.Listener {
       return;
     }
     attempts.start();
+    scheduleDeadline();
+    executeBody();
+  }
+
+  /** Gives a delegate's call {@code timeoutMillis} for the next step of its member. */
+  void restartTimeout(long timeoutMillis) {
+    deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+    attempts.setTimeout(timeoutMillis);
+    deadlineTimer.cancel();
+    scheduleDeadline();
+  }
+
+  private void scheduleDeadline() {
     long remainingMillis = Math.max(deadlineMillis - context.getMonotonicMillis(), 0);
     // The end of the timeout is kept for turning an open attempt into a definite refusal.
     long reserveMillis = Math.min(remainingMillis / 4, 3 * context.getSlowRoundTripMillis());
     deadlineTimer =
         context.schedule(remainingMillis - reserveMillis, () -> enterReserve(reserveMillis));
-    executeBody();
   }
 
   void executeBody() {
@@ -218,19 +235,18 @@ final class TransactionCall implements Attempt.Listener {
     runAdmittedStep(
         CallState.DELEGATING,
         Sets.union(ImmutableSet.of(delegation.getReceiptKey()), keys),
-        () ->
-            delegation.submitRequest(
-                request, readRecords, attempts.getAdmission(), deadlineMillis, onResult));
+        () -> delegation.submitRequest(request, readRecords, attempts.getAdmission(), onResult));
   }
 
   private void renewId() {
-    if (state != CallState.ABORTING) {
+    // The notices of a delegation renew the ID, and a lock on its receipt would block the delegate.
+    if (state != CallState.ABORTING && !delegation.hasSentStep()) {
       attempts.lockReceipt();
     }
   }
 
   private void discardExecution() {
-    delegation.close();
+    delegation.discardExecution();
     stopOperation();
     pendingStep = null;
     BodyExecution discarded = execution;
@@ -242,7 +258,7 @@ final class TransactionCall implements Attempt.Listener {
 
   // Outcomes and retries.
 
-  private void handleDelegated(TransactionResult result, Set<ByteString> readKeys) {
+  void handleDelegated(TransactionResult result, Set<ByteString> readKeys) {
     boolean isUnknown = result instanceof TransactionResult.Unknown;
     boolean hasStaleRead =
         result instanceof TransactionResult.Refused refused
@@ -254,10 +270,8 @@ final class TransactionCall implements Attempt.Listener {
       retryStep();
     } else if (hasStaleRead) {
       conflictCount++;
-      attempts.getRenewal().restartInterval();
-      long delayMillis = delegation.requestBarrier(readKeys, deadlineMillis);
-      endStep(CallState.BACKING_OFF);
-      setOperation(context.schedule(delayMillis, this::executeBody));
+      attempts.setReadMode(ReadMode.DELEGATED);
+      executeBody();
     } else if (result instanceof TransactionResult.Committed) {
       finishCall(result);
     } else if (result instanceof TransactionResult.Refused refused
@@ -281,6 +295,19 @@ final class TransactionCall implements Attempt.Listener {
   @Override
   public void handleLocksGranted() {
     phases.startStep(PhaseObserver.Phase.COMMIT);
+  }
+
+  @Override
+  public boolean admitValue(ByteString key, int byteCount) {
+    return body.admitValue(key, byteCount);
+  }
+
+  @Override
+  public int computeSubjectHash(ByteString key) {
+    Principal member = body.getDelegator();
+    return !member.isMember() || Keys.isReceiptKey(key) || MemberRights.canLock(member, key)
+        ? 0
+        : Hashing.sipHash24().hashUnencodedChars(member.subject()).asInt() | 1;
   }
 
   @Override
@@ -448,7 +475,11 @@ final class TransactionCall implements Attempt.Listener {
   }
 
   private void refuseContended(ByteString key) {
-    refuseCall(FailedCondition.createContended(key.toStringUtf8()).createRefusal(id));
+    refuseCall(FailedCondition.createContended(key.toStringUtf8()));
+  }
+
+  void refuseCall(FailedCondition condition) {
+    refuseCall(condition.createRefusal(id));
   }
 
   /** Ends the call without a write, because its body has declined or failed. */
@@ -475,7 +506,7 @@ final class TransactionCall implements Attempt.Listener {
       TransactionResult refused, Set<ByteString> checkedKeys, boolean isDeclined) {
     BodyExecution current = requireNonNull(execution);
     Set<ByteString> keys = current.addReadKeys(checkedKeys);
-    ReadValidator validator = current.findValidator(keys);
+    ResultValidator validator = current.findValidator(keys);
     Runnable refuse =
         () -> {
           body.observeReadOrder(/* isValidated= */ true);
@@ -520,6 +551,12 @@ final class TransactionCall implements Attempt.Listener {
     }
   }
 
+  /** Ends a delegate's call, which has no request, because its member has no further step. */
+  void releaseAndRefuse(boolean isDeclined) {
+    attempts.releaseAttempt(isDeclined);
+    refuseCall(RefusalReason.ABORTED, "the member has sent no request");
+  }
+
   void refuseUnread() {
     refuseCall(RefusalReason.UNAVAILABLE, "a quorum of owners did not answer a read in time");
   }
@@ -548,6 +585,7 @@ final class TransactionCall implements Attempt.Listener {
     }
     refusal = refused;
     attempts.getAdmission().exemptCall();
+    delegation.close();
     discardExecution();
     runStep(CallState.ABORTING, this::commitAbortedReceipt);
   }
@@ -579,7 +617,7 @@ final class TransactionCall implements Attempt.Listener {
       context.resolver().invalidateClock();
     }
     attempts.getAdmission().close();
-    delegation.releaseBarrier();
+    delegation.close();
     deadlineTimer.cancel();
     attempts.close();
     discardExecution();

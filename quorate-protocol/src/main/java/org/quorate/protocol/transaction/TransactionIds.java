@@ -53,11 +53,12 @@ final class TransactionIds {
   static TransactionId drawDelegateId(
       PeerContext context, TransactionIdTag tag, TransactionId memberId) {
     ByteString receiptKey = Keys.getReceiptKey(ByteString.copyFrom(memberId.toByteArray()));
-    ShardRoute route = context.routes().findRoute(Keys.computePosition(receiptKey));
+    long position = Keys.computePosition(receiptKey);
+    ShardRoute route = context.routes().findRoute(position);
     return drawIdInShards(
         context,
         tag,
-        route == null ? ImmutableSet.of() : ImmutableSet.of(route.getShard()),
+        ImmutableSet.of(route == null ? guessShard(context, position) : route.getShard()),
         memberId.getCreationMillis(),
         TransactionIdTag.getTimeSource(memberId.uuid()));
   }
@@ -83,8 +84,12 @@ final class TransactionIds {
   }
 
   /** A key with no route probably lies in a shard that is little deeper than the known ones. */
+  private static long guessShard(PeerContext context, long position) {
+    return Shards.getShardAt(
+        position, Math.min(context.routes().getMaxDepth() + 2, MAX_GUESSED_DEPTH));
+  }
+
   private static Set<Long> findShards(PeerContext context, Collection<String> keys) {
-    int guessedDepth = Math.min(context.routes().getMaxDepth() + 2, MAX_GUESSED_DEPTH);
     long meanMillis = context.requester().getRoundTrip().getMeanMillis();
     ShardLatencies latencies = context.requester().getShardLatencies();
     Map<Long, Long> millisByShard = new HashMap<>();
@@ -92,7 +97,7 @@ final class TransactionIds {
       long position = context.routes().computePosition(ByteString.copyFromUtf8(key));
       ShardRoute route = context.routes().findRoute(position);
       if (route == null) {
-        millisByShard.put(Shards.getShardAt(position, guessedDepth), Long.MAX_VALUE);
+        millisByShard.put(guessShard(context, position), Long.MAX_VALUE);
       } else {
         millisByShard.put(
             route.getShard(),

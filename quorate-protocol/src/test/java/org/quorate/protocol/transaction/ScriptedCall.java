@@ -14,6 +14,7 @@ import org.quorate.protocol.SheddingRanks;
 import org.quorate.protocol.rpc.Admission;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ValueOfferReply;
 
 /** A {@link TransactionCall} whose body and owners do only what a test says. */
@@ -76,11 +77,24 @@ final class ScriptedCall {
   void sendDelegationReplies(DelegationReply.Builder reply) {
     owners.answerRequests(
         Message.BodyCase.DELEGATION_REQUEST,
-        request -> Message.newBuilder().setDelegationReply(reply));
+        request ->
+            Message.newBuilder()
+                .setDelegationReply(
+                    reply
+                        .setNonce(1)
+                        .setStepNumber(request.message().getDelegationRequest().getStepNumber())));
   }
 
-  void sendTicket() {
-    sendDelegationReplies(DelegationReply.newBuilder().setTicket(1));
+  void sendNonce() {
+    sendDelegationReplies(DelegationReply.newBuilder());
+  }
+
+  void sendDelegatedRecord() {
+    sendNonce();
+    sendDelegationReplies(
+        DelegationReply.newBuilder()
+            .setState(DelegationReply.State.READ)
+            .addRecords(Record.newBuilder().setKey(Keys.encodeKey(KEY))));
   }
 
   void sendOfferReplies(ValueOfferReply.Entry.Builder entry) {

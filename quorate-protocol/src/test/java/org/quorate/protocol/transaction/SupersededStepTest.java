@@ -3,7 +3,6 @@ package org.quorate.protocol.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.protocol.transaction.ScriptedCall.KEY;
 
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Principal;
@@ -78,36 +77,30 @@ class SupersededStepTest {
   }
 
   @Test
-  void failedRenewalDoesNotRepeatStaleDelegation() {
+  void slowRerunNeitherRepeatsStaleRequestNorLocksReceipt() {
     ScriptedCall script = new ScriptedCall(ScriptedCall.MEMBER);
     ScriptedOwners owners = script.owners;
     script.call.start(/* isConnected= */ true);
-    // The second run ends just after a period of the read barrier has begun, so the third is late.
-    for (long functionMillis : List.of(6_000L, 2_100L)) {
-      owners.advanceTime(0);
-      script.readNextKey();
-      script.sendTicket();
-      owners.sendRecords(Record.getDefaultInstance());
-      owners.advanceTime(functionMillis);
-      script.commitAppend();
-      script.sendStaleReadRefusal();
-    }
-    owners.advanceTime(IdRenewal.INTERVAL_MILLIS);
-    assertThat(script.call.getState()).isEqualTo(CallState.BACKING_OFF);
-    assertThat(owners.takeRequests()).anyMatch(request -> request.message().hasLockRequest());
+    script.readNextKey();
+    script.sendDelegatedRecord();
+    script.commitAppend();
+    script.sendStaleReadRefusal();
+    owners.advanceTime(1);
+    owners.takeRequests();
 
-    owners.sendVotes(Vote.Kind.RECOVERING);
+    owners.advanceTime(IdRenewal.INTERVAL_MILLIS);
 
     assertThat(owners.takeRequests())
-        .noneMatch(request -> request.message().hasDelegationRequest());
+        .isNotEmpty()
+        .allMatch(request -> request.message().hasDelegationNotice());
   }
 
   @Test
-  void commitEndsSnapshotOfInterruptedRead() {
+  void commitEndsInterruptedRead() {
     ScriptedCall script = new ScriptedCall(ScriptedCall.MEMBER);
     script.call.start(/* isConnected= */ true);
     script.readNextKey();
-    script.sendTicket();
+    script.sendNonce();
 
     script.commitAppend();
     script.owners.sendRecords(Record.getDefaultInstance());

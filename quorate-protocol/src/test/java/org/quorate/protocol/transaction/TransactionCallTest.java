@@ -71,7 +71,7 @@ class TransactionCallTest {
       UPLOADING            | *                      | UPLOADING
 
       DELEGATING           | DELEGATE_COMMITTED     | FINISHED Committed
-      DELEGATING           | DELEGATE_FOUND_STALE   | BACKING_OFF
+      DELEGATING           | DELEGATE_FOUND_STALE   | EXECUTING execute
       DELEGATING BACKING_OFF COMMITTING | RETRY_DEADLINE | ABORTING
       DELEGATING BACKING_OFF COMMITTING | TIMEOUT        | FINISHED Unknown
       DELEGATING           | *                      | DELEGATING
@@ -185,14 +185,18 @@ class TransactionCallTest {
         switch (state) {
           case NEW -> List.of();
           case EXECUTING, UPLOADING -> List.of(Event.START, Event.READ, Event.GRANTED);
-          case READING, VALIDATING -> List.of(Event.START, Event.READ);
-          case DELEGATING -> List.of(Event.START, Event.READ, Event.GRANTED, Event.COMMIT);
+          case READING, VALIDATING, DELEGATING -> List.of(Event.START, Event.READ);
+
           case COMMITTING -> List.of(Event.START, Event.COMMIT);
           case BACKING_OFF -> List.of(Event.START, Event.COMMIT, Event.CONFLICT);
           case ABORTING -> List.of(Event.START, Event.CANCEL);
           case FINISHED -> List.of(Event.START, Event.READ, Event.ID_EXPIRED);
         };
     events.forEach(event -> applyEvent(script, event));
+    if (state == CallState.DELEGATING) {
+      script.sendDelegatedRecord();
+      applyEvent(script, Event.COMMIT);
+    }
     if (state == CallState.VALIDATING) {
       Vote.Builder grant =
           Vote.newBuilder()
@@ -245,15 +249,10 @@ class TransactionCallTest {
         }
         script.sendOfferReplies(ValueOfferReply.Entry.newBuilder().setPieceMask(0b11));
       }
-      case DELEGATE_COMMITTED -> {
-        script.sendTicket();
-        script.sendDelegationReplies(
-            DelegationReply.newBuilder().setState(DelegationReply.State.COMMITTED));
-      }
-      case DELEGATE_FOUND_STALE -> {
-        script.sendTicket();
-        script.sendStaleReadRefusal();
-      }
+      case DELEGATE_COMMITTED ->
+          script.sendDelegationReplies(
+              DelegationReply.newBuilder().setState(DelegationReply.State.COMMITTED));
+      case DELEGATE_FOUND_STALE -> script.sendStaleReadRefusal();
       case LATER_WRITE ->
           owners.answerRequests(
               Message.BodyCase.READ_REQUEST,

@@ -1,12 +1,12 @@
 package org.quorate.testkit.simulation;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -43,7 +43,7 @@ public final class DishonestClient {
   private final Random random;
   private final TransactionIdTag tag;
   private final List<Envelope> receivedMessages = new ArrayList<>();
-  private final Map<SimulatedHost, Long> ticketsByHost = new HashMap<>();
+  private final Table<SimulatedHost, Long, Long> nonces = HashBasedTable.create();
 
   /** Starts a client of {@code member}, which may write, and so harm, {@code writableKeys}. */
   public DishonestClient(SimulatedCluster cluster, Principal member, List<String> writableKeys) {
@@ -123,15 +123,18 @@ public final class DishonestClient {
     sendMessage(message, cluster.getNodes());
   }
 
-  /** Sends {@code message} under a new request ID. A delegation gets each node's latest ticket. */
+  /** Sends {@code message} under a new request ID. A delegation's step gets its session's nonce. */
   public void sendMessage(Message.Builder message, List<SimulatedNode> nodes) {
     message.setRequestId(random.nextLong());
     for (SimulatedNode node : nodes) {
       Message.Builder copy = message.build().toBuilder();
-      if (copy.hasDelegationRequest()) {
+      if (copy.getDelegationRequest().getStepNumber() > 0) {
         copy.setDelegationRequest(
             copy.getDelegationRequest().toBuilder()
-                .setTicket(ticketsByHost.getOrDefault(node.getHost(), 0L)));
+                .setNonce(
+                    nonces
+                        .row(node.getHost())
+                        .getOrDefault(copy.getDelegationRequest().getDelegationId(), 0L)));
       }
       client.execute(() -> client.getSession().getContext().send(node.getHost().getPeer(), copy));
     }
@@ -139,9 +142,9 @@ public final class DishonestClient {
 
   private void recordMessage(Envelope envelope) {
     receivedMessages.add(envelope);
-    long ticket = envelope.message().getDelegationReply().getTicket();
-    if (ticket != 0) {
-      ticketsByHost.put(envelope.sender(), ticket);
+    long nonce = envelope.message().getDelegationReply().getNonce();
+    if (nonce != 0) {
+      nonces.put(envelope.sender(), envelope.message().getRequestId(), nonce);
     }
   }
 }

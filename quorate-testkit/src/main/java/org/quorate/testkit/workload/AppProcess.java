@@ -122,9 +122,6 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
         action.run();
       }
       lockRequestIds.add(message.getRequestId());
-      if (message.hasDelegationRequest()) {
-        lockRequestIds.add(message.getDelegationRequest().getDelegationId());
-      }
     }
     if (!suspended) {
       network.send(peer, message, expectedReplyBytes);
@@ -150,7 +147,9 @@ final class AppProcess extends ForwardingNetwork implements Scheduler {
   }
 
   private static boolean requestsLocks(Message message) {
-    return message.hasLockRequest() || message.getDelegationRequest().getEntriesCount() > 0;
+    return message.hasLockRequest()
+        || message.getDelegationRequest().getEntriesCount() > 0
+        || message.getDelegationRequest().getReadsCount() > 0;
   }
 
   @Override

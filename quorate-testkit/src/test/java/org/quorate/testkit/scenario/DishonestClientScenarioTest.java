@@ -519,19 +519,15 @@ final class DishonestClientScenarioTest extends MemberScenario {
 
   @Test
   void delegationsStopAtQuota() {
-    DelegationRequest.Builder delegation =
-        DelegationRequest.newBuilder().setTransactionId(own.transactionId());
-    sendAndWait(Message.newBuilder().setDelegationRequest(delegation));
-    delegation
-        .setTimeoutMillis(10_000)
-        .addAllEntries(
-            DelegationCodec.encodeRequest(
-                TransactionRequest.newBuilder().put("inbox/ada", "x").build(), Map.of()));
+    List<DelegationRequest.Builder> delegations = new ArrayList<>();
+    for (int index = 1; index <= 70; index++) {
+      delegations.add(openSession(eve.createAttempt().transactionId(), index));
+    }
+    runSeconds(1);
 
     // Each delegation is charged its size and 32 KiB, so 63 fit into 2 MiB.
-    for (int index = 1; index <= 70; index++) {
-      delegation.setTransactionId(eve.createAttempt().transactionId()).setDelegationId(index);
-      eve.sendMessage(Message.newBuilder().setDelegationRequest(delegation), List.of(nodeA));
+    for (DelegationRequest.Builder delegation : delegations) {
+      submitRequest(delegation, TransactionRequest.newBuilder().put("inbox/ada", "x"));
     }
     runSeconds(1);
 
@@ -657,11 +653,24 @@ final class DishonestClientScenarioTest extends MemberScenario {
   }
 
   private void delegateRequest(TransactionRequest.Builder request) {
+    submitRequest(openSession(own.transactionId(), /* delegationId= */ 1), request);
+  }
+
+  private DelegationRequest.Builder openSession(ByteString transactionId, long delegationId) {
     DelegationRequest.Builder delegation =
-        DelegationRequest.newBuilder().setTransactionId(own.transactionId());
+        DelegationRequest.newBuilder()
+            .setTransactionId(transactionId)
+            .setDelegationId(delegationId)
+            .setKind(DelegationRequest.Kind.OPEN);
     sendAndWait(Message.newBuilder().setDelegationRequest(delegation));
+    return delegation;
+  }
+
+  private void submitRequest(
+      DelegationRequest.Builder delegation, TransactionRequest.Builder request) {
     delegation
-        .setDelegationId(1)
+        .setKind(DelegationRequest.Kind.COMMIT)
+        .setStepNumber(1)
         .setTimeoutMillis(10_000)
         .addAllEntries(DelegationCodec.encodeRequest(request.build(), Map.of()));
     eve.sendMessage(Message.newBuilder().setDelegationRequest(delegation), List.of(nodeA));

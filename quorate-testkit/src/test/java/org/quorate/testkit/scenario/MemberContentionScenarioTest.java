@@ -2,25 +2,17 @@ package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.Keys;
-import org.quorate.protocol.rpc.Admission;
-import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.transaction.TransactionBody;
-import org.quorate.protocol.transaction.read.OrderedRead;
-import org.quorate.protocol.transaction.read.ReadBarrier;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
@@ -33,7 +25,6 @@ class MemberContentionScenarioTest extends MemberScenario {
   private static final TransactionRequest DEBIT =
       TransactionRequest.newBuilder().add(DEPOSIT, -1, 0, Long.MAX_VALUE).build();
 
-  /** The later calls have used up the member's quota of barriers. */
   @ParameterizedTest
   @CsvSource({"3,300,2,1", "3,300,25,1", "3,300,4,2", "12,300,4,2", "3,30,25,1"})
   void consecutiveDebitsCommitAmongCredits(
@@ -65,30 +56,8 @@ class MemberContentionScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "members-share-barrier-lease", withExceptions = AssertionError.class)
   void debitsOfSixMembersCommitAmongCredits() {
     consecutiveDebitsCommitAmongCredits(3, 300, 4, /* memberCount= */ 6);
-  }
-
-  @Test
-  void readRenewsExpiredBarrierOfItsCallAtFirstRetry() {
-    startLendingCluster(3);
-    SimulatedClient client = addClient();
-    PeerContext context = client.getSession().getContext();
-    ByteString key = Keys.encodeKey(DEPOSIT);
-    ReadBarrier barrier = new ReadBarrier(context, /* transactionMillis= */ 1);
-    client.execute(() -> barrier.requestLease(Set.of(key), /* isPeriodic= */ true));
-    runSeconds(20);
-    OrderedRead read = new OrderedRead(context, Set.of(key), barrier, records -> {});
-
-    client.execute(
-        () -> {
-          read.start(Admission.createExempt(context));
-          read.requireVersion(key, 2);
-        });
-    cluster.waitUntil(() -> read.getRetryCount() == 1, SETTLE_BOUND);
-
-    assertThat(cluster.sumCounters()).containsEntry("read_barriers", 2L);
   }
 
   @Test

@@ -194,7 +194,7 @@ class OverloadScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusedMemberOpensNoIdAndThenRequestsNoTicket(boolean hasRead) {
+  void refusedMemberOpensNoIdAndThenContactsNoDelegate(boolean hasRead) {
     startLoadedCluster();
     SimulatedClient member = addMember();
     TransactionBody body =
@@ -204,7 +204,7 @@ class OverloadScenarioTest extends Scenario {
 
     Call first = startTransaction(member, body);
     runLoad(600);
-    List<Envelope> tickets = watchMessages(sent -> sent.message().hasDelegationRequest());
+    List<Envelope> delegations = watchMessages(sent -> sent.message().hasDelegationRequest());
     Call second = startTransaction(member, body);
     runLoad(600);
 
@@ -212,7 +212,7 @@ class OverloadScenarioTest extends Scenario {
         .allMatch(call -> call.result().isDone())
         .allSatisfy(OverloadScenarioTest::assertOverloaded);
     assertThat(notices).isEmpty();
-    assertThat(tickets).isEmpty();
+    assertThat(delegations).isEmpty();
   }
 
   @Test

@@ -36,7 +36,7 @@ final class RightsScenarioTest extends MemberScenario {
   private static final Predicate<Envelope> DELEGATION_STATE =
       envelope ->
           envelope.message().hasDelegationReply()
-              && envelope.message().getDelegationReply().getTicket() == 0;
+              && envelope.message().getDelegationReply().getStepNumber() > 0;
 
   @Test
   void memberWithWriteCoordinatesItself() {
@@ -327,7 +327,7 @@ final class RightsScenarioTest extends MemberScenario {
 
     cluster.writeRecords(Map.of(DEPOSIT, "100"));
     restartThroughHandoff(findNode(request.recipient()));
-    // The start deadline is on the former process's clock, so only the ticket is a reliable check.
+    // The start deadline is on the former process's clock, so only the nonce is a reliable check.
     Message.Builder duplicate = request.message().toBuilder();
     duplicate.setDelegationRequest(
         duplicate.getDelegationRequest().toBuilder().setStartDeadlineMillis(Long.MAX_VALUE));

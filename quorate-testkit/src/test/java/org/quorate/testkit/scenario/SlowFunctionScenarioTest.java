@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -30,7 +29,7 @@ class SlowFunctionScenarioTest extends MemberScenario {
     assertFunctionsCommit(addClient(), minDelayMillis, maxDelayMillis, computeMillis);
   }
 
-  /** The member cannot lock the record, and its function fits in the 4 s of a barrier. */
+  /** A delegate holds the lock while the function runs. */
   @ParameterizedTest
   @CsvSource({"3, 10, 0", "3, 10, 1000", "3, 10, 2000", "3, 10, 3000"})
   void memberFunctionCommitsAmongCredits(
@@ -40,16 +39,13 @@ class SlowFunctionScenarioTest extends MemberScenario {
     assertFunctionsCommit(addMember("ada"), minDelayMillis, maxDelayMillis, computeMillis);
   }
 
-  /** The member's first read of the busy record takes about half of the timeout. */
   @Test
-  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
   void slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork() {
     startLendingCluster(3);
 
     assertFunctionsCommit(addMember("ada"), 100, 300, 3_000);
   }
 
-  /** The start offsets cover a period of the barriers. */
   @ParameterizedTest
   @CsvSource({
     "5000, 20, 0",

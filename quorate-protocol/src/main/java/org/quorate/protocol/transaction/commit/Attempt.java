@@ -58,6 +58,16 @@ public final class Attempt implements RegisterCall.Listener {
     /** The attempt has all its locks, and waits for no rival from now on. */
     default void handleLocksGranted() {}
 
+    /** Returns whether the attempt may download {@code byteCount} bytes for {@code key}. */
+    default boolean admitValue(ByteString key, int byteCount) {
+      return true;
+    }
+
+    /** Returns {@code LockRequest.Entry.subject_hash} for a read lock on {@code key}. */
+    default int computeSubjectHash(ByteString key) {
+      return 0;
+    }
+
     /** The attempt has ended. {@code failure} applies unless it has committed. */
     void handleOutcome(AttemptOutcome outcome, AttemptFailure failure);
   }
@@ -193,6 +203,10 @@ public final class Attempt implements RegisterCall.Listener {
     newKeys.addAll(Sets.difference(read.declaredKeys(), requestedKeys));
     if (!hasReceiptLock) {
       newKeys.add(receiptKey);
+      if (!plan.memberTransactionId().isEmpty()) {
+        // Under a read lock, the member's receipt is no condition of the proposal.
+        newKeys.add(Keys.getReceiptKey(plan.memberTransactionId()));
+      }
     }
     if (newKeys.isEmpty()) {
       deliverRecords(read, callback);
@@ -232,7 +246,8 @@ public final class Attempt implements RegisterCall.Listener {
     records.values().forEach(locked -> requests.raiseMinTimestamp(locked.minTimestamp()));
     Map<ByteString, LockedRecord> added = Maps.filterKeys(records, key -> !key.equals(receiptKey));
     lockedRecords.putAll(added);
-    validator.addRecords(round, added, read.knownRecords());
+    validator.addRecords(
+        round, Maps.filterKeys(added, key -> !Keys.isReceiptKey(key)), read.knownRecords());
     long grantedBound = requests.getReadBound();
     requests.raiseReadBound(Records.findNewestTimestamp(getRecords().values()));
     // If the attempt is abandoned, only the bound keeps later updates above the folded ones.
@@ -613,6 +628,10 @@ public final class Attempt implements RegisterCall.Listener {
     if (hasWaited && context.getCopyCount() > 1) {
       call.sendDuplicates();
     }
+  }
+
+  Listener getListener() {
+    return listener;
   }
 
   void reportNextStep() {

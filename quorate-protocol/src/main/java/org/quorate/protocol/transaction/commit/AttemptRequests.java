@@ -2,7 +2,6 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -107,12 +106,14 @@ final class AttemptRequests {
         createLockRequest(context.clock().getTimestamp() + 2 * getRoundTripMicros());
     raiseReadBound(
         context.clock().getTimestamp() + READ_BOUND_ROUND_TRIP_COUNT * getRoundTripMicros());
-    for (ByteString key :
-        Sets.difference(keys, ImmutableSet.of(Keys.getReceiptKey(plan.transactionId())))) {
+    for (ByteString key : Sets.filter(keys, candidate -> !Keys.isReceiptKey(candidate))) {
       firstBoundsByKey.putIfAbsent(key, readBound);
     }
     if (firstBoundsByKey.size() <= MAX_POSITION_COUNT) {
       getReadKeys().forEach(key -> request.addPositions(context.routes().computePosition(key)));
+      if (!plan.memberTransactionId().isEmpty()) {
+        request.addPositions(Keys.computePosition(Keys.getReceiptKey(plan.memberTransactionId())));
+      }
     }
     return request.setReadBound(readBound).setSnapshotTimestamp(plan.snapshotTimestamp());
   }

@@ -119,11 +119,12 @@ abstract class LockRound extends QuorumCall<Vote> {
     LockRequest.Builder request =
         createRequest().setTentative(isTentative).setUnprompted(attempt.getPlan().isUnprompted());
     for (Target<Vote> target : owned) {
+      LockRequest.Entry.Builder entry = createEntry(target.getKey()).setKey(target.getKey());
+      if (entry.getMode() == LockRequest.Mode.READ) {
+        entry.setSubjectHash(attempt.getListener().computeSubjectHash(target.getKey()));
+      }
       request.addEntries(
-          createEntry(target.getKey())
-              .setKey(target.getKey())
-              .setEpoch(target.getEpoch())
-              .setOverdue(getSendCount() > 1 && isBlocked(target)));
+          entry.setEpoch(target.getEpoch()).setOverdue(getSendCount() > 1 && isBlocked(target)));
     }
     return Message.newBuilder().setLockRequest(request);
   }

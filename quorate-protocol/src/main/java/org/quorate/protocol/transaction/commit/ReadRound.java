@@ -137,7 +137,10 @@ final class ReadRound extends LockRound {
     }
     grants.addGrant(vote);
     grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
-    if (vote.getOmittedValueBytes() > 0 && grants.lacksValue() && plan.needsValue(vote.getKey())) {
+    if (vote.getOmittedValueBytes() > 0
+        && grants.lacksValue()
+        && plan.needsValue(vote.getKey())
+        && attempt.getListener().admitValue(vote.getKey(), vote.getOmittedValueBytes())) {
       downloads.addSource(
           sender,
           ReadReply.Entry.newBuilder()

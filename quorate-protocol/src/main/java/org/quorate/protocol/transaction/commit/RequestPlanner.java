@@ -77,8 +77,7 @@ public final class RequestPlanner {
       Map<ByteString, Record> records) {
     for (Record record : records.values()) {
       if (Keys.isReceiptKey(record.getKey()) && record.getVersion() > 0) {
-        return new FailedCondition(
-            RefusalKind.VERSION_MISMATCH, /* key= */ "", "the member's ID has a receipt");
+        return FailedCondition.MEMBER_RECEIPT;
       }
     }
     for (Map.Entry<String, Long> expected : request.getExpectedVersions().entrySet()) {

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.Limits;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.KeyLayout;
@@ -30,7 +29,7 @@ public final class OutcomeProof {
   private final Map<Long, QuorumTally<Boolean>> acceptsByBallot =
       new BoundedMap<>(MAX_BALLOT_COUNT);
   private final Map<Long, QuorumTally<Boolean>> acknowledgementsByWriteId =
-      new BoundedMap<>(Limits.MAX_RECORD_COUNT);
+      new BoundedMap<>(Records.MAX_KEY_COUNT);
   private final QuorumTally<Boolean> emptyPromises = createTally();
   private boolean isUnanimouslyEmpty;
   private @Nullable RegisterReply chosen;

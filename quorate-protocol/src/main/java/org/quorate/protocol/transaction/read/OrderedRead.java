@@ -44,7 +44,6 @@ public final class OrderedRead {
   private final Consumer<@Nullable Map<ByteString, Record>> callback;
   private final SnapshotRead read;
   private final ReadBarrier barrier;
-  private final boolean ownsBarrier;
 
   /** The versions that this client has learned since the current read began. */
   private final Map<ByteString, Long> requiredVersions = new HashMap<>();
@@ -70,23 +69,10 @@ public final class OrderedRead {
       PeerContext context,
       Set<ByteString> keys,
       Consumer<@Nullable Map<ByteString, Record>> callback) {
-    this(context, keys, /* callerBarrier= */ null, callback);
-  }
-
-  /** Creates a read that uses {@code callerBarrier}, if there is one, and does not release it. */
-  public OrderedRead(
-      PeerContext context,
-      Set<ByteString> keys,
-      @Nullable ReadBarrier callerBarrier,
-      Consumer<@Nullable Map<ByteString, Record>> callback) {
     this.context = context;
     this.keys = keys;
     this.callback = callback;
-    this.ownsBarrier = callerBarrier == null;
-    this.barrier =
-        callerBarrier != null
-            ? callerBarrier
-            : new ReadBarrier(context, /* transactionMillis= */ 0);
+    this.barrier = new ReadBarrier(context);
     this.read = new SnapshotRead(context, keys, this::handleRecords);
     read.setLateRoundListener(
         count -> {
@@ -157,10 +143,8 @@ public final class OrderedRead {
     if (validation != null) {
       validation.close();
     }
-    if (ownsBarrier) {
-      // The other readers of a busy key wait for the same commits, and end within a round trip.
-      barrier.releaseLease(hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
-    }
+    // The other readers of a busy key wait for the same commits, and end within a round trip.
+    barrier.releaseLease(hasBusyKey() ? context.requester().getRoundTrip().getMeanMillis() : 0);
   }
 
   private void startRead(long minTimestamp) {
@@ -267,9 +251,7 @@ public final class OrderedRead {
     long minCommitCount =
         Math.max(BUSY_KEY_COMMIT_COUNT, Collections.max(commitCounts) / BUSY_KEY_COMMIT_COUNT);
     int busyKeyCount = Collections2.filter(commitCounts, count -> count >= minCommitCount).size();
-    // A call keeps its barrier once it has had a stale read.
-    return (!ownsBarrier && barrier.isPeriodic())
-        || (hasBusyKey() && (retryCount > 0 || !hasSoleBusyKeyWithAppends()))
+    return (hasBusyKey() && (retryCount > 0 || !hasSoleBusyKeyWithAppends()))
         || busyKeyCount > 1
         || retryCount >= MAX_RETRIES_WITHOUT_BARRIER;
   }
@@ -284,7 +266,7 @@ public final class OrderedRead {
   private void requestBarrier() {
     // A lead would only make the attempts in flight take longer.
     read.resetLateRoundCount();
-    barrier.requestLease(keys, /* isPeriodic= */ hasBusyKey() || !ownsBarrier);
+    barrier.requestLease(keys, /* isPeriodic= */ hasBusyKey());
   }
 
   private void finish(@Nullable Map<ByteString, Record> records) {

@@ -23,20 +23,14 @@ public final class ReadBarrier {
   private static final int PERIOD_ROUND_TRIP_COUNT = 16;
 
   private final PeerContext context;
-  private BarrierRequest request;
+  private BarrierRequest request = BarrierRequest.getDefaultInstance();
   private Timer sendTimer = Timer.NONE;
   private boolean isSent;
   private long expiryMillis = Long.MIN_VALUE;
   private long periodMillis;
 
-  /**
-   * Creates a barrier with no lease.
-   *
-   * @param transactionMillis the creation time of the ID whose attempts pass it, or 0
-   */
-  public ReadBarrier(PeerContext context, long transactionMillis) {
+  ReadBarrier(PeerContext context) {
     this.context = context;
-    this.request = BarrierRequest.newBuilder().setTransactionMillis(transactionMillis).build();
   }
 
   /** Returns the timestamp above which the latest lease defers attempts. */
@@ -44,13 +38,8 @@ public final class ReadBarrier {
     return request.getTimestamp();
   }
 
-  /** Returns whether a periodic lease has been requested and not released. It may have expired. */
-  boolean isPeriodic() {
-    return periodMillis > 0;
-  }
-
   /** Repeats the request for the current lease, or starts a new lease if that has expired. */
-  public void requestLease(Collection<ByteString> keys, boolean isPeriodic) {
+  void requestLease(Collection<ByteString> keys, boolean isPeriodic) {
     if (context.getMonotonicMillis() >= expiryMillis) {
       createLease(isPeriodic);
     }
@@ -69,21 +58,8 @@ public final class ReadBarrier {
     }
   }
 
-  /**
-   * Replaces the current lease by a periodic one that outlasts {@code functionMillis}, as far as
-   * the longest period allows, and returns the delay until its start.
-   */
-  public long reserveLease(Collection<ByteString> keys, long functionMillis) {
-    long previousPeriodMillis = periodMillis;
-    releaseLease(/* delayMillis= */ 0);
-    // The new period is twice this value, and the lease is its first half.
-    periodMillis = Math.max(previousPeriodMillis, LongMath.ceilingPowerOfTwo(2 * functionMillis));
-    requestLease(keys, /* isPeriodic= */ true);
-    return Math.max(getTimestamp() / 1_000 - context.clock().getMillis(), 0);
-  }
-
   /** Makes the owners end the current lease, if there is one, after {@code delayMillis}. */
-  public void releaseLease(long delayMillis) {
+  void releaseLease(long delayMillis) {
     sendTimer.cancel();
     if (isSent && context.getMonotonicMillis() < expiryMillis) {
       sendRequests(delayMillis);

@@ -327,7 +327,10 @@ final class MemberWorkload implements MessageObserver {
 
   private void forgePayment() {
     DelegationRequest.Builder delegation =
-        DelegationRequest.newBuilder().setTransactionId(dishonest.createAttempt().transactionId());
+        DelegationRequest.newBuilder()
+            .setTransactionId(dishonest.createAttempt().transactionId())
+            .setDelegationId(choices.drawInteger(1, 1_000_000))
+            .setKind(DelegationRequest.Kind.OPEN);
     dishonest.sendMessage(Message.newBuilder().setDelegationRequest(delegation));
     long amount = choices.drawInteger(1, 40);
     TransactionRequest request =
@@ -339,9 +342,13 @@ final class MemberWorkload implements MessageObserver {
                 Long.MAX_VALUE)
             .add("account/shop", amount + (choices.drawChance(0.3) ? 1 : 0), 0, Long.MAX_VALUE)
             .build();
+    delegation.setTimeoutMillis(20_000).setMaxSilenceMillis(choices.drawInteger(0, 2_000));
+    if (choices.drawChance(0.5)) {
+      forgeEarlyRead(delegation.clone(), List.copyOf(request.getWrites().keySet()));
+    }
     delegation
-        .setDelegationId(1)
-        .setTimeoutMillis(20_000)
+        .setKind(DelegationRequest.Kind.COMMIT)
+        .setStepNumber(2)
         .addAllEntries(DelegationCodec.encodeRequest(request, Map.of()));
     scheduleAction(
         1_000,
@@ -356,6 +363,21 @@ final class MemberWorkload implements MessageObserver {
           1_000 + choices.drawLogUniform(1, 1_000),
           () -> dishonest.sendMessage(forger.drawMessage(rival)));
     }
+  }
+
+  /** Has some nodes lock {@code keys}, before or after the payment arrives. */
+  private void forgeEarlyRead(DelegationRequest.Builder step, List<String> keys) {
+    step.setKind(DelegationRequest.Kind.READ)
+        .setStepNumber(choices.drawInteger(1, 3))
+        .setExecutionNumber(choices.drawInteger(0, 1))
+        .addReads(DelegationRequest.Entry.newBuilder().setKey(choices.drawElement(keys)))
+        .addAllDeclaredKeys(keys);
+    scheduleAction(
+        choices.drawInteger(500, 1_200),
+        () ->
+            dishonest.sendMessage(
+                Message.newBuilder().setDelegationRequest(step),
+                choices.drawSubset(cluster.getNodes())));
   }
 
   private void scheduleAction(long delayMillis, Runnable action) {

@@ -1,0 +1,324 @@
+package org.quorate.protocol.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.Limits;
+import org.quorate.api.Principal;
+import org.quorate.api.RefusalKind;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionResult;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.rpc.Admission;
+import org.quorate.protocol.rpc.PeerContext;
+import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.transaction.commit.Attempt;
+import org.quorate.protocol.transaction.commit.AttemptFailure;
+import org.quorate.protocol.transaction.commit.FailedCondition;
+import org.quorate.protocol.transaction.commit.RequestPlanner;
+import org.quorate.protocol.wire.AdmissionLimit;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.DelegationReply;
+import org.quorate.protocol.wire.DelegationReply.State;
+import org.quorate.protocol.wire.DelegationRequest.Kind;
+import org.quorate.protocol.wire.Receipt;
+import org.quorate.protocol.wire.Record;
+
+/**
+ * A delegate's call, whose function runs at a member. It commits under an ID of its own, together
+ * with the receipt of the member's ID. No message of the member reaches its attempts, so the member
+ * cannot keep a credit and drop its debit. See model/Delegation.tla.
+ *
+ * <p>Invariant: once a step has a reply other than UNKNOWN or COMMITTED, it never commits (R9).
+ */
+public final class DelegatedCall implements TransactionBody {
+  /** Connects the call to its member. */
+  public interface Listener {
+    /** The latest step has ended with {@code reply}. */
+    void handleReply(DelegationReply.Builder reply);
+
+    /** Returns whether the call may keep values of {@code byteCount} bytes in memory. */
+    boolean admitValueBytes(int byteCount);
+
+    /** The call has ended, and takes no further step. */
+    void handleEnd();
+  }
+
+  /** How long a member's function may delay other writers at a time, whatever it reads. */
+  private static final long MAX_HOLD_MILLIS = 5_000;
+
+  /** The member is silent while it downloads the records, at this rate on a slow link. */
+  private static final int MIN_BYTES_PER_MILLI = 32;
+
+  private final PeerContext context;
+  private final Coordinator coordinator;
+  private final Listener listener;
+
+  private final Map<ByteString, Integer> valueBytesByKey = new HashMap<>();
+  private @Nullable TransactionCall call;
+  private @Nullable BodyExecution execution;
+  private DelegatedStep step;
+  private Phase phase = Phase.QUEUED;
+
+  /** The member's number of the execution that {@link #execution} serves. */
+  private int executionNumber;
+
+  private boolean isReading;
+  private boolean hasValidatedReads;
+
+  /** Ends the call after the member's silence, or after a read that exceeds the quota. */
+  private Timer endTimer = Timer.NONE;
+
+  /** The attempt that {@link #holdTimer} abandons. */
+  private @Nullable Attempt holdingAttempt;
+
+  private Timer holdTimer = Timer.NONE;
+
+  /** How far {@link #step} is. */
+  private enum Phase {
+    /** It waits for its records. A later step may replace it, if it is a READ. */
+    QUEUED,
+    /** The execution has its request or its cancellation. */
+    SUBMITTED,
+    ANSWERED
+  }
+
+  /** Creates a call that {@link #start} begins with {@code firstStep}. */
+  public DelegatedCall(
+      PeerContext context, Coordinator coordinator, DelegatedStep firstStep, Listener listener) {
+    this.context = context;
+    this.coordinator = coordinator;
+    this.listener = listener;
+    this.step = firstStep;
+    this.executionNumber = firstStep.getExecutionNumber();
+  }
+
+  /** Runs the first step. Overloaded owners may reject it by its member's rank. */
+  public void start() {
+    Admission admission = Admission.createDelegated(context, step.getSheddingRank());
+    call =
+        new TransactionCall(
+            context,
+            coordinator.createDelegateId(step.getMemberId()),
+            /* isOnlyUse= */ true,
+            step.getTimeoutMillis(),
+            this,
+            result -> handleResult(result, admission.findRejection()));
+    call.setAdmission(admission);
+    call.start(/* isConnected= */ true);
+  }
+
+  /** Returns false while a request or a decline is running. */
+  public boolean acceptsStep() {
+    return phase == Phase.ANSWERED || step.getKind() == Kind.READ;
+  }
+
+  /** Replaces the latest step by {@code next}, which needs {@link #acceptsStep}. */
+  public void startStep(DelegatedStep next) {
+    endTimer.cancel();
+    step = next;
+    phase = Phase.QUEUED;
+    requireNonNull(call).restartTimeout(next.getTimeoutMillis());
+    runStep();
+  }
+
+  /** Ends the call, which needs {@link #acceptsStep}. */
+  public void releaseLocks(boolean isDeclined) {
+    requireNonNull(call).releaseAndRefuse(isDeclined && phase == Phase.ANSWERED);
+  }
+
+  @Override
+  public void execute(TransactionContext started) {
+    execution = (BodyExecution) started;
+    hasValidatedReads = false;
+    if (phase == Phase.SUBMITTED && !step.getReadKeys().isEmpty()) {
+      reportStaleRead(step.getReadKeys().get(0));
+    } else if (phase != Phase.ANSWERED) {
+      runStep();
+    }
+  }
+
+  private void runStep() {
+    BodyExecution current = requireNonNull(execution);
+    if (isReading) {
+      return;
+    }
+    if (executionNumber != step.getExecutionNumber()
+        || !step.coversKeys(current.getReadRecords().keySet())) {
+      executionNumber = step.getExecutionNumber();
+      requireNonNull(call).executeBody();
+    } else if (step.getKind() == Kind.COMMIT && current.getReadRecords().isEmpty()) {
+      // Without read locks, the owners' votes check the member's versions in the commit's round.
+      submitRequest();
+    } else if (current.getReadRecords().size() < step.getReadKeys().size()) {
+      isReading = true;
+      current.getDeclaredKeys().clear();
+      current.declareWrites(step.getDeclaredKeys());
+      current.read(
+          step.getReadKeys(),
+          records -> {
+            isReading = false;
+            runStep();
+          },
+          () -> isReading = false);
+    } else {
+      finishRead(current.getReadRecords());
+    }
+  }
+
+  private void finishRead(Map<ByteString, Record> records) {
+    Map<String, Record> changed = step.selectChangedRecords(records);
+    if (step.getKind() == Kind.READ) {
+      if (records.values().stream()
+          .allMatch(record -> admitValue(record.getKey(), record.getValue().size()))) {
+        awaitNextStep(
+            DelegationReply.newBuilder()
+                .setState(State.READ)
+                .addAllRecords(changed.values())
+                .setHasValidatedReads(hasValidatedReads));
+      }
+    } else if (!changed.isEmpty()) {
+      reportStaleRead(changed.keySet().iterator().next());
+    } else if (step.getKind() == Kind.COMMIT) {
+      context.countEvent("delegations_under_early_locks");
+      submitRequest();
+    } else {
+      phase = Phase.SUBMITTED;
+      requireNonNull(execution).cancel();
+    }
+  }
+
+  private void submitRequest() {
+    phase = Phase.SUBMITTED;
+    requireNonNull(execution).commit(step.getRequest());
+  }
+
+  /** The locks stay, so the member's rerun keeps its position in the keys' queues. */
+  private void reportStaleRead(String key) {
+    context.countEvent("delegated_reads_stale");
+    FailedCondition mismatch =
+        new FailedCondition(
+            RefusalKind.VERSION_MISMATCH, key, "a record that the function has read has changed");
+    awaitNextStep(
+        DelegationCodec.encodeResult(
+            mismatch.createRefusal(step.getMemberId()), /* limit= */ null));
+  }
+
+  private void awaitNextStep(DelegationReply.Builder reply) {
+    phase = Phase.ANSWERED;
+    endTimer =
+        context.schedule(
+            step.getMaxSilenceMillis() + reply.build().getSerializedSize() / MIN_BYTES_PER_MILLI,
+            this::handleSilence);
+    limitHoldTime();
+    listener.handleReply(reply.setHoldsLocks(true));
+  }
+
+  private void limitHoldTime() {
+    Attempt attempt = requireNonNull(call).getOpenAttempt();
+    if (attempt == null || attempt == holdingAttempt) {
+      return;
+    }
+    holdingAttempt = attempt;
+    holdTimer.cancel();
+    holdTimer =
+        context.schedule(
+            MAX_HOLD_MILLIS,
+            () -> {
+              if (phase != Phase.SUBMITTED) {
+                attempt.abandon(new AttemptFailure(AttemptFailure.Kind.CONFLICT));
+              }
+            });
+  }
+
+  /** Notes that the member's function is still running. */
+  public void postponeRelease() {
+    if (phase == Phase.ANSWERED) {
+      endTimer.cancel();
+      endTimer = context.schedule(step.getMaxSilenceMillis(), this::handleSilence);
+    }
+  }
+
+  private void handleSilence() {
+    context.countEvent("delegated_locks_released_after_silence");
+    releaseLocks(/* isDeclined= */ false);
+  }
+
+  private void handleResult(TransactionResult result, @Nullable AdmissionLimit limit) {
+    endTimer.cancel();
+    holdTimer.cancel();
+    listener.handleEnd();
+    if (phase == Phase.ANSWERED) {
+      return;
+    }
+    boolean isAborted =
+        result instanceof TransactionResult.Refused refused
+            && refused.reason() == RefusalReason.ABORTED;
+    // The abort of the delegate's own ID says nothing about the member's.
+    DelegationReply.Builder reply =
+        isAborted && (step.getKind() != Kind.DECLINE || phase != Phase.SUBMITTED)
+            ? DelegationReply.newBuilder()
+            : DelegationCodec.encodeResult(step.explainResult(result), limit);
+    boolean hasComparedReads =
+        phase == Phase.SUBMITTED && !requireNonNull(execution).getReadRecords().isEmpty();
+    phase = Phase.ANSWERED;
+    listener.handleReply(reply.setHasValidatedReads(hasComparedReads && hasValidatedReads));
+  }
+
+  @Override
+  public boolean admitValue(ByteString key, int byteCount) {
+    if (phase == Phase.SUBMITTED) {
+      return true;
+    }
+    valueBytesByKey.merge(key, byteCount, Math::max);
+    long totalBytes = valueBytesByKey.values().stream().mapToLong(bytes -> bytes).sum();
+    if (totalBytes <= Limits.MAX_TRANSACTION_BYTES && listener.admitValueBytes((int) totalBytes)) {
+      return true;
+    }
+    // The round that asks is still handling a reply.
+    endTimer.cancel();
+    endTimer = context.schedule(0, this::refuseLargeRead);
+    return false;
+  }
+
+  private void refuseLargeRead() {
+    if (phase == Phase.QUEUED) {
+      context.countEvent("delegated_reads_too_large");
+      phase = Phase.ANSWERED;
+      releaseLocks(/* isDeclined= */ false);
+      listener.handleReply(DelegationReply.newBuilder().setState(State.TOO_LARGE));
+    }
+  }
+
+  @Override
+  public void observeReadOrder(boolean isValidated) {
+    hasValidatedReads = isValidated;
+  }
+
+  @Override
+  public Map<ByteString, Long> getValueHashes() {
+    return step.getValueHashes();
+  }
+
+  @Override
+  public Principal getDelegator() {
+    return step.getMember();
+  }
+
+  @Override
+  public ByteString getMemberTransactionId() {
+    return ByteString.copyFrom(step.getMemberId().toByteArray());
+  }
+
+  @Override
+  public Map<ByteString, Change> getMemberReceipt() {
+    return ImmutableMap.of(
+        Keys.getReceiptKey(getMemberTransactionId()),
+        RequestPlanner.createReceiptChange(
+            Receipt.newBuilder().setRequestFingerprint(step.getFingerprint())));
+  }
+}
