@@ -76,6 +76,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Credentials](credentials.md)
 - [Rights against a client that runs modified code](dishonest-clients.md)
+- [Early delegation](early-delegation.md)
 - [Export and import](export.md)
 - [The gateway and what it reports](gateway.md)
 - [The right `own`](owned-records.md)

@@ -206,7 +206,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - G5 A member commits and resolves only IDs (UUIDv8) created with a credential of its subject. It can read, but not abort, the recorded outcome of a full invite's ID. After an import it gets expired for any other member's ID. An administrator resolves every ID, and commits no member's. (docs/guarantees.md)
 - G6 Whatever a member sends, the promises hold for every key on which it lacks `read` or `write`, and no other transaction is split, lost or repeated there. On other keys it can hold a lock for about 40 s at a time. (docs/guarantees.md)
 - G7 A delegated transaction commits once: a changed version reruns the function, a silent delegate is replaced, the receipt lets only one commit, and a duplicate never overturns a refusal. (docs/protocol.md)
-- G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus size), 12 s each; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol.md)
+- G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus request and records), 12 s for each step; a delegate's locks last 5 s while the function runs, one at a time on a key that the member may not overwrite; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol.md)
 
 ## Other promises
 

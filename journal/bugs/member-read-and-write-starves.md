@@ -3,6 +3,8 @@
 Found by an independent, model-run test of credentials. **Fixed** for a short function; a
 [slow one still starves](slow-function-starves.md).
 
+[Early delegation](../early-delegation.md) has since replaced the barrier of this fix.
+
 **Symptom.** A member with `read,debit` on a key reads and debits it, while the key gets 2 credits a
 second at delays of 100 to 300 ms. Every call was refused as `conflict` at its timeout. Nothing was lost or
 answered wrongly.

@@ -21,8 +21,8 @@ and the rerun did not wait for its start. The barriers that were too short or to
 **Cost.** A slow function delays the other writers of its keys for its own time: for 4.8 s at most on a LAN, and under 9 s on any network that had a lower limit.
 If its client vanishes, the recovery starts up to 2.3 s later. Both figures are from the constants.
 
-**What is left.** A function that outlasts those limits still starves, because its rivals must commit too. On a wide-area network, a member's first read
-of the busy key took 8 to 13 s in four calls, so a function of 3 s had no time for a rerun. Compute before the transaction, and keep the function short.
+**What is left.** A function that outlasts those limits still starves, because its rivals must commit too. [Early delegation](../early-delegation.md) has since replaced the member's barrier,
+under which its first read of the busy key took 8 to 13 s on a wide-area network. Compute before the transaction, and keep the function short.
 
 **Tests.** In `SlowFunctionScenarioTest`, `functionCommitsAmongCredits` and `memberFunctionCommitsAmongCredits` failed without the fix, and the member's
-case of 3 s fails without its third part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` is expected to fail.
+case of 3 s fails without its third part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` failed until early delegation.

@@ -168,7 +168,8 @@ public final class NodeStateMachine implements MessageHandler {
     dispatcher.addHandlers(
         ImmutableMap.of(
             Message.BodyCase.DELEGATION_REQUEST,
-            new DelegationService(ownerContext, settings.idScope())::handleRequest,
+            new DelegationService(ownerContext, settings.idScope(), dht::recordDelegation)
+                ::handleRequest,
             Message.BodyCase.IMPORT_REQUEST,
             new ImportService(ownerContext, settings.idScope())::handleRequest));
     dispatcher.addHandlers(shards.getHandlers());

@@ -19,6 +19,7 @@ import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.DurationHistogram;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.DelegatedCall;
@@ -39,6 +40,7 @@ import org.quorate.protocol.wire.Message;
  */
 public final class DelegationService {
   private static final long MAX_SUSPEND_MILLIS = 1_000;
+  private static final long CALL_REPORT_DELAY_MILLIS = 1_000;
   private static final int MAX_IDLE_SESSION_COUNT = 4_096;
   private static final int MAX_RUNNING_BYTES = HeapLimits.scaleBytes(24 << 20);
   private static final int MAX_MEMBER_BYTES = 2 << 20;
@@ -52,14 +54,18 @@ public final class DelegationService {
 
   private final OwnerContext context;
   private final DurationHistogram durations;
+  private final CoalescedTask onCall;
   private final Coordinator coordinator;
   private final MemberQuota<SessionId> quota;
   private final Map<SessionId, Session> runningSessions = new HashMap<>();
   private final Map<SessionId, Session> idleSessions = new BoundedMap<>(MAX_IDLE_SESSION_COUNT);
   private int runningBytes;
 
-  /** Creates a service with no session. */
-  public DelegationService(OwnerContext context, IdScope idScope) {
+  /** Creates a service that runs {@code onCall} at most once a second while it starts calls. */
+  public DelegationService(OwnerContext context, IdScope idScope, Runnable onCall) {
+    this.onCall =
+        new CoalescedTask(
+            context.peer().environment().scheduler(), CALL_REPORT_DELAY_MILLIS, onCall);
     this.context = context;
     durations = context.peer().environment().counters().getHistogram("delegation");
     coordinator = new Coordinator(context.peer(), idScope);
@@ -222,6 +228,7 @@ public final class DelegationService {
       runningSessions.put(id, this);
       call = new DelegatedCall(context.peer(), coordinator, step, this);
       call.start();
+      onCall.scheduleIf(context.peer().isWideArea());
     }
 
     @Override

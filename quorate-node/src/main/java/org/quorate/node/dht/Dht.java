@@ -356,6 +356,11 @@ public final class Dht implements PeerDirectory {
     eligibility.setDraining(draining);
   }
 
+  /** Notes that this node is a member's delegate, and so may need the route of any key. */
+  public void recordDelegation() {
+    routeService.recordDelegation();
+  }
+
   @Override
   public void resolveRoute(long position, long knownEpoch, Runnable callback) {
     if (routes.hasNewerRoute(position, knownEpoch)

@@ -119,6 +119,10 @@ final class RouteService {
     }
   }
 
+  void recordDelegation() {
+    warmer.recordDelegation();
+  }
+
   /** Returns consecutive routes from {@code start}, up to the first that needs a lookup. */
   private List<Route> listRoutes(long start, long end) {
     List<Route> list = new ArrayList<>();

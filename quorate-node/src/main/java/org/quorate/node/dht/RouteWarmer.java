@@ -62,6 +62,13 @@ final class RouteWarmer {
     }
   }
 
+  /** Records that this node coordinates for a member. In a large network it does not sweep. */
+  void recordDelegation() {
+    if (isNetworkSmall()) {
+      recordRequest(/* isListing= */ false);
+    }
+  }
+
   /**
    * The estimate lags after a start, and the neighbors' density is noisy, so both have to agree.
    */

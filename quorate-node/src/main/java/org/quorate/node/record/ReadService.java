@@ -69,13 +69,17 @@ final class ReadService {
       long position = context.rows().getPosition(entry.getKey());
       Replica replica =
           context.gate().admitRequest(sender, message, entry.getKey(), position, entry.getEpoch());
-      ReadReply.Entry answer =
-          replica == null
-              ? null
-              : answerOrHold(
-                  sender, message, entry, replica, context.rows().getRow(entry.getKey()));
+      if (replica == null) {
+        continue;
+      }
+      LiveRow row = context.rows().getRow(entry.getKey());
+      ReadReply.Entry answer = answerOrHold(sender, message, entry, replica, row);
       if (answer == null) {
         continue;
+      }
+      if (sender.principal().isMember()
+          && !Iterables.all(row.getLocks(), RecordLock::isCommitted)) {
+        answer = answer.toBuilder().setLocked(true).build();
       }
       if (replyBytes > MAX_REPLY_BYTES) {
         sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());

@@ -77,6 +77,16 @@ class RouteServiceTest {
   }
 
   @Test
+  void delegateLearnsEveryRoute() {
+    List<Route> routes = overlay.assignShards(5, 6);
+
+    server.getDht().recordDelegation();
+    overlay.runFor(10_000);
+
+    assertThat(requestRoutes(createRequest(routes), 2)).isEqualTo(routes);
+  }
+
+  @Test
   void answersAllTargetsInOneRoundTripAfterWarming() {
     List<Route> routes = overlay.assignShards(5, 6);
     assertThat(requestRoutes(createRequest(32, 0), 10_000)).containsExactly(routes.get(0));

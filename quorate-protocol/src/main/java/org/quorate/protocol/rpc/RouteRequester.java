@@ -244,7 +244,10 @@ public final class RouteRequester {
       if (!clock.isSynchronized() || clock.isContradicted(networkMillis, roundTripMillis)) {
         clock.replaceSamples(sender, networkMillis, roundTripMillis);
         requester.getRoundTrip().addSample(roundTripMillis);
-        requester.getShardLatencies().addOwnerSample(sender, roundTripMillis);
+        if (environment.network().getLocalPrincipal().isMember()) {
+          // Its first function needs a delegate before any owner has answered.
+          requester.getShardLatencies().addOwnerSample(sender, roundTripMillis);
+        }
       }
       return true;
     }

@@ -100,6 +100,11 @@ final class Delegation {
     return step != null && step.request().getKind() == Kind.COMMIT && session != null;
   }
 
+  /** Returns whether the function has had to rerun. */
+  boolean hasDiscardedExecution() {
+    return executionNumber > 1;
+  }
+
   /** Returns whether the call has sent any step to a delegate. */
   boolean hasSentStep() {
     return hasSentStep;
@@ -188,7 +193,8 @@ final class Delegation {
     }
   }
 
-  private void cancelStep() {
+  /** Ignores the reply to the latest step. */
+  void cancelStep() {
     receiptRead.cancel();
     step = null;
   }

@@ -54,11 +54,12 @@ final class TransactionIds {
       PeerContext context, TransactionIdTag tag, TransactionId memberId) {
     ByteString receiptKey = Keys.getReceiptKey(ByteString.copyFrom(memberId.toByteArray()));
     long position = Keys.computePosition(receiptKey);
-    ShardRoute route = context.routes().findRoute(position);
+    // The cached route of the position may be missing, or that of a shard which has split.
+    int depth = Math.min(context.routes().getMaxDepth(), MAX_GUESSED_DEPTH);
     return drawIdInShards(
         context,
         tag,
-        ImmutableSet.of(route == null ? guessShard(context, position) : route.getShard()),
+        ImmutableSet.of(Shards.getShardAt(position, depth)),
         memberId.getCreationMillis(),
         TransactionIdTag.getTimeSource(memberId.uuid()));
   }
@@ -84,12 +85,8 @@ final class TransactionIds {
   }
 
   /** A key with no route probably lies in a shard that is little deeper than the known ones. */
-  private static long guessShard(PeerContext context, long position) {
-    return Shards.getShardAt(
-        position, Math.min(context.routes().getMaxDepth() + 2, MAX_GUESSED_DEPTH));
-  }
-
   private static Set<Long> findShards(PeerContext context, Collection<String> keys) {
+    int guessedDepth = Math.min(context.routes().getMaxDepth() + 2, MAX_GUESSED_DEPTH);
     long meanMillis = context.requester().getRoundTrip().getMeanMillis();
     ShardLatencies latencies = context.requester().getShardLatencies();
     Map<Long, Long> millisByShard = new HashMap<>();
@@ -97,7 +94,7 @@ final class TransactionIds {
       long position = context.routes().computePosition(ByteString.copyFromUtf8(key));
       ShardRoute route = context.routes().findRoute(position);
       if (route == null) {
-        millisByShard.put(guessShard(context, position), Long.MAX_VALUE);
+        millisByShard.put(Shards.getShardAt(position, guessedDepth), Long.MAX_VALUE);
       } else {
         millisByShard.put(
             route.getShard(),

@@ -124,7 +124,7 @@ final class DelegatedIdScenarioTest extends MemberScenario {
     assertCommitted(call);
   }
 
-  /** The blind put gives the delegate a read round, which does not lock the member's receipt. */
+  /** The blind put gives the delegate a read round. */
   private static TransactionRequest createBooking() {
     return createPayment(20, 20).put(CALENDAR, "ada").build();
   }

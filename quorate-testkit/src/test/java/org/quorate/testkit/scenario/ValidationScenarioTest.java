@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Permission;
 import org.quorate.api.Principal;
@@ -36,6 +37,7 @@ import org.quorate.protocol.transaction.TransactionContext;
 import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The reads and the results of an attempt that has lost its locks unnoticed. */
@@ -93,7 +95,7 @@ class ValidationScenarioTest extends ShardedScenario {
     COMMIT
   }
 
-  /** The first execution has the accepted anomaly. A member's voted guard needs a delegate. */
+  /** The first execution has the accepted anomaly. This member coordinates for itself. */
   @ParameterizedTest
   @CsvSource({
     "DECLINE, false",
@@ -104,22 +106,46 @@ class ValidationScenarioTest extends ShardedScenario {
     "DECLINE, true",
     "GUARD, true",
     "FORBIDDEN_WRITE, true",
-    "FORBIDDEN_READ, true",
-    "VOTED_GUARD, true"
+    "FORBIDDEN_READ, true"
   })
   void commitsOfTwoWritersReachNoResultOutOfOrder(Ending ending, boolean isMember) {
     startShardedCluster(createSettings());
     SimulatedClient reader =
-        isMember ? addMember("read,write:stock/*", "debit:empty") : addClient();
+        isMember ? addMember("read,write:stock/*", "read,write:empty") : addClient();
     MessageRule secondRead = holdSecondRead(reader);
     Call call =
         startAheadOfTime(reader, createAudit(transaction -> endExecution(transaction, ending)));
 
     runWhileSuspended(call, secondRead, this::commitDebitAndCredit);
 
+    assertRerunCommits(call);
+  }
+
+  private void assertRerunCommits(Call call) {
     assertCommitted(call);
     assertThat(sums).containsExactly(21L, 20L);
     verifyRecords(Map.of(KEY, createValue(3, "9"), otherKey, createValue(3, "11")));
+  }
+
+  /** The member's own snapshot has the accepted anomaly, and arrives before its delegate locks. */
+  @ParameterizedTest
+  @EnumSource
+  void snapshotBesideDelegateReachesNoResultOutOfOrder(Ending ending) {
+    startShardedCluster(createSettings());
+    SimulatedClient reader = addMember("read,write:stock/*", "debit:empty");
+    Duration delay = Duration.ofMillis(30);
+    cluster.getNetwork().setLinkModel(LinkModel.createUniform(delay, delay));
+    reader.readSnapshot(List.of(KEY, otherKey));
+    holdMessages(matchMessage(Message::hasDelegationRequest));
+    MessageRule secondRead =
+        holdMessages(Messages.READ_REQUEST.and(matchSenders(reader)).and(matchKey(otherKey)));
+    Call call =
+        startAheadOfTime(
+            reader, transaction -> checkSum(transaction, ended -> endExecution(ended, ending)));
+
+    runWhileSuspended(call, secondRead, this::commitDebitAndCredit);
+
+    assertRerunCommits(call);
   }
 
   @Test
@@ -127,10 +153,18 @@ class ValidationScenarioTest extends ShardedScenario {
     startShardedCluster(createSettings());
     SimulatedClient reader = addMember("read:stock/*", "append:audit");
     MessageRule secondRead =
-        holdMessages(Messages.READ_REQUEST.and(matchSenders(reader)).and(matchKey(otherKey)));
+        holdMessages(
+            matchKey(otherKey)
+                .and(
+                    matchMessage(
+                        sent -> !sent.getLockRequest().getMemberTransactionId().isEmpty())));
     Call call = startAheadOfTime(reader, createDecline());
+    dropMessages(PROGRESS);
+    awaitMatches(secondRead, 1);
+    cluster.runFor(SHORT_WAIT);
 
-    runWhileSuspended(call, secondRead, this::commitDebitAndCredit);
+    commitDebitAndCredit();
+    removeNetworkFaults();
 
     assertRefused(call, RefusalReason.ABORTED);
     assertThat(sums).containsExactly(20L);
@@ -278,19 +312,19 @@ class ValidationScenarioTest extends ShardedScenario {
   /** Returns a function that reads in two steps, and ends with {@code onWrongSum} or commits. */
   private TransactionBody createAudit(Consumer<TransactionContext> onWrongSum) {
     return transaction ->
-        transaction.read(
-            List.of(KEY),
-            first ->
-                readSum(
-                    transaction,
-                    sum -> {
-                      if (sum == 20) {
-                        transaction.commit(TransactionRequest.newBuilder().build());
-                      } else {
-                        onWrongSum.accept(transaction);
-                      }
-                    }),
-            () -> {});
+        transaction.read(List.of(KEY), first -> checkSum(transaction, onWrongSum), () -> {});
+  }
+
+  private void checkSum(TransactionContext transaction, Consumer<TransactionContext> onWrongSum) {
+    readSum(
+        transaction,
+        sum -> {
+          if (sum == 20) {
+            transaction.commit(TransactionRequest.newBuilder().build());
+          } else {
+            onWrongSum.accept(transaction);
+          }
+        });
   }
 
   private TransactionBody createDecline() {

@@ -63,6 +63,8 @@ public final class OrderedRead {
   private Timer retryTimer = Timer.NONE;
 
   private int retryCount;
+  private boolean skipsValidation;
+  private boolean isValidated = true;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
   public OrderedRead(
@@ -103,6 +105,21 @@ public final class OrderedRead {
   /** See {@link SnapshotRead#limitValueBytes}. */
   public void limitValueBytes(int byteCount) {
     read.limitValueBytes(byteCount);
+  }
+
+  /** Makes the read end without a validation, and request no barrier. */
+  public void skipValidation() {
+    skipsValidation = true;
+  }
+
+  /** Returns whether a lock makes it likely that a record of the latest result changes soon. */
+  public boolean hasLockedKey() {
+    return read.hasLockedKey();
+  }
+
+  /** Returns false if the result lacks a validation that it needs to agree with real time. */
+  public boolean isValidated() {
+    return isValidated;
   }
 
   /** Repeats the read in progress unless it returns at least {@code version} of {@code key}. */
@@ -165,7 +182,9 @@ public final class OrderedRead {
         recent.size() == 1 && Iterables.all(recent.values(), this::precedesLaterCommits)
             ? Sets.difference(keys, recent.keySet())
             : keys;
-    if (recent.isEmpty() || validatedKeys.isEmpty()) {
+    boolean needsValidation = !recent.isEmpty() && !validatedKeys.isEmpty();
+    if (skipsValidation || !needsValidation) {
+      isValidated = !needsValidation;
       finishIfCurrent(records);
       return;
     }
@@ -264,6 +283,9 @@ public final class OrderedRead {
   }
 
   private void requestBarrier() {
+    if (skipsValidation) {
+      return;
+    }
     // A lead would only make the attempts in flight take longer.
     read.resetLateRoundCount();
     barrier.requestLease(keys, /* isPeriodic= */ hasBusyKey());

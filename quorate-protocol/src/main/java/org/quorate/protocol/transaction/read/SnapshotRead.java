@@ -231,6 +231,15 @@ public final class SnapshotRead {
     return isReplaced;
   }
 
+  /** Returns whether half of some key's replies in the latest round have reported a lock. */
+  boolean hasLockedKey() {
+    return Iterables.any(
+        requireNonNull(round).getTargets(),
+        target ->
+            2 * target.getTally().countReplies(ReadReply.Entry::getLocked)
+                >= target.getTally().countReplies(entry -> true));
+  }
+
   /** Returns the configuration that has answered for {@code key} in the latest round. */
   QuorumOrigin getOrigin(ByteString key) {
     return requireNonNull(round).getTarget(key).getTally().getOrigin();
