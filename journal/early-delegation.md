@@ -40,7 +40,8 @@ Node CPU was not measured.
 | A session that is idle or has a result is one entry in a bounded map. | A ticket needed no state, but could not name a step. |
 
 **Routes.** At 1,000 nodes, delegates drew 107 redirects for each booking, because their routes were of shards that had split.
-A delegate now starts the sweep that serves clients' route requests. SWEEP
+A delegate now starts the sweep that serves clients' route requests. With it and `--warm-up 40s`, the chosen variant took 1.10 / 1.89 s there.
+That run changed both; without the sweep, the median of its 35th second of load was still 1.44 s. A sweep costs one lookup for each shard, every 5 minutes.
 Above about 1,800 nodes there is no sweep, and round 1 waits for lookups. The member has those routes, but nothing authenticates them:
 it could direct a debit to a fork, or an unreadable value to itself.
 
@@ -56,4 +57,14 @@ A limit of 4 s, that of the barriers, starved a function of 3 s on a wide-area n
 ## Evidence
 
 `model/Delegation.tla` holds, and each of its ten weakenings fails. It has neither quorums nor queues, and no declines.
-RANDOM
+Of the random runs with seeds 1 to 200, 44 have members, and none failed:
+
+| Counter | Events | Runs |
+|---|---|---|
+| `delegations_under_early_locks` | 809 | 43 |
+| `delegated_reads_from_snapshots` | 146 | 21 |
+| `delegated_reads_stale` | 101 | 33 |
+| `delegated_locks_released_after_silence` | 496 | 42 |
+| `delegations_unanswered` | 174 | 26 |
+| `delegated_validations_passed`; `_failed` | 65; 11 | 22; 9 |
+| `delegated_reads_too_large` | 0, and 2 on an earlier build | 0 |

@@ -99,6 +99,35 @@ final class DelegatedIdScenarioTest extends MemberScenario {
     verifyChanges(Map.of());
   }
 
+  @Test
+  void settlesIfAllOwnersRestartAfterNotice() {
+    startLendingCluster(3);
+    sendRequestAndVanish(addMember("ada"), createBooking());
+    delegate.crash();
+    runSeconds(3);
+
+    cluster.getNodes().forEach(SimulatedNode::restart);
+
+    assertSettledInTime();
+    verifyChanges(Map.of());
+  }
+
+  /** A request with no read round starts with a lock on the delegate's own receipt alone. */
+  @Test
+  void settlesIfDelegateCrashesAfterLockingItsOwnReceipt() {
+    startLendingCluster(20);
+    MessageRule changes = dropMessages(Messages.CHANGE);
+    sendRequestAndVanish(
+        addMemberThatOnlyDelegates(), createPayment(20, 20).append(HISTORY, "b").build());
+    awaitMatches(changes, 1);
+
+    delegate.crash();
+
+    assertSettledInTime();
+    changes.remove();
+    verifyChanges(Map.of());
+  }
+
   /** The read round shows that the debit exceeds the deposit. */
   @Test
   void settlesIfDelegateRefusesAfterFirstRound() {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
@@ -163,8 +164,9 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void declineOfChangedRecordsRerunsFunction(boolean replacesDelegate) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void declineOfChangedRecordsRerunsFunction(boolean isSilent, boolean replacesDelegate) {
+    dropMessages(matchStep(Kind.KEEPALIVE).and(sent -> isSilent));
     Call call = startFunction(CALENDAR, BAN);
     writeRecords(Map.of(BAN, "yes"));
     if (replacesDelegate) {
@@ -176,7 +178,7 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     ada.execute(executions.get(1)::cancel);
 
     assertRefused(call, RefusalReason.ABORTED);
-    assertThat(NodeState.getCount(ada, "delegated_validations_passed")).isOne();
+    assertThat(NodeState.getCount(ada, "delegated_validations_failed")).isOne();
   }
 
   @Test
