@@ -28,6 +28,9 @@ Both let the delegate run round 1 while the function waits for its reads. Their 
 The snapshot gains 0.27 s at the median for 5 kB, and only it meets the median's target of 1.1 s. The mean p99 of 1.85 s misses its target of 1.8 s.
 Node CPU was not measured.
 
+In one run each of the chosen variant, `whole-app` took 1.10 / 2.21 s on normal links, and 1.10 / 4.72 s over all clients.
+On 7 real nodes with wide-area delay, all 90 bookings of one calendar committed, with a median of 1.21 s and a maximum of 1.71 s.
+
 ## Details
 
 | Choice | Alternative |
