@@ -3,13 +3,13 @@ package org.quorate.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.gateway.TestGateway.LOOPBACK;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +21,6 @@ import org.quorate.api.VersionedValue;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
-import org.quorate.node.storage.JdbcSqliteEngine;
 
 /** Two copies of one store have committed different values under the same version. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -29,36 +28,39 @@ import org.quorate.node.storage.JdbcSqliteEngine;
 class ForkedWatchTest {
   @Test
   void sendsChosenValueThatHasVersionOfFork(@TempDir Path directory) throws Exception {
+    Path data = directory.resolve("node");
+    Path store = data.resolve("store");
     Path fork = directory.resolve("fork");
     Path chosen = directory.resolve("chosen");
     Invite invite;
     InetSocketAddress address;
-    try (QuorateNode node = TestGateway.startNode(chosen);
+    try (QuorateNode node = TestGateway.startNode(data);
         QuorateClient client = QuorateClient.connect(node.getInvite())) {
-      invite = node.getInvite().withGeneration(7);
+      invite = node.getInvite();
       address = new InetSocketAddress(LOOPBACK.getAddress(), node.getListenPort());
       putValue(node, "initial");
-      copyDirectory(chosen, fork);
+      copyStore(store, fork);
       // An import ends the copied epoch without a resumption, so the copy is the fork.
       client.importRecords(
           Map.of("saw", new VersionedValue(1, new byte[1])).entrySet().iterator(), counts -> {});
     }
-    QuorateNode.adopt(fork, new JdbcSqliteEngine(), invite.getGeneration());
-    QuorateNode.adopt(chosen, new JdbcSqliteEngine(), invite.getGeneration());
-    try (QuorateNode node = startNode(chosen, address)) {
+    try (QuorateNode node = startNode(data, address)) {
       putValue(node, "chosen");
       waitForHandoff(node);
     }
+    copyStore(store, chosen);
+    copyStore(fork, store);
 
-    try (QuorateNode forkNode = startNode(fork, address);
+    try (QuorateNode forkNode = startNode(data, address);
         TestGateway gateway = new TestGateway(invite)) {
       putValue(forkNode, "fork");
       Iterator<String> events =
           gateway.openWatch("key=drill").filter(line -> line.startsWith("data:")).iterator();
       assertThat(events.next()).contains("\"version\":2,\"value\":\"fork\"");
       forkNode.close();
+      copyStore(chosen, store);
 
-      try (QuorateNode node = startNode(chosen, address)) {
+      try (QuorateNode node = startNode(data, address)) {
         assertThat(events.next()).contains("\"version\":2,\"value\":\"chosen\"");
       }
     }
@@ -85,10 +87,16 @@ class ForkedWatchTest {
     }
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+  /** Keeps the marker and the inode of {@code sequence}, so that the only owner resumes. */
+  private static void copyStore(Path source, Path target) throws IOException {
+    for (Path file : MoreFiles.listFiles(Files.createDirectories(target))) {
+      if (!file.endsWith("marker") && !file.endsWith("sequence")) {
+        Files.delete(file);
+      }
+    }
+    for (Path file : MoreFiles.listFiles(source)) {
+      if (!file.endsWith("marker")) {
+        Files.write(target.resolve(file.getFileName()), Files.readAllBytes(file));
       }
     }
   }
