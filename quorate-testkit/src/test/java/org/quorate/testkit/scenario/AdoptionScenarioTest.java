@@ -170,9 +170,13 @@ class AdoptionScenarioTest extends Scenario {
     assertThat(readKey().getString()).isEqualTo(NEW_VALUE);
   }
 
-  /** The spare node has rows of the abandoned history, as after a copy that it never finished. */
-  @Test
-  void rowsWithoutRoleOverwriteNoCommit() {
+  /**
+   * The spare node has rows of the abandoned history, as after a copy that it never finished. After
+   * a short failure, its copy starts before it has collected them.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void rowsWithoutRoleOverwriteNoCommit(int failureSeconds) {
     startCluster(4, createSettings().withoutInvariantChecks());
     SimulatedNode spare =
         Iterables.find(cluster.getNodes(), node -> !cluster.getOwners(KEY).contains(node));
@@ -185,7 +189,7 @@ class AdoptionScenarioTest extends Scenario {
     startNodes(List.of(nodeA, nodeB, nodeC));
     writeRecords(Map.of(KEY, NEW_VALUE));
     nodeC.crash();
-    runSeconds(30);
+    runSeconds(failureSeconds);
 
     startNodes(List.of(spare));
 
