@@ -11,3 +11,6 @@ Found by random seed 440964 at 7ce5e42f (`late_settlement`). One of three owners
 | 32.5 at the earliest | `ReceiptTimers` has given the ID's call 8 s to show that it still runs. |
 
 Untried: count those 8 s from the node's start, and note the lock requests that reach a suspended role. A client that is looking up a route sends none, so its running call could be aborted.
+
+Seed 711274, at about 92784a6b, fits the same sum. All nodes lost power at 19.8 s, the shard served again by 35 s, and no abort had started at 50 s.
+Its ID was dated 37.8 s by a fast clock, so it counts as new, and gets 15 s in place of 8. The timers themselves were not traced.
