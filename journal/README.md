@@ -65,6 +65,7 @@ Each file records one design decision: the problem, every option with its number
 - [Booking latency](latency.md)
 - [Message classes](message-classes.md)
 - [Node CPU after the new commit protocol](node-cpu.md)
+- [The cost of messages, first contacts and garbage collection](message-cost.md)
 - [Load shedding](overload.md)
 - [A queued update holds no lock](queue-admission.md)
 - [Modelling locking reads](queue-model.md)
