@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -27,6 +28,14 @@ class SlowFunctionScenarioTest extends MemberScenario {
     startLendingCluster(3);
 
     assertFunctionsCommit(addClient(), minDelayMillis, maxDelayMillis, computeMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
+  void verySlowFunctionCommitsAmongCredits() {
+    startLendingCluster(3);
+
+    assertFunctionsCommit(addClient(), 3, 10, 6_000);
   }
 
   /** A delegate holds the lock while the function runs. */
