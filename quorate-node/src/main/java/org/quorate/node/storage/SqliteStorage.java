@@ -525,7 +525,7 @@ public final class SqliteStorage implements Storage, Closeable {
             rowTable.writeEntries(frozen, sequence);
           }
           rowTable.flushWriteAheadLog();
-          rowTable.locateLeaves(leaves);
+          locateAddedLeaves();
           redoLog.deleteFilesBefore(sequence + 1);
           return rowTable.getLatestIndex().countUsedBytes();
         },
@@ -536,5 +536,16 @@ public final class SqliteStorage implements Storage, Closeable {
           frozenOverlay = null;
           cutBatch();
         });
+  }
+
+  private void locateAddedLeaves() {
+    try {
+      rowTable.locateLeaves(leaves);
+    } catch (IOException exception) {
+      // The worker would retry an IOException forever; only opening the store repairs a bad sector.
+      throw new DamagedFileException(
+          directory.resolve(RowTableOpener.FILE_NAME) + " has an unreadable page: " + exception,
+          exception);
+    }
   }
 }

@@ -95,6 +95,23 @@ class SqliteStorageTest extends SqliteStorageContract {
     assertThat(engine.pageReaders).doesNotContain(Thread.currentThread());
   }
 
+  /** The interrupt closes the channel, so that every read fails, as that of a bad sector does. */
+  @Test
+  void reportsUnreadableInteriorPageAsDamage() {
+    engine.beforeWalFlush = () -> Thread.currentThread().interrupt();
+    for (int index = 0; index < 3_000; index++) {
+      model.put(copyFromUtf8("key " + index), createBytes(random, 1_000));
+    }
+
+    assertThatThrownBy(
+            () -> {
+              writeAndWait(storage -> model.forEach(storage::put));
+              waitUntil(() -> !getStorage().isCheckpointing());
+            })
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining("rows.db");
+  }
+
   /** The table has two levels of interior pages. */
   @Test
   void readsCheckpointedPagesWithoutQuery() {
