@@ -13,7 +13,8 @@ of a shared machine. Figures are a node's CPU time without the compilers, in ms/
 over 30 s. Equal nodes differed by 1 to 4%. No history had a violation.
 
 *Saturated* is `loopback --scale 0.1`. *Sparse* is `standard` with 35,000 records and 70 bookings/s of
-2 records. Runs C to F have validated reads, and so fewer rounds.
+2 records. Runs C to F have validated reads, and so fewer rounds. Every "After", "Value log" and "Now"
+figure includes [one sync](#one-sync), which has since been removed.
 
 | Run | Bookings/s | Before | After | Value log |
 |---|---|---|---|---|
@@ -35,7 +36,7 @@ over 30 s. Equal nodes differed by 1 to 4%. No history had a violation.
 
 | Change | Saturated | Sparse | Cost |
 |---|---|---|---|
-| One sync for a batch (a82a8485) | 3% | 9%; 29% of the log's bytes in F | See below |
+| One sync for a batch (a82a8485), **since removed** | 3% | 9%; 29% of the log's bytes in F | See below |
 | Overlay and cache in byte arrays (86bee57b) | 3.5%, all in collections; 10 MiB | 2% worse, within the noise | The event loop took 3% more |
 | Pages by `pread` (3448f602) | 2% | 3.5% | Depends on SQLite's file format, for speed only |
 | A hashed cache, a longer log and a single write of a growing log (247a1620 to 1f45aa07) | 4% together in C | Not run | A log of up to 64 MiB, or twice that while a checkpoint lags |
@@ -48,18 +49,28 @@ checkpoint could delete it. An eighth of the free space now bounds the log too.
 
 ## One sync
 
-[The second sync](bugs/redo-tail-damage.md) told a damaged last batch from a torn one. The log now does that
-alone. It is filled with a random word, durably and ahead of the batches. A sector that a power loss left
-unwritten still has the word; flipped, zeroed and truncated bytes do not. Zeros could not serve, because
-damage produces them too. Batches are aligned to words and end in a zero word, so every tear leaves a whole word.
+[The second sync](bugs/redo-tail-damage.md), of `sequence`, tells a damaged last batch from a torn one. In a82a8485 the log did that
+alone. It was filled with a random word, durably and ahead of the batches. A sector that a power loss left
+unwritten still had the word; flipped, zeroed and truncated bytes did not. `sequence` was synced twice a second.
 
-`sequence` is still written for each batch, and synced twice a second. Three things are weaker:
+**It is removed**, because it lost three properties. Each test is in `PowerLossTest`, failed with one sync, and passes with
+258b57d2's log and with today's.
 
-- A power loss together with a rollback of the log alone, by less than 0.5 s, is unseen.
-- One sign of a restore, a modification time after the recorded one, is ignored while the log leads
-  `sequence`. That is now the usual state between a power loss and the next start.
-- A drive that leaves garbage in a torn sector causes a false report of a rollback. That sector usually
-  holds the previous batch too, whose loss was always reported.
+| Fault | Result with one sync | Test |
+|---|---|---|
+| A backup from between a power loss and the next start is restored without times | Not suspect: the check is skipped while the log leads `sequence`, which became the usual state | `suspectsRestoredBackupThatWasMadeAfterPowerLoss` |
+| A power loss, and the log reverts by less than 0.5 s | Acknowledged batches are lost without a report | `detectsOlderLogAfterPowerLoss` |
+| A power loss leaves garbage in a sector of the unacknowledged batch | A false rollback; on a majority, the shard needs an operator | `reportsNoRollbackAfterGarbageInTornSector` |
+
+The first might be repaired with a time in each batch. The second cannot be: with one synced file, a reverted write
+leaves the same bytes as a power loss before that write. In the third, a corrupt sector leaves the same bytes before and after
+the acknowledgement, so either damage is missed or a power loss is reported. Only a second durable write tells them apart.
+The wrong guess was that a torn sector is always either old or new.
+
+The fill word went too, since it causes the third fault with any number of syncs. The log has the format of 0.2.0 again.
+
+Two limits are as in 258b57d2. The first fault remains after a stop between a batch's two syncs. Garbage in a sector that
+also holds the previous batch destroys that batch, which is reported as a rollback; only a sector for each batch would avoid it.
 
 | Rejected | Why |
 |---|---|

@@ -17,7 +17,7 @@ Writing each batch twice before one sync: a truncated or zeroed log loses both c
 **Cost.** A second `fdatasync` for each batch. `StorageBenchmark 35000 1 150` wrote 6.1 and 6.7 KB a booking in two
 runs before, and 9.1 to 11.8 KB in three runs after. It took 661 and 752 us of CPU before, and 831 to 1,167 us after.
 The disk was shared and too noisy to compare the latency, which should be that of two syncs.
-A [fill word in the log](../store-cost.md#one-sync) has since replaced that sync.
+A [fill word in the log](../store-cost.md#one-sync) replaced that sync for a while, and was less safe.
 
 **Tests.** `PowerLossTest` keeps only the synced content of each file. `detectsDamagedLastBatchAfterPowerLoss` flips,
 zeroes and truncates the last batch, and `reportsNoRollbackAfterTornWrite` tries every prefix of both writes.

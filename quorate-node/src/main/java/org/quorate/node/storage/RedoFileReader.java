@@ -6,29 +6,19 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 
-/**
- * Reads the batches of a {@link RedoFile} in order. A file from a release before 0.3.0 starts with
- * its first sequence number alone, has no padding, and ends in zeros.
- */
+/** Reads the batches of a {@link RedoFile} in order, with one of them in memory at a time. */
 final class RedoFileReader {
   private static final int SEARCH_WINDOW_BYTES = 256 * 1024;
 
   private final RandomAccessFile file;
   private final long fileSize;
   private final long firstSequence;
-  private final boolean isFilled;
-  private final long fillWord;
-  private long offset;
+  private long offset = RedoFile.HEADER_BYTES;
 
   RedoFileReader(RandomAccessFile file) throws IOException {
     this.file = file;
     fileSize = file.length();
-    ByteBuffer header = readBytes(0, RedoFile.HEADER_BYTES);
-    long firstWord = header.getLong(0);
-    isFilled = firstWord < 0;
-    firstSequence = isFilled ? ~firstWord : firstWord;
-    fillWord = header.getLong(Long.BYTES);
-    offset = isFilled ? RedoFile.HEADER_BYTES : Long.BYTES;
+    firstSequence = readBytes(0, RedoFile.HEADER_BYTES).getLong();
   }
 
   /** Returns the sequence number in the file's header; 0 if the file is empty. */
@@ -52,13 +42,8 @@ final class RedoFileReader {
         CodedInputStream.newInstance(
             batch.array(), BatchCodec.HEADER_BYTES, size - BatchCodec.HEADER_BYTES),
         sink);
-    offset += isFilled ? RedoFile.computePaddedSize(size) : size;
+    offset += size;
     return true;
-  }
-
-  /** Returns whether the file shows that batch {@code sequence}, which is not intact, once was. */
-  boolean hasLostBatch(long sequence) throws IOException {
-    return (isFilled && !hasFillWord(readBatchSize(sequence))) || hasHeaderAfter(sequence);
   }
 
   /** Returns the size of the next batch, or that of a header if its header is not intact. */
@@ -68,19 +53,11 @@ final class RedoFileReader {
         + (BatchCodec.hasHeader(header, 0, sequence, sequence) ? header.getInt(0) : 0);
   }
 
-  private boolean hasFillWord(int batchSize) throws IOException {
-    ByteBuffer batch = readBytes(offset, RedoFile.computePaddedSize(batchSize));
-    while (batch.hasRemaining()) {
-      // A fill word of 0 was itself zeroed or truncated.
-      if (batch.getLong() == fillWord && fillWord != 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** A power loss can tear only the last batch, because the next is written after its sync. */
-  private boolean hasHeaderAfter(long sequence) throws IOException {
+  /**
+   * Returns whether a later header shows that batch {@code sequence}, which is not intact, once
+   * was. A power loss can tear only the last batch, because the next is written after its sync.
+   */
+  boolean hasLostBatch(long sequence) throws IOException {
     for (long start = offset; start < fileSize; start += SEARCH_WINDOW_BYTES) {
       int length = (int) Math.min(SEARCH_WINDOW_BYTES, fileSize - start);
       ByteBuffer window = readBytes(start, length + BatchCodec.HEADER_BYTES);

@@ -12,12 +12,12 @@ import java.nio.file.attribute.FileTime;
 /**
  * The number of the last batch that may have been acknowledged, kept outside the redo log.
  *
- * <p>An older log is valid, but lacks acknowledged batches and is behind this file. The number is
- * written after the log's sync and before the acknowledgement, so it never leads an intact log.
+ * <p>A damaged last batch looks like a torn write, and an older log is valid. Both lose
+ * acknowledged batches without an error; both leave the log behind this file. The number is written
+ * after the log's sync and is synced before the acknowledgement, so it never leads an intact log.
  *
- * <p>The file also holds the approximate time of its last write, so that its own times show whether
- * another program has changed it since (R7). It is synced only when that time is renewed, so after
- * a power loss it may lack the batches of the last {@link #RENEWAL_INTERVAL_MILLIS}.
+ * <p>The file also holds the time of its last write, so that its own times show whether another
+ * program has changed it since (R7).
  */
 final class SequenceFile implements Closeable {
   static final String FILE_NAME = "sequence";
@@ -31,18 +31,10 @@ final class SequenceFile implements Closeable {
   /** The times that one write leaves differ by no more than this. */
   private static final long TOLERANCE_MILLIS = 1_000;
 
-  /** Below the tolerance, so that a write rarely exceeds that before it renews the time. */
-  private static final long RENEWAL_INTERVAL_MILLIS = 500;
-
   private final Path file;
 
   private final FileChannel channel;
   private final RedoLog.Syncer syncer;
-
-  /** The durable time in the file; 0 before the first renewal and during each. */
-  private long renewedMillis;
-
-  private long renewalClockMillis;
 
   SequenceFile(Path storeDirectory, RedoLog.Syncer syncer) throws IOException {
     this.syncer = syncer;
@@ -77,18 +69,8 @@ final class SequenceFile implements Closeable {
             && isModifiedAfter(recordedMillis));
   }
 
-  /** Records {@code sequence}. Safe to retry. */
+  /** Durably records {@code sequence}. Safe to retry. */
   void writeSequence(long sequence) throws IOException {
-    // Unlike the monotonic clock, this one follows the file's times across a step or a suspension.
-    long clockMillis = System.currentTimeMillis();
-    if (renewedMillis != 0
-        && Math.abs(clockMillis - renewalClockMillis) < RENEWAL_INTERVAL_MILLIS) {
-      writeFields(sequence, renewedMillis);
-      if (!isModifiedAfter(renewedMillis)) {
-        return;
-      }
-    }
-    renewedMillis = 0;
     // The time is the file system's, whose clock may be another machine's. A pause repeats the
     // loop.
     long writeMillis;
@@ -98,8 +80,6 @@ final class SequenceFile implements Closeable {
       writeFields(sequence, writeMillis);
     } while (isModifiedAfter(writeMillis));
     syncer.syncData(channel);
-    renewedMillis = writeMillis;
-    renewalClockMillis = clockMillis;
   }
 
   @Override

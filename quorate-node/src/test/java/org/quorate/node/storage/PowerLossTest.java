@@ -10,15 +10,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.files.DurableFiles;
 
@@ -28,25 +31,36 @@ class PowerLossTest {
   private static final String FIRST_VALUE = "the first value";
   private static final String LAST_VALUE = "the last value";
   private static final String LOG_NAME = "redo-1.log";
+  private static final int SECTOR_BYTES = 512;
   private static final StoreOptions OPTIONS =
       new StoreOptions(new JdbcSqliteEngine(), /* checkpointBytes= */ 1 << 20, Long.MAX_VALUE);
 
   private final ManualLoop loop = new ManualLoop();
-  private final Map<String, byte[]> syncedFiles =
-      new HashMap<>(Map.of(SequenceFile.FILE_NAME, new byte[0]));
+  private final Map<String, byte[]> syncedFiles = new HashMap<>();
 
   /** The states that the disk may have after the first acknowledgement and before the last. */
   private final List<Map<String, byte[]>> interruptedStates = new ArrayList<>();
+
+  /** The state of the disk at the first acknowledgement. */
+  private Map<String, byte[]> previousState;
 
   private Map<String, byte[]> acknowledgedState;
   @TempDir private Path root;
 
   @BeforeEach
-  void writeBatches() throws IOException {
+  void writeSmallBatches() throws IOException {
+    writeBatches(LAST_VALUE);
+  }
+
+  private void writeBatches(String lastValue) throws IOException {
+    DurableFiles.deleteDirectory(root.resolve("live"));
+    syncedFiles.clear();
+    syncedFiles.put(SequenceFile.FILE_NAME, new byte[0]);
     try (SqliteStorage storage =
         SqliteStorage.open(root.resolve("live"), OPTIONS, loop, loop, this::recordSync, () -> {})) {
-      for (String value : List.of(FIRST_VALUE, LAST_VALUE)) {
+      for (String value : List.of(FIRST_VALUE, lastValue)) {
         interruptedStates.clear();
+        previousState = acknowledgedState;
         acknowledgedState = null;
         storage.put(KEY, copyFromUtf8(value));
         storage.sync(() -> acknowledgedState = new HashMap<>(syncedFiles));
@@ -76,6 +90,68 @@ class PowerLossTest {
 
     try (SqliteStorage storage = openState(acknowledgedState)) {
       assertThat(storage.isRolledBack()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "zeroed", "truncated"})
+  void reportsDamageAtEveryOffset(String damage) throws IOException {
+    byte[] intactLog = acknowledgedState.get(LOG_NAME);
+    int endOffset = findText(intactLog, LAST_VALUE) + LAST_VALUE.length();
+
+    for (int offset = 0; offset < endOffset; offset++) {
+      byte[] log = intactLog.clone();
+      switch (damage) {
+        case "flipped" -> log[offset] ^= (byte) 0x80;
+        case "zeroed" -> Arrays.fill(log, offset, log.length, (byte) 0);
+        default -> log = Arrays.copyOf(log, offset);
+      }
+      acknowledgedState.put(LOG_NAME, log);
+
+      try (SqliteStorage storage = openState(acknowledgedState)) {
+        assertThat(storage.isRolledBack()).as("offset %s", offset).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void detectsOlderLogAfterPowerLoss() throws IOException {
+    acknowledgedState.put(LOG_NAME, previousState.get(LOG_NAME));
+
+    try (SqliteStorage storage = openState(acknowledgedState)) {
+      assertThat(storage.get(KEY)).isEqualTo(copyFromUtf8(FIRST_VALUE));
+      assertThat(storage.isRolledBack()).isTrue();
+    }
+  }
+
+  /** Like {@code rsync -c --inplace}, {@link #openState} gives each file the current time. */
+  @Test
+  void suspectsRestoredBackupThatWasMadeAfterPowerLoss() throws IOException {
+    loop.runFor(Duration.ofMillis(1_100));
+
+    try (SqliteStorage storage = openState(acknowledgedState)) {
+      assertThat(storage.isSuspect()).isTrue();
+    }
+  }
+
+  /** The last batch is not acknowledged, and is the only one in the log's sectors 1 and 2. */
+  @ParameterizedTest
+  @CsvSource({"redo-1.log, 1", "redo-1.log, 2", "sequence, 0"})
+  void reportsNoRollbackAfterGarbageInTornSector(String fileName, int sectorIndex)
+      throws IOException {
+    String lastValue = "x".repeat(2 * SECTOR_BYTES);
+    writeBatches(lastValue);
+    Map<String, byte[]> state = new HashMap<>(previousState);
+    state.put(LOG_NAME, acknowledgedState.get(LOG_NAME));
+    byte[] content = state.get(fileName);
+    byte[] garbage = new byte[Math.min(SECTOR_BYTES, content.length)];
+    new Random(1).nextBytes(garbage);
+    System.arraycopy(garbage, 0, content, sectorIndex * SECTOR_BYTES, garbage.length);
+
+    try (SqliteStorage storage = openState(state)) {
+      assertThat(storage.isRolledBack()).isFalse();
+      assertThat(storage.get(KEY).toStringUtf8())
+          .isEqualTo(fileName.equals(LOG_NAME) ? FIRST_VALUE : lastValue);
     }
   }
 

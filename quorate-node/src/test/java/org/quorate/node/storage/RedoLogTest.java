@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log alone, without the sequence file, tells a damaged last batch from a torn one. */
+/** A torn last batch does not count as a lost one. */
 class RedoLogTest {
   private static final int SECTOR_BYTES = 512;
   private static final String LOG_NAME = "redo-1.log";
@@ -27,9 +27,9 @@ class RedoLogTest {
 
   private record Replay(boolean isComplete, long lastSequence) {}
 
-  /** The first sizes put each word of the last batch's header at the start of a sector. */
+  /** The first sizes put the last batch's header before, across and after the end of a sector. */
   @ParameterizedTest
-  @ValueSource(ints = {437, 445, 453, 461})
+  @ValueSource(ints = {437, 445, 453, 461, 469, 477})
   void acceptsEverySubsetOfWrittenSectors(int firstValueSize) throws IOException {
     writeBatches(firstValueSize, /* lastValueSize= */ 1_000);
     assertThat(syncedContents).hasSize(2);
@@ -49,33 +49,10 @@ class RedoLogTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"flipped", "zeroed", "truncated"})
-  void reportsDamageAtEveryOffset(String damage) throws IOException {
-    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 30);
-    int reportCount = 0;
-
-    for (int offset = 0; offset < 140; offset++) {
-      byte[] content = syncedContents.get(1).clone();
-      switch (damage) {
-        case "flipped" -> content[offset] ^= (byte) 0x80;
-        case "zeroed" -> Arrays.fill(content, offset, content.length, (byte) 0);
-        default -> content = Arrays.copyOf(content, offset);
-      }
-
-      Replay replay = replayContent(content);
-      assertThat(replay.isComplete() && replay.lastSequence() < 2)
-          .as("offset %s", offset)
-          .isFalse();
-      reportCount += replay.isComplete() ? 0 : 1;
-    }
-    assertThat(reportCount).isGreaterThan(100);
-  }
-
   /** A file system may persist the new size of a file before its content. */
   @Test
   void acceptsZerosFromInterruptedGrowth() throws IOException {
-    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 10_000);
+    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 20_000);
     byte[] torn = syncedContents.get(1);
     Arrays.fill(torn, syncedContents.get(0).length, torn.length, (byte) 0);
 

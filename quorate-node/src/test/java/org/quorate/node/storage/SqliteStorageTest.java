@@ -130,11 +130,10 @@ class SqliteStorageTest extends SqliteStorageContract {
   }
 
   @Test
-  void readsProceedWhileCommitIsBlockedAndWaitingSyncsShareOneCommit() throws IOException {
+  void readsProceedWhileCommitIsBlockedAndWaitingSyncsShareOneCommit() {
     writeAndWait(storage -> writeRandomEntries(random, 1000, storage, model));
     crashAndReopen();
     writeAndWait(storage -> writeRandomEntries(random, 1, storage, model));
-    long previousSequence = readLastSequence();
     Semaphore commitPermits = new Semaphore(0);
     engine.logCommitPermits = commitPermits;
     int[] syncedCount = {0};
@@ -151,7 +150,8 @@ class SqliteStorageTest extends SqliteStorageContract {
 
     assertThat(entriesDuringCommit).isEqualTo(model);
     assertThat(syncedCountDuringCommit).isZero();
-    assertThat(readLastSequence()).isEqualTo(previousSequence + 2);
+    // Each of the two commits syncs the log and the sequence file.
+    assertThat(commitPermits.availablePermits()).isEqualTo(96);
   }
 
   @Test
@@ -317,12 +317,6 @@ class SqliteStorageTest extends SqliteStorageContract {
       Files.write(directory.resolve("rows.db"), new byte[0]);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-  }
-
-  private long readLastSequence() throws IOException {
-    try (SequenceFile file = new SequenceFile(directory, engine)) {
-      return file.readSequence();
     }
   }
 
