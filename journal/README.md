@@ -7,14 +7,11 @@ Each file records one design decision: the problem, every option with its number
 
 - [Commit protocol](commit-protocol.md)
 - [Locking reads with queued grants](locking-reads.md)
-- [Validation in place of the lock check](validation.md)
-- [Breaking read locks](lock-breaks.md)
 - [The voted path](voted-path.md)
 - [Guarded updates](guarded-updates.md)
 - [Cutting a chain of appends with a floor](append-floor.md)
 - [Reads in real-time order](read-order.md)
 - [The cost of ordered snapshots](snapshot-cost.md)
-- [Reading busy records](busy-records.md)
 - [Orphans that one owner knows](orphans.md)
 - [One ID, one outcome](transaction-ids.md)
 - [An ID belongs to one generation](id-generations.md)
@@ -23,6 +20,14 @@ Each file records one design decision: the problem, every option with its number
 - [Wrong clocks](clocks.md)
 - [Watch](watch.md)
 - [Explicit states for a call, an attempt, a lock, a replica and a handoff](explicit-states.md)
+- [Reading busy records](busy-records.md)
+- [The change feed](change-feed.md)
+- [Early delegation](early-delegation.md)
+- [Containing a regional failure](failure-containment.md)
+- [Breaking read locks, so that a booking takes two round trips](lock-breaks.md)
+- [The cost of messages, first contacts and garbage collection](message-cost.md)
+- [The store's CPU time and disk writes](store-cost.md)
+- [Validation in place of the lock check](validation.md)
 
 ## Owners, restarts and recovery
 
@@ -33,7 +38,6 @@ Each file records one design decision: the problem, every option with its number
 - [A revived shard settles before it opens](revival-settlement.md)
 - [Repair that costs what changed](repair-cost.md)
 - [Faults that take a quarter of an aged network](regional-faults.md)
-- [Containing a regional failure](failure-containment.md)
 - [Choosing between two chains](conflicts.md)
 - [Restoring an export with its credentials](restore.md)
 
@@ -46,7 +50,6 @@ Each file records one design decision: the problem, every option with its number
 - [Nodes behind home routers](home-networks.md)
 - [The node's store](storage.md)
 - [Store format 2](store-format-2.md)
-- [The store's CPU time and disk writes](store-cost.md)
 - [Locking a directory inside someone else's process](directory-lock.md)
 - [Assumptions about libraries and the operating system](library-assumptions.md)
 
@@ -65,7 +68,6 @@ Each file records one design decision: the problem, every option with its number
 - [Booking latency](latency.md)
 - [Message classes](message-classes.md)
 - [Node CPU after the new commit protocol](node-cpu.md)
-- [The cost of messages, first contacts and garbage collection](message-cost.md)
 - [Load shedding](overload.md)
 - [A queued update holds no lock](queue-admission.md)
 - [Modelling locking reads](queue-model.md)
@@ -77,14 +79,12 @@ Each file records one design decision: the problem, every option with its number
 
 - [Credentials](credentials.md)
 - [Rights against a client that runs modified code](dishonest-clients.md)
-- [Early delegation](early-delegation.md)
 - [Export and import](export.md)
 - [The gateway and what it reports](gateway.md)
 - [The right `own`](owned-records.md)
 - [Watches without threads](gateway-watches.md)
 - [A stable client protocol](http-client.md)
 - [Listing a partition](listing.md)
-- [The change feed](change-feed.md)
 
 ## Tests and method
 

@@ -228,6 +228,8 @@ final class OpenAttempt {
     if (reply.getKind() == RegisterReply.Kind.ACCEPTED
         && reply.getBallot() == Ballots.FIRST_PROPOSAL) {
       hasSeenAccept = true;
+      // A quorum of copies can arrive before the proposal does.
+      isAnnouncementPending |= isLearner();
       acceptIfConditionsMet();
     }
     evaluateProof();

@@ -78,6 +78,28 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     assertAllAborted();
   }
 
+  @Test
+  void learnerAnnouncesAbortWhoseProposalItHasMissed() {
+    startOrphans();
+    runSeconds(10);
+    MessageRule proposals =
+        dropMessages(
+            envelope ->
+                envelope
+                    .message()
+                    .getRegisterRequest()
+                    .getProposal()
+                    .getLearner()
+                    .equals(envelope.recipient().getPeer().encode()));
+    List<Envelope> queries =
+        watchMessages(FROM_NODE.and(matchMessage(message -> message.hasOutcomeRequest())));
+    runSeconds(SETTLE_BOUND.toSeconds() - 10);
+
+    assertThat(proposals.getMatchCount()).isPositive();
+    assertThat(queries.size()).as("queries about overdue locks").isZero();
+    assertAllAborted();
+  }
+
   /** Ranks differ between IDs, so the orphans cover the orders in which the faulty owners act. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 4})
