@@ -55,7 +55,7 @@ A limit of 4 s, that of the barriers, starved a function of 3 s on a wide-area n
 ## Costs
 
 - A member that declines or vanishes after its read costs two aborts, of its own ID and of its delegate's. Before, it cost none.
-- A reader can delay a key's writers by 5 s at a time, and in turn with them. Barriers allowed 4 s, for half of the time.
+- A reader can delay a key's writers by 5 s at a time, and in turn with them; [by 1 s](bugs/delegated-function-starves.md) if it has only `read`. Barriers allowed 4 s, for half of the time.
 
 ## Evidence
 

@@ -23,6 +23,7 @@ If its client vanishes, the recovery starts up to 2.3 s later. Both figures are 
 
 **What is left.** A function that outlasts those limits still starves, because its rivals must commit too. [Early delegation](../early-delegation.md) has since replaced the member's barrier,
 under which its first read of the busy key took 8 to 13 s on a wide-area network. Compute before the transaction, and keep the function short.
+A member with only the right `read` has 1 s, because its longer locks [made writers fail](delegated-function-starves.md).
 
 **Tests.** In `SlowFunctionScenarioTest`, `functionCommitsAmongCredits` and `memberFunctionCommitsAmongCredits` failed without the fix, and the member's
 case of 3 s fails without its third part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` failed until early delegation.

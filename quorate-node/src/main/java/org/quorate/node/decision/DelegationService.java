@@ -185,7 +185,12 @@ public final class DelegationService {
             startStep(request);
           }
         }
-        case OPEN, POLL, UNRECOGNIZED -> sendState(request);
+        case OPEN, POLL, UNRECOGNIZED -> {
+          if (call != null) {
+            call.restartPollTimer();
+          }
+          sendState(request);
+        }
       }
     }
 

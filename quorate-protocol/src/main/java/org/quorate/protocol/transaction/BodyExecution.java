@@ -153,7 +153,16 @@ final class BodyExecution implements TransactionContext {
     if (MemberRights.hasPartialRights(principal)) {
       delegation.selectDelegate();
     }
-    if (attempts.getReadMode() != ReadMode.LOCKING) {
+    Set<ByteString> staleKeys = attempts.selectStaleKeys(keys);
+    if (!staleKeys.isEmpty()) {
+      delegation.readRecords(
+          staleKeys,
+          /* declaredKeys= */ ImmutableSet.of(),
+          attempts.getKnownRecords(),
+          attempts.getAdmission(),
+          unused -> readSnapshot(keys, next),
+          result -> call.handleDelegated(result, ImmutableSet.of()));
+    } else if (attempts.getReadMode() != ReadMode.LOCKING) {
       if (attempts.getReadMode() == ReadMode.OPTIMISTIC) {
         attempts.lockReceipt();
       }
@@ -267,6 +276,7 @@ final class BodyExecution implements TransactionContext {
   /** Returns whether a delegate may hold locks for this call, and so has to commit its request. */
   boolean hasDelegate() {
     return delegatedRead != null
+        || delegation.mayHoldLocks()
         || (attempts.getReadMode() == ReadMode.DELEGATED && delegation.hasSentStep());
   }
 
@@ -288,7 +298,15 @@ final class BodyExecution implements TransactionContext {
       attempts.setReadMode(ReadMode.SNAPSHOT);
       call.retryStep();
     } else {
-      commit.checkSnapshot(ImmutableSet.of(key), call::retryStep);
+      boolean isNewKey = !readRecords.isEmpty() && attempts.getFailedKeys().add(key);
+      commit.checkSnapshot(
+          ImmutableSet.of(key),
+          () -> {
+            if (isNewKey) {
+              attempts.getFailedKeys().remove(key);
+            }
+            call.retryStep();
+          });
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +46,12 @@ final class CallAttempts {
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
 
+  /**
+   * The keys whose failed check has ended in a rerun. Later executions lock them, because a check
+   * without a lock may never find the reads of a busy key current.
+   */
+  private final Set<ByteString> failedKeys = new HashSet<>();
+
   private long deadlineMillis;
 
   /** In network time. A suspend stops {@link #deadlineMillis}, but must not extend a delegation. */
@@ -52,6 +59,7 @@ final class CallAttempts {
 
   private Admission admission;
   private ReadMode readMode = ReadMode.LOCKING;
+  private boolean hasLargeReads;
   private long priority;
   private long abandonedNonce;
   private long snapshotTimestamp;
@@ -186,6 +194,25 @@ final class CallAttempts {
     }
   }
 
+  /** Makes this client read in {@code mode}, because the records are too large for a delegate. */
+  void stopDelegatedReads(ReadMode mode) {
+    hasLargeReads = true;
+    readMode = mode;
+  }
+
+  /** Makes a delegate lock {@code key} for the rerun, with all other reads if they fit. */
+  void recordStaleRead(ByteString key) {
+    failedKeys.add(key);
+    readMode = hasLargeReads ? ReadMode.SNAPSHOT : ReadMode.DELEGATED;
+  }
+
+  /** Returns the {@code keys} of this client's snapshot that a delegate has to lock first. */
+  Set<ByteString> selectStaleKeys(Set<ByteString> keys) {
+    return hasLargeReads && readMode == ReadMode.SNAPSHOT
+        ? Sets.intersection(keys, failedKeys).immutableCopy()
+        : ImmutableSet.of();
+  }
+
   /** Aborts the ID in the background, if an attempt has made it known to any owner. */
   void abortRefusedId() {
     if (abandonedNonce != 0) {
@@ -210,6 +237,10 @@ final class CallAttempts {
 
   Map<ByteString, Record> getKnownRecords() {
     return knownRecords;
+  }
+
+  Set<ByteString> getFailedKeys() {
+    return failedKeys;
   }
 
   Admission getAdmission() {

@@ -51,6 +51,11 @@ public final class DelegatedCall implements TransactionBody {
   /** How long a member's function may delay other writers at a time, whatever it reads. */
   private static final long MAX_HOLD_MILLIS = 5_000;
 
+  /**
+   * The limit with a key that the member may only read. Rivals keep their other locks this long.
+   */
+  private static final long READ_ONLY_HOLD_MILLIS = 1_000;
+
   /** The member is silent while it downloads the records, at this rate on a slow link. */
   private static final int MIN_BYTES_PER_MILLI = 32;
 
@@ -73,9 +78,13 @@ public final class DelegatedCall implements TransactionBody {
   /** Ends the call after the member's silence, or after a read that exceeds the quota. */
   private Timer endTimer = Timer.NONE;
 
+  /** Ends a queued READ whose member has stopped polling. */
+  private Timer pollTimer = Timer.NONE;
+
   /** The attempt that {@link #holdTimer} abandons. */
   private @Nullable Attempt holdingAttempt;
 
+  private long holdStartMillis;
   private Timer holdTimer = Timer.NONE;
 
   /** How far {@link #step} is. */
@@ -109,6 +118,7 @@ public final class DelegatedCall implements TransactionBody {
             this,
             result -> handleResult(result, admission.findRejection()));
     call.setAdmission(admission);
+    restartPollTimer();
     call.start(/* isConnected= */ true);
   }
 
@@ -123,7 +133,16 @@ public final class DelegatedCall implements TransactionBody {
     step = next;
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis());
+    restartPollTimer();
     runStep();
+  }
+
+  /** Notes that the member still waits for the latest step. */
+  public void restartPollTimer() {
+    pollTimer.cancel();
+    if (phase == Phase.QUEUED && step.getKind() == Kind.READ) {
+      pollTimer = context.schedule(DelegatedStep.MAX_TIMEOUT_MILLIS, this::handleSilence);
+    }
   }
 
   /** Ends the call, which needs {@link #acceptsStep}. */
@@ -151,10 +170,10 @@ public final class DelegatedCall implements TransactionBody {
         || !step.coversKeys(current.getReadRecords().keySet())) {
       executionNumber = step.getExecutionNumber();
       requireNonNull(call).executeBody();
-    } else if (step.getKind() == Kind.COMMIT && current.getReadRecords().isEmpty()) {
+    } else if (step.getKind() == Kind.COMMIT && !hasAllRecords()) {
       // Without read locks, the owners' votes check the member's versions in the commit's round.
       submitRequest();
-    } else if (current.getReadRecords().size() < step.getReadKeys().size()) {
+    } else if (!hasAllRecords()) {
       isReading = true;
       current.getDeclaredKeys().clear();
       current.declareWrites(step.getDeclaredKeys());
@@ -168,6 +187,12 @@ public final class DelegatedCall implements TransactionBody {
     } else {
       finishRead(current.getReadRecords());
     }
+  }
+
+  /** Returns whether the step has reads, and the execution has the records of all of them. */
+  private boolean hasAllRecords() {
+    int recordCount = requireNonNull(execution).getReadRecords().size();
+    return recordCount > 0 && recordCount == step.getReadKeys().size();
   }
 
   private void finishRead(Map<ByteString, Record> records) {
@@ -210,6 +235,7 @@ public final class DelegatedCall implements TransactionBody {
 
   private void awaitNextStep(DelegationReply.Builder reply) {
     phase = Phase.ANSWERED;
+    pollTimer.cancel();
     endTimer =
         context.schedule(
             step.getMaxSilenceMillis() + reply.build().getSerializedSize() / MIN_BYTES_PER_MILLI,
@@ -220,14 +246,20 @@ public final class DelegatedCall implements TransactionBody {
 
   private void limitHoldTime() {
     Attempt attempt = requireNonNull(call).getOpenAttempt();
-    if (attempt == null || attempt == holdingAttempt) {
+    if (attempt == null) {
       return;
     }
-    holdingAttempt = attempt;
+    if (attempt != holdingAttempt) {
+      holdingAttempt = attempt;
+      holdStartMillis = context.getMonotonicMillis();
+    }
+    // A writer's rerun gets the full limit, or its slow function would starve on a busy key.
+    boolean isShort = step.hasReadOnlyKey() && (executionNumber == 1 || step.hasReadOnlyMember());
+    long endMillis = holdStartMillis + (isShort ? READ_ONLY_HOLD_MILLIS : MAX_HOLD_MILLIS);
     holdTimer.cancel();
     holdTimer =
         context.schedule(
-            MAX_HOLD_MILLIS,
+            Math.max(endMillis - context.getMonotonicMillis(), 0),
             () -> {
               if (phase != Phase.SUBMITTED) {
                 attempt.abandon(new AttemptFailure(AttemptFailure.Kind.CONFLICT));
@@ -251,6 +283,7 @@ public final class DelegatedCall implements TransactionBody {
   private void handleResult(TransactionResult result, @Nullable AdmissionLimit limit) {
     endTimer.cancel();
     holdTimer.cancel();
+    pollTimer.cancel();
     listener.handleEnd();
     if (phase == Phase.ANSWERED) {
       return;
@@ -263,8 +296,7 @@ public final class DelegatedCall implements TransactionBody {
         isAborted && (step.getKind() != Kind.DECLINE || phase != Phase.SUBMITTED)
             ? DelegationReply.newBuilder()
             : DelegationCodec.encodeResult(step.explainResult(result), limit);
-    boolean hasComparedReads =
-        phase == Phase.SUBMITTED && !requireNonNull(execution).getReadRecords().isEmpty();
+    boolean hasComparedReads = phase == Phase.SUBMITTED && hasAllRecords();
     phase = Phase.ANSWERED;
     listener.handleReply(reply.setHasValidatedReads(hasComparedReads && hasValidatedReads));
   }

@@ -96,6 +96,17 @@ public final class DelegatedStep {
         EnumSet.complementOf(EnumSet.of(Right.READ)), right -> member.hasRight(right, key));
   }
 
+  /** Returns whether the step reads a key on which the member has no other right. */
+  boolean hasReadOnlyKey() {
+    return !Iterables.all(readKeys, this::canChange);
+  }
+
+  /** Returns whether the member has no right other than {@code read} on any key. */
+  boolean hasReadOnlyMember() {
+    return Iterables.all(
+        member.permissions(), permission -> permission.rights().equals(EnumSet.of(Right.READ)));
+  }
+
   /** Returns the refusal of a step that the member's rights do not allow, or null. */
   public TransactionResult.@Nullable Refused findViolation() {
     FailedCondition violation = MemberRights.findViolation(member, submitted);
@@ -177,8 +188,10 @@ public final class DelegatedStep {
     return Maps.transformValues(readsByKey, Entry::getExpectedValueHash);
   }
 
+  /** A READ cannot commit, so it keeps its position in a queue for as long as the member polls. */
   long getTimeoutMillis() {
-    return Longs.constrainToRange(header.getTimeoutMillis(), 0, MAX_TIMEOUT_MILLIS);
+    long maxMillis = getKind() == Kind.READ ? Integer.MAX_VALUE : MAX_TIMEOUT_MILLIS;
+    return Longs.constrainToRange(header.getTimeoutMillis(), 0, maxMillis);
   }
 
   long getMaxSilenceMillis() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -108,6 +109,10 @@ final class Delegation {
   /** Returns whether the call has sent any step to a delegate. */
   boolean hasSentStep() {
     return hasSentStep;
+  }
+
+  boolean mayHoldLocks() {
+    return session != null && session.mayHoldLocks();
   }
 
   /** Returns whether the reply to the latest step has found the reads to agree with real time. */
@@ -339,6 +344,8 @@ final class Delegation {
     if (reply.getState() == State.READ || reply.getState() == State.TOO_LARGE) {
       cancelStep();
       answered.onRecords().accept(reply.getState() == State.READ ? reply.getRecordsList() : null);
+    } else if (isStepTimeout(result, answered.startMillis())) {
+      finishStep(new TransactionResult.Unknown(id));
     } else if (result instanceof TransactionResult.Refused refused
         && refused.key() != null
         && (refused.key().isEmpty() || hasUnansweredRequest())) {
@@ -355,6 +362,16 @@ final class Delegation {
     } else {
       finishStep(result);
     }
+  }
+
+  /** Returns whether rivals have outlasted the timeout of a step, but not that of the call. */
+  private boolean isStepTimeout(TransactionResult result, long startMillis) {
+    long nowMillis = context.getMonotonicMillis();
+    return result instanceof TransactionResult.Refused refused
+        && refused.reason() == RefusalReason.CONFLICT
+        && (refused.kind() == null || refused.kind() == RefusalKind.CONTENDED)
+        && nowMillis - startMillis > DelegatedStep.MAX_TIMEOUT_MILLIS / 2
+        && deadlineMillis - nowMillis > DelegatedStep.MAX_TIMEOUT_MILLIS / 4;
   }
 
   /** A delegate that waited for a quorum in vain may be cut off, so one more gets the step. */

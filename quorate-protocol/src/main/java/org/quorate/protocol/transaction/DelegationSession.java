@@ -61,6 +61,10 @@ final class DelegationSession {
     return delegate;
   }
 
+  boolean mayHoldLocks() {
+    return mayHoldLocks;
+  }
+
   /** Takes the nonce and the clock from the delegate's first {@code reply}. */
   void acceptNonce(DelegationReply reply) {
     header.setNonce(reply.getNonce());
@@ -110,7 +114,7 @@ final class DelegationSession {
     context.send(delegate, Message.newBuilder().setDelegationRequest(header.clone().setKind(kind)));
   }
 
-  /** The delegate's call ends at {@code endMillis}, whatever the member sends. */
+  /** Sends keepalives until {@code endMillis}, long after the delegate's locks have ended. */
   private void scheduleKeepalive(long endMillis) {
     if (context.getMonotonicMillis() < endMillis) {
       keepaliveTimer =

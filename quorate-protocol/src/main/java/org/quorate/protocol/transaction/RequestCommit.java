@@ -89,11 +89,15 @@ final class RequestCommit {
 
   /** Makes the attempt hold the read locks that the request needs, and no others. */
   private void lockRequest() {
+    Set<ByteString> checkedKeys =
+        Sets.union(
+            owned.getKeys(),
+            Sets.intersection(RequestPlanner.findGuardedKeys(request), attempts.getFailedKeys()));
     Set<ByteString> keys =
-        execution.addReadKeys(Sets.union(RequestPlanner.findKeysToRead(request), owned.getKeys()));
+        execution.addReadKeys(Sets.union(RequestPlanner.findKeysToRead(request), checkedKeys));
     Set<ByteString> valueKeys =
         execution.addReadKeys(
-            Sets.union(RequestPlanner.findKeysToUpdateLocally(request), owned.getKeys()));
+            Sets.union(RequestPlanner.findKeysToUpdateLocally(request), checkedKeys));
     Attempt attempt = attempts.getOpenAttempt();
     boolean isOptimistic = attempts.getReadMode() == ReadMode.OPTIMISTIC;
     if (isOptimistic && readRecords.keySet().containsAll(keys)) {
@@ -166,7 +170,7 @@ final class RequestCommit {
             .setRequestFingerprint(
                 RequestFingerprint.markCall(RequestFingerprint.computeFingerprint(request), body));
     Map<ByteString, Long> hashes =
-        readRecords.isEmpty() ? body.getValueHashes() : Records.hashValues(readRecords);
+        body.getValueHashes().isEmpty() ? Records.hashValues(readRecords) : body.getValueHashes();
     attempts.acquireAttempt(
         changes.keySet(),
         key -> execution.findQueueEntry(key, ImmutableSet.of()),

@@ -260,17 +260,19 @@ final class TransactionCall implements Attempt.Listener {
 
   void handleDelegated(TransactionResult result, Set<ByteString> readKeys) {
     boolean isUnknown = result instanceof TransactionResult.Unknown;
-    boolean hasStaleRead =
+    ByteString mismatchedKey =
         result instanceof TransactionResult.Refused refused
-            && refused.kind() == RefusalKind.VERSION_MISMATCH
-            && readKeys.contains(Keys.encodeKey(requireNonNull(refused.key())));
+                && refused.kind() == RefusalKind.VERSION_MISMATCH
+            ? Keys.encodeKey(requireNonNull(refused.key()))
+            : ByteString.EMPTY;
+    boolean hasStaleRead = readKeys.contains(mismatchedKey);
     if (isRetryDeadlineExceeded && (isUnknown || hasStaleRead)) {
       refuseAfterTimeout();
     } else if (isUnknown) {
       retryStep();
     } else if (hasStaleRead) {
       conflictCount++;
-      attempts.setReadMode(ReadMode.DELEGATED);
+      attempts.recordStaleRead(mismatchedKey);
       executeBody();
     } else if (result instanceof TransactionResult.Committed) {
       finishCall(result);

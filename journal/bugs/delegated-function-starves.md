@@ -1,0 +1,21 @@
+# Functions on busy keys timed out after early delegation
+
+Fixed, except as noted. Found by an independent, model-run test of [early delegation](../early-delegation.md) on 3 real nodes with wide-area delay.
+Nothing was lost, but each call got a retryable refusal. Each row has a test in `BusyKeyScenarioTest` that failed without its fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A broken guard was not reported if the function had read a busy key, also with the full invite. | The failed vote ended the read locks. The snapshot that decides the guard then had the updates that had waited for them, so the function reran. | The rerun's commit locks the guarded key, and checks it under all locks. |
+| A member's queued function or request was refused after 11 s, whatever its timeout. | The refusal at a step's limit of 12 s ended the call. | A read has the member's timeout while the member polls. A request is sent again. |
+| A member with only `read` looped functions of 4 s, and another member's transfers were refused. | Each of its locks lasted for the function, which is longer than a writer keeps its first key while it waits for the second. | Locks that include a read-only key last 1 s. |
+| A member's function that read over 1 MiB and a busy key starved. | It read a snapshot, with neither a lock nor a barrier. | For the rerun, the delegate locks the keys that were stale, and checks the others as voted keys. |
+
+**Options not built.** Repeating a read step would lose its position in the queue. A limit of 1 s for every execution would starve a slow booking
+that reads a busy read-only key, so a rerun keeps 5 s if its member has any writing right.
+
+**What is left.**
+
+- A member with only `read` [starves](slow-function-starves.md) on a busy key with a function of over 1 s.
+- A member with a writing right can still hold a read-only key for 5 s at a time, in reruns.
+- A repeated request starts at the end of the queue, and the delegate compares the queue's length with 12 s.
+- A commit with both locked and voted reads was not added to `model/Delegation.tla`.

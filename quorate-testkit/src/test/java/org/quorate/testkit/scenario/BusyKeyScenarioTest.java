@@ -1,0 +1,170 @@
+package org.quorate.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.Limits;
+import org.quorate.api.RefusalReason;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.LinkModel;
+
+/** Functions on keys that rivals use continuously get their results, on a wide-area network. */
+final class BusyKeyScenarioTest extends MemberScenario {
+  private static final String COUNTER = "ban/count";
+  private static final TransactionRequest EMPTY = TransactionRequest.newBuilder().build();
+  private static final TransactionRequest BOOKING =
+      TransactionRequest.newBuilder().put(CALENDAR, "ada").build();
+
+  private SimulatedClient ada;
+  private SimulatedClient rival;
+
+  @BeforeEach
+  void startClients() {
+    startLendingCluster(3);
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(120)));
+    ada = addMember("ada");
+    rival = addClient();
+    runSeconds(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void brokenGuardIsReportedAfterReadOfBusyKey(boolean isMember) {
+    TransactionRequest overdraft =
+        TransactionRequest.newBuilder().add(DEPOSIT, -60, 0, Long.MAX_VALUE).build();
+
+    Call call =
+        runAmongUpdates(isMember ? ada : addClient(), createReadAndCommit(COUNTER, overdraft));
+
+    assertRefused(call, RefusalReason.GUARD);
+    verifyChanges(Map.of());
+  }
+
+  @Test
+  void queuedFunctionWaitsUntilMembersTimeout() {
+    ada.setTimeout(Duration.ofSeconds(60));
+    List<Call> calls = queueRivals(CALENDAR, BOOKING);
+
+    calls.add(startTransaction(ada, createReadAndCommit(CALENDAR, BOOKING)));
+
+    calls.forEach(Scenario::assertCommitted);
+    assertThat(auditRecords(List.of(CALENDAR))).containsValue(createValue(1 + calls.size(), "ada"));
+  }
+
+  @Test
+  void queuedRequestWaitsUntilMembersTimeout() {
+    ada.setTimeout(Duration.ofSeconds(60));
+    List<Call> calls =
+        queueRivals(DEPOSIT, TransactionRequest.newBuilder().add(DEPOSIT, 1, 0, 100).build());
+
+    calls.add(startCommit(ada, createPayment(5, 5).build()));
+
+    calls.forEach(Scenario::assertCommitted);
+    assertThat(auditRecords(List.of(OTHER_DEPOSIT))).containsValue(createValue(2, "75"));
+  }
+
+  @Test
+  void transfersCommitAmongSlowFunctionsOfReadOnlyMember() {
+    SimulatedClient reader = cluster.addClient(createMember("eve", "read:deposit/*"));
+    ada.setTimeout(Duration.ofSeconds(8));
+    List<Call> reads = new ArrayList<>();
+    List<TransactionBody> functions = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      String key = index % 2 == 0 ? DEPOSIT : OTHER_DEPOSIT;
+      functions.add(createFunction(reader, List.of(key), 4_000, EMPTY));
+      reads.add(startTransaction(reader, functions.get(index)));
+    }
+
+    for (int transferIndex = 0; transferIndex < 20; transferIndex++) {
+      Call call = startTransaction(ada, createReadAndCommit(DEPOSIT, createPayment(1, 1).build()));
+      while (!call.result().isDone()) {
+        cluster.runFor(Duration.ofMillis(500));
+        for (int index = 0; index < reads.size(); index++) {
+          if (reads.get(index).result().isDone()) {
+            reads.set(index, startTransaction(reader, functions.get(index)));
+          }
+        }
+      }
+      assertCommitted(call);
+    }
+
+    assertThat(auditRecords(List.of(DEPOSIT))).containsValue(createValue(21, "30"));
+  }
+
+  @Test
+  void slowBookingCommitsAfterReadOfBusyReadOnlyKey() {
+    assertCommitted(runAmongUpdates(ada, createFunction(ada, List.of(COUNTER), 3_000, BOOKING)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
+  void slowFunctionOfReadOnlyMemberCommitsOnBusyKey() {
+    SimulatedClient reader = cluster.addClient(createMember("eve", "read:ban/*"));
+
+    assertCommitted(
+        runAmongUpdates(reader, createFunction(reader, List.of(COUNTER), 2_000, EMPTY)));
+  }
+
+  @Test
+  void functionWithLargeReadsCommitsAfterReadOfBusyKey() {
+    List<String> keys = new ArrayList<>(List.of(COUNTER));
+    for (int index = 0; index < 5; index++) {
+      keys.add("calendar/" + index);
+      writeRecords(Map.of("calendar/" + index, "x".repeat(Limits.MAX_VALUE_BYTES)));
+    }
+
+    assertCommitted(runAmongUpdates(ada, createFunction(ada, keys, 300, BOOKING)));
+
+    verifyChanges(Map.of(CALENDAR, "ada"));
+  }
+
+  /** Starts functions that lock {@code key} for about 20 s in total. */
+  private List<Call> queueRivals(String key, TransactionRequest request) {
+    rival.setTimeout(Duration.ofSeconds(60));
+    List<Call> calls = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      calls.add(startTransaction(rival, createFunction(rival, List.of(key), 800, request)));
+      cluster.runFor(Duration.ofMillis(150));
+    }
+    return calls;
+  }
+
+  /** Increments {@link #COUNTER} 5 times a second until the call has a result. */
+  private Call runAmongUpdates(SimulatedClient client, TransactionBody body) {
+    TransactionRequest increment =
+        TransactionRequest.newBuilder().add(COUNTER, 1, 0, Long.MAX_VALUE).build();
+    List<Call> updates = new ArrayList<>();
+    Call call = startTransaction(client, body);
+    while (!call.result().isDone()) {
+      updates.add(startCommit(rival, increment));
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    updates.forEach(Scenario::assertCommitted);
+    return call;
+  }
+
+  private static TransactionBody createFunction(
+      SimulatedClient client, List<String> keys, int computeMillis, TransactionRequest request) {
+    return transaction ->
+        transaction.read(
+            keys,
+            records ->
+                client
+                    .getSession()
+                    .getContext()
+                    .schedule(computeMillis, () -> transaction.commit(request)),
+            () -> {});
+  }
+}
