@@ -1,14 +1,20 @@
 package org.quorate.testkit.simulation.invariant;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.BreakReply;
+import org.quorate.protocol.wire.BreakRequest;
 import org.quorate.protocol.wire.Decision;
+import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
@@ -20,7 +26,7 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 /**
  * Each attempt has one decision, whether it is announced or only accepted by a quorum, and each
  * transaction has at most one committed attempt. Only a chosen break overturns a COMMIT, and only
- * an unannounced one with writes.
+ * an unannounced one with a write that the break excludes.
  */
 public final class DecisionInvariant implements MessageObserver {
   private record Ballot(Attempt attempt, long ballot) {}
@@ -31,7 +37,9 @@ public final class DecisionInvariant implements MessageObserver {
   private final QuorumCounter<Ballot> accepts = new QuorumCounter<>();
 
   private final QuorumCounter<Ballot> breakAccepts = new QuorumCounter<>();
-  private final Set<Attempt> brokenAttempts = new HashSet<>();
+  private final Map<Ballot, ByteString> breakKeys = new HashMap<>();
+  private final Table<Attempt, ByteString, Long> brokenVersions = HashBasedTable.create();
+  private final Table<Attempt, ByteString, Long> expectedVersions = HashBasedTable.create();
 
   /** The attempts whose only decision so far is a chosen COMMIT with writes. */
   private final Set<Attempt> conditionalCommits = new HashSet<>();
@@ -61,10 +69,17 @@ public final class DecisionInvariant implements MessageObserver {
           new Ballot(attempt, request.getBallot()),
           request.getProposal().getDecision().getCommitTimestamp(),
           sender);
+      for (KeyChange write : request.getProposal().getWritesList()) {
+        expectedVersions.put(
+            attempt, write.getKey(), write.getChange().getReplace().getExpectedVersion());
+      }
     } else if (message.hasRegisterReply()) {
       checkReply(message.getRegisterReply(), sender);
     } else if (message.hasRegisterCopy()) {
       checkReply(message.getRegisterCopy(), sender);
+    } else if (message.hasBreakRequest()) {
+      BreakRequest request = message.getBreakRequest();
+      breakKeys.put(getAcceptedBallot(request.getRegister()), request.getKey());
     } else if (message.hasBreakReply()) {
       countBreak(message.getBreakReply());
     }
@@ -72,16 +87,30 @@ public final class DecisionInvariant implements MessageObserver {
 
   private void countBreak(BreakReply reply) {
     LockBreak state = reply.getRegister().getLockBreak();
-    Attempt attempt = new Attempt(state.getTransactionId(), reply.getRegister().getAttemptId());
-    if (state.hasBrokenVersion()
-        && breakAccepts.addVote(
-            new Ballot(attempt, reply.getRegister().getAcceptedBallot()), reply.getVoter())) {
-      brokenAttempts.add(attempt);
-      if (conditionalCommits.remove(attempt)) {
+    Ballot ballot = getAcceptedBallot(reply.getRegister());
+    Attempt attempt = ballot.attempt();
+    if (state.hasBrokenVersion() && breakAccepts.addVote(ballot, reply.getVoter())) {
+      brokenVersions.put(
+          attempt, breakKeys.getOrDefault(ballot, ByteString.EMPTY), state.getBrokenVersion());
+      if (hasExcludedWrite(attempt) && conditionalCommits.remove(attempt)) {
         commitTimestamps.removeValue(attempt);
         winners.removeValue(attempt.transactionId());
       }
     }
+  }
+
+  private static Ballot getAcceptedBallot(Register register) {
+    return new Ballot(
+        new Attempt(register.getLockBreak().getTransactionId(), register.getAttemptId()),
+        register.getAcceptedBallot());
+  }
+
+  private boolean hasExcludedWrite(Attempt attempt) {
+    return brokenVersions.row(attempt).entrySet().stream()
+        .anyMatch(
+            broken ->
+                expectedVersions.row(attempt).getOrDefault(broken.getKey(), -1L)
+                    >= broken.getValue());
   }
 
   private void checkReply(RegisterReply reply, SimulatedHost sender) {
@@ -97,7 +126,7 @@ public final class DecisionInvariant implements MessageObserver {
 
   private void checkChosenValue(Attempt attempt, RegisterReply reply, SimulatedHost sender) {
     boolean hasWrites = reply.getWriteIdsCount() > 0;
-    if (hasWrites && brokenAttempts.contains(attempt)) {
+    if (hasWrites && hasExcludedWrite(attempt)) {
       return;
     }
     boolean isConditional =
