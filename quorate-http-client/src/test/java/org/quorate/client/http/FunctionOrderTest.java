@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -83,24 +84,26 @@ class FunctionOrderTest extends NetworkTest {
     assertThat(
             Stream.generate(() -> runCutOffFunction(client, ending))
                 .limit(10)
-                .anyMatch(RefusalReason.UNAVAILABLE::equals))
-        .isTrue();
+                .dropWhile(RefusalReason.DECLINED::equals)
+                .findFirst())
+        .hasValue(RefusalReason.UNAVAILABLE);
   }
 
   /** Returns the reason of the refusal, or DECLINED for the function's exception. */
   private RefusalReason runCutOffFunction(RecordClient client, Ending ending) {
     network.relay.setBlocked(false);
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+    AtomicBoolean hasRead = new AtomicBoolean();
     try {
       TransactionResult result =
           client.runTransaction(
               transaction -> {
                 transaction.getAll(FIRST_KEY, SECOND_KEY);
-                firstRead.countDown();
+                hasRead.set(true);
                 network.relay.setBlocked(true);
                 endIfFirstIsZero(transaction, ending);
               });
-      assertThat(firstRead.getCount()).isZero();
+      assertThat(hasRead).isTrue();
       return ((TransactionResult.Refused) result).reason();
     } catch (IllegalStateException exception) {
       assertThat(exception).hasMessage("zero");

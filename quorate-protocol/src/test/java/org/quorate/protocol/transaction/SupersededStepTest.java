@@ -84,10 +84,11 @@ class SupersededStepTest {
     script.readNextKey();
     script.sendDelegatedRecord();
     script.commitAppend();
-    script.sendStaleReadRefusal();
+    // The second copy of each step leaves later.
     owners.advanceTime(1);
     owners.takeRequests();
 
+    script.sendStaleReadRefusal();
     owners.advanceTime(IdRenewal.INTERVAL_MILLIS);
 
     assertThat(owners.takeRequests())

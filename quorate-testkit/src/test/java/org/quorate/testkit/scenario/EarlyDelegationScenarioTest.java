@@ -179,6 +179,9 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
 
     assertRefused(call, RefusalReason.ABORTED);
     assertThat(NodeState.getCount(ada, "delegated_validations_failed")).isOne();
+    if (!isSilent) {
+      assertThat(NodeState.getCount(ada, "delegated_validations_passed")).isOne();
+    }
   }
 
   @Test

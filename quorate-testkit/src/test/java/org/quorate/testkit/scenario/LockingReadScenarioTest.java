@@ -440,7 +440,7 @@ class LockingReadScenarioTest extends ShardedScenario {
 
   /** The writer's change of the other key is visible while its vote waits for the reader. */
   @Test
-  void lockCheckWaitsUntilWriterHasAllItsVotes() {
+  void validationWaitsUntilWriterHasAllItsVotes() {
     startShardedCluster(
         createSettings()
             .withLinks(LinkModel.createUniform(Duration.ofMillis(30), Duration.ofMillis(31))));

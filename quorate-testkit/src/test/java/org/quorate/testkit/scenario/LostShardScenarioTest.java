@@ -52,7 +52,7 @@ class LostShardScenarioTest extends ShardedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false"})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void servesRecordOfReadingOrphanWithinTenSeconds(
       boolean locksBeforeOutage, boolean hasStaleRoute) {
     startShardedCluster(createSettings());
@@ -155,8 +155,9 @@ class LostShardScenarioTest extends ShardedScenario {
   }
 
   /** Another call with the same ID holds the receipt, so its owners answer without a grant. */
-  @Test
-  void attemptWithStaleRouteLocksNoRecordBeforeReceipt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptWithStaleRouteGetsNoWriteLockBeforeReceipt(boolean readsRecord) {
     startShardedCluster(createSettings());
     SimulatedClient holder = addClient();
     TransactionId id = createRemoteId(holder);
@@ -176,13 +177,23 @@ class LostShardScenarioTest extends ShardedScenario {
     List<Envelope> grants =
         watchMessages(
             Messages.matchVote(Vote.Kind.GRANTED).and(Messages.matchSenders(keyOwners.get(0))));
+    List<Envelope> changes = watchMessages(Messages.CHANGE.and(Messages.matchSenders(client)));
 
-    startCommit(client, id, createCheckedPut("0"));
+    if (readsRecord) {
+      startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+    } else {
+      startCommit(client, id, createCheckedPut("0"));
+    }
     runSeconds(2);
 
-    assertThat(unlockedVotes).isNotEmpty();
     assertThat(waits).isNotEmpty();
-    assertThat(grants).isEmpty();
+    if (readsRecord) {
+      assertThat(grants).isNotEmpty();
+      assertThat(changes).isEmpty();
+    } else {
+      assertThat(unlockedVotes).isNotEmpty();
+      assertThat(grants).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -19,7 +19,7 @@ import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Partition;
 
 /** The process of a sole survivor is paused during the loss check that follows its merge. */
-class PausedRevivalScenarioTest extends Scenario {
+class PausedRevivalScenarioTest extends ConflictScenario {
   private SimulatedClient client;
   private Partition partition;
 
@@ -63,6 +63,22 @@ class PausedRevivalScenarioTest extends Scenario {
     recoverShards();
     assertThat(addClient().readSnapshot(List.of(KEY)))
         .containsEntry(KEY, createValue(getFloor() + 1, "10"));
+  }
+
+  @Test
+  void opensNoShardIfMajorityReturnsAfterActivation() {
+    startFinalLossCheck();
+    nodeA.pause();
+    runSeconds(10);
+    nodeA.resume();
+    waitUntil(() -> getCount(nodeA, "shards_revived") == 1);
+
+    removeNetworkFaults();
+
+    assertThat(cluster.addClient().startRecovery().awaitResult().openedShards()).isEmpty();
+    assertBothChainsAreStopped();
+    keepBranchOf(nodeB);
+    assertOneChainServes("10");
   }
 
   private void startFinalLossCheck() {

@@ -106,7 +106,8 @@ class ValidationScenarioTest extends ShardedScenario {
     "DECLINE, true",
     "GUARD, true",
     "FORBIDDEN_WRITE, true",
-    "FORBIDDEN_READ, true"
+    "FORBIDDEN_READ, true",
+    "VOTED_GUARD, true"
   })
   void commitsOfTwoWritersReachNoResultOutOfOrder(Ending ending, boolean isMember) {
     startShardedCluster(createSettings());
@@ -149,7 +150,7 @@ class ValidationScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void memberThatCannotLockSeesCommitsOfTwoWritersInOrder() {
+  void delegateReadsCommitsOfTwoWritersInOrder() {
     startShardedCluster(createSettings());
     SimulatedClient reader = addMember("read:stock/*", "append:audit");
     MessageRule secondRead =
