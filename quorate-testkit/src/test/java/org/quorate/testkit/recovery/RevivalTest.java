@@ -289,8 +289,10 @@ class RevivalTest {
     assertThat(cluster.readRecords(List.of(KEY))).isEmpty();
   }
 
-  @Test
-  void settlesLocksThatWaitOnRevivedDecisionShard() {
+  /** The owners break a read lock by themselves, but a write lock has to wait. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void settlesLocksThatWaitOnRevivedDecisionShard(boolean sendsWrite) {
     startCluster(40, ClusterSettings.createDefault(/* seed= */ 9));
     SimulatedClient client = cluster.addClient();
     TransactionId id = client.createTransactionId();
@@ -305,12 +307,15 @@ class RevivalTest {
             .and(envelope -> envelope.sender().equals(client.getHost())));
     var unused = client.startCommit(id, TransactionRequest.newBuilder().put(key, "new").build());
     cluster.waitUntil(() -> cluster.countLocks() == 14, Duration.ofSeconds(5));
+    if (sendsWrite) {
+      cluster.runFor(Duration.ofMillis(100));
+    }
     lost.forEach(SimulatedNode::crash);
     client.crash();
     cluster.runFor(Duration.ofMinutes(1));
     assertThat(cluster.getOwners(key))
         .hasSize(7)
-        .allMatch(node -> node.getStatus().getLockCount() > 0);
+        .allMatch(node -> (node.getStatus().getLockCount() > 0) == sendsWrite);
 
     reviveAllShards();
 
