@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -82,6 +83,32 @@ class ReadProgressScenarioTest extends Scenario {
         .hasSizeLessThan(snapshots.size() / 4);
     calls.forEach(Scenario::assertCommitted);
     cluster.checkHistory();
+  }
+
+  /** The watch must discard each result that a call of its client has overtaken. */
+  @Test
+  @ExpectedToFail(value = "own-calls-stall-watch", withExceptions = AssertionError.class)
+  void watchAdvancesWhileItsClientAppendsAndReads() {
+    startCluster(7);
+    List<String> keys = List.of("ledger/ada");
+    cluster.getRecorder().declareLedgers("ledger/");
+    SimulatedClient client = addClient();
+    List<Long> eventMillis = new ArrayList<>();
+    client.startWatch(keys, records -> eventMillis.add(cluster.getQueue().getMillis()));
+    waitUntil(() -> !eventMillis.isEmpty());
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(300)));
+
+    for (int index = 0; index < 320; index++) {
+      startCommit(client, TransactionRequest.newBuilder().append(keys.get(0), index + ";").build());
+      client.startSnapshot(keys);
+      cluster.runFor(Duration.ofMillis(125));
+
+      assertThat(cluster.getQueue().getMillis() - Iterables.getLast(eventMillis))
+          .as("the simulated milliseconds since the last event")
+          .isLessThan(5_000);
+    }
   }
 
   /** At these delays an append is nearly always pending, so a validation of its key would fail. */
