@@ -33,10 +33,22 @@ None of these runs broke a lock. Real nodes were not timed.
 ## Revival
 
 The receipt barrier relied on the old order, and `Revival.tla` loses a write without it: an attempt gets its read lock from the lost
-owners, and its receipt only after the barrier. It now discards read locks whose receipt is over 3 s later, and the revival waits that long.
-That fails only if both of the client's clocks stand still across the revival, its call has not expired, and the decision owners lack the revived route.
-A rule without clocks needs a mark of each barrier that survives handoffs in every shard. It was not built.
-Abandoning an attempt whose write the revived shard refuses would contradict a commit that a cut-off majority has acknowledged.
+owners, and its receipt only after the barrier.
+
+| Option | Result |
+|---|---|
+| Discard read locks whose receipt is over 3 s later, and let the revival wait that long | Built first (ac5673b2). A client whose two clocks stop across the revival commits half a transfer (`LateReceiptScenarioTest`). |
+| Abandon an attempt whose write an opened revival refuses | That contradicts a reported commit after `--open`, beside a cut-off majority, or if a recovery misses the one owner whose outcome let the barrier pass. Reasoned only. |
+| Store a mark of each barrier in every shard | It needs a handoff in each. Not built. |
+| A mark in memory, for one epoch | Chosen. A grant of a receipt has a hash of the barriers that its owner has answered. If the coordinator knew that hash and that epoch before it asked for its read locks, no barrier lies in between. Otherwise it repeats the round. |
+
+A route is known before its predecessor is sealed, so an owner that has accepted a successor answers no barrier. Each of the three conditions has a weakening in the model.
+The cost is one round trip, once, for a client that lacks the current route of its decision shard, and after a revival.
+The revival still waits 3 s, for another reason: without that, it opened beside a majority that had just returned (`PausedRevivalScenarioTest`).
+
+A survivor may miss a chosen break and still get the rival's commit. The closed shard then took the excluded write for one that had committed, and both rivals won.
+It now compares the writer of that version. [Other such histories](bugs/revival-half-applies.md) remain.
+If the survivors are a fork that nobody knows, the comparison can abandon a commit of the chosen chain, which that revival would otherwise apply in part. Reasoned only.
 
 At first a survivor's unfinished ballot could break a lock in its closed shard, which the model ruled out and the code did not. A scenario found that.
 
@@ -46,7 +58,31 @@ Only `WriteDelivery` did, on any owner's outcome. Coordinators, learners, waiter
 `Register.chosen`, from which a revival restores a receipt, is set only from an outcome. `RefusedWriteCheck`, `MissingWriteCheck`, exports, listings and the change feed
 act on outcomes or on locks. Receipts' locks are never broken, a delegate's included. Members may not send `BreakRequest` or mark a write as irrevocable.
 
+## Forks
+
+A fork adopts a break that one backup has accepted, even if the chosen chain has kept the lock at a higher ballot. Its refusal made a recovery
+abandon a commit that the client had seen (`ForkedBreakScenarioTest`).
+
+| Option | Result |
+|---|---|
+| Confirm the route of the refusing shard | It fails when only the fork is reachable, as in that scenario. |
+| A later branch ignores a break that is only accepted | A restart can hide a chosen one, so a lock could end only after a third phase. Not built. |
+| An acknowledgement after a promise is no proof | Chosen. A proposed break has a quorum of promises without the write, so only an irrevocable `COMMIT` can follow it. A commit under a kept lock costs a recovery. |
+
+## Overload
+
+Overloaded owners drop the replies to their own probes. One run of `refusesNothingSoonAfterStepThatOverflowsTheQueues` chose 63 breaks and kept 46 locks, with no node down.
+Its commits of 125 calls after the step, for the test's seed and seeds 2 to 5:
+
+| Rule | Commits |
+|---|---|
+| No breaks | 125, 125, 125, 125, 125 |
+| Breaks, and a kept lock's acknowledgements are a proof | 125, 121, 113, 109, 121 |
+| They are no proof | 109, 94, 59, 68, 105 |
+| And no break if the owner is overloaded after its probe | 125, 125, 90, 125, 121 |
+| The same before and after it (chosen) | 125, 125, 112, 125, 125 |
+
 ## What remains
 
-- A revival whose survivors all missed a chosen break takes the excluded write, so that attempt and a rival can both commit on one version.
-- A fork from backups that hold an accepted break adopts it, even if the chosen chain has kept the lock and committed. Reasoned only; the model's search for it was too large.
+- [A break that only lost owners had](bugs/revival-half-applies.md).
+- [The limit of 16,384 registers](bugs/break-registers-exhausted.md).

@@ -14,12 +14,12 @@ VARIABLES rows, serving,
           register,      \* T's decision: "none", "commit", "irrevocable" or "abandon"
           hasAccepts,    \* the coordinator has a quorum of accepts
           votes,         \* the replicas that have acknowledged T's change, or voted for it
-          isUnproven,    \* a delivery has ended without a proof
+          deliveries,    \* those and the replicas whose acknowledgement is no proof
           written,       \* the value that each attempt commits; {} until it is known
           isExpired      \* the second watermark has passed T's ID
 
 ballotVariables == <<promises, proposals, accepts>>
-attemptVariables == <<register, hasAccepts, votes, isUnproven, written, isExpired>>
+attemptVariables == <<register, hasAccepts, votes, deliveries, written, isExpired>>
 
 None == -2
 Kept == -1
@@ -36,7 +36,7 @@ Init ==
   /\ promises = [b \in Ballots |-> {}]
   /\ proposals = [b \in Ballots |-> None]
   /\ accepts = [b \in Ballots |-> {}]
-  /\ register = "none" /\ hasAccepts = FALSE /\ votes = {} /\ isUnproven = FALSE
+  /\ register = "none" /\ hasAccepts = FALSE /\ votes = {} /\ deliveries = {}
   /\ isExpired = FALSE
   /\ written = [t |-> IF Mode = "shared" THEN {} ELSE {"t"}, u |-> {}]
 
@@ -46,6 +46,9 @@ IsCommitted == (hasAccepts /\ HasQuorum(votes)) \/ register \in {"irrevocable", 
 IsAbandoned == register \in {"abandon", "overturned"}
 IsBrokenAt(row, version) == row.chosen /\ row.accepted \in 0..version
 Excludes(row) == IsBrokenAt(row, IF Weakening = "BreakIgnoresVersion" THEN 2 ELSE 0)
+
+(* The version that T would write is U's, which shows a break that the survivor has missed. *)
+HasRivalVersion(r) == IsRevived(r) /\ rows[r].value = {"u"}
 
 EndObsoleteLock(row) ==
   IF \/ IsBrokenAt(row, IF Weakening = "EndLockWithoutVersion" THEN 2 ELSE Version(row.value))
@@ -118,7 +121,7 @@ Settle(r) ==
      \/ (IsAbandoned \/ (IsCommitted /\ "t" \in row.value)) /\ SetRow(r, [row EXCEPT !.lock = 0])
 
 Install(r) ==
-  \E value \in {written.u} \cup IF IsCommitted THEN {written.t} ELSE {} :
+  \E value \in (IF IsRevived(r) THEN {} ELSE {written.u}) \cup IF IsCommitted THEN {written.t} ELSE {} :
     Version(value) > Version(rows[r].value) /\ SetRow(r, [rows[r] EXCEPT !.value = value])
 
 MergeCoOwner(r) ==
@@ -129,14 +132,16 @@ MergeCoOwner(r) ==
 Vote(r) ==
   LET row == rows[r]
       isUndecided == row.promised > 0 /\ ~row.chosen /\ Weakening # "VoteAfterPromise"
-      isProof == ~(IsFork(r) \/ IsRevived(r)) \/ Weakening = "LaterBranchProves"
+      isProof == /\ ~(IsFork(r) \/ IsRevived(r)) \/ Weakening = "LaterBranchProves"
+                 /\ row.promised = 0 \/ Mode # "written" \/ Weakening = "KeptLockProves"
   IN /\ ~isExpired \/ Weakening = "WriteBelowWatermark"
      /\ ~isUndecided \/ IsRevived(r)
+     /\ ~HasRivalVersion(r) \/ Weakening = "IgnoreRivalVersion"
      /\ IF Mode = "written" THEN ~Excludes(row) ELSE ~IsBrokenAt(row, 2)
      /\ Mode = "voted" => row.value = {}
      /\ SetRow(r, [row EXCEPT !.lock = WriteLock])
      /\ votes' = IF isProof THEN AddReply(votes, r) ELSE votes
-     /\ isUnproven' = (isUnproven \/ ~isProof)
+     /\ deliveries' = AddReply(deliveries, r)
      /\ written' = IF written.t = {} /\ HasQuorum(votes')
                    THEN [written EXCEPT !.t = written.u \cup {"t"}] ELSE written
      /\ UNCHANGED <<register, hasAccepts, isExpired>>
@@ -146,11 +151,12 @@ CommitRival(quorum) ==
   /\ \A r \in quorum : rows[r].lock = 0 /\ ~IsFork(r) /\ ~IsRevived(r)
   /\ written' = [written EXCEPT !.u = GetNewest({rows[r].value : r \in quorum}) \cup {"u"}]
   /\ rows' = [r \in Replicas |-> IF r \in quorum THEN [rows[r] EXCEPT !.value = written'.u] ELSE rows[r]]
-  /\ UNCHANGED <<register, hasAccepts, votes, isUnproven, isExpired>>
+  /\ UNCHANGED <<register, hasAccepts, votes, deliveries, isExpired>>
 
 (* A recovery may have the refusal from any owner that has ever known the break. *)
 HasExcludingBreak ==
-  \E b \in Ballots : Excludes([chosen |-> HasQuorum(accepts[b]), accepted |-> proposals[b]])
+  \/ \E r \in serving : HasRivalVersion(r)
+  \/ \E b \in Ballots : Excludes([chosen |-> HasQuorum(accepts[b]), accepted |-> proposals[b]])
 
 Decide ==
   /\ \/ register = "none" /\ register' = "abandon"
@@ -160,15 +166,15 @@ Decide ==
         /\ register' = IF Weakening = "RecoveryIgnoresBreak" THEN "irrevocable" ELSE "abandon"
      \/ /\ register = "irrevocable" /\ HasExcludingBreak /\ Weakening = "OverturnIrrevocable"
         /\ register' = "overturned"
-     \/ register = "commit" /\ isUnproven /\ register' = "irrevocable"
+     \/ register = "commit" /\ HasQuorum(deliveries) /\ deliveries # votes /\ register' = "irrevocable"
   /\ hasAccepts' = (hasAccepts \/ register' = "commit")
-  /\ UNCHANGED <<rows, votes, isUnproven, written, isExpired>>
+  /\ UNCHANGED <<rows, votes, deliveries, written, isExpired>>
 
 Expire ==
   /\ \E quorum \in Quorums : quorum \subseteq serving /\ \A r \in quorum : rows[r].lock = 0
   /\ IsCommitted \/ IsAbandoned
   /\ isExpired' = TRUE
-  /\ UNCHANGED <<rows, register, hasAccepts, votes, isUnproven, written>>
+  /\ UNCHANGED <<rows, register, hasAccepts, votes, deliveries, written>>
 
 ---- (* Epoch 2 *)
 
@@ -182,8 +188,6 @@ StartEpoch ==
                  rows' = [r \in Replicas |-> IF r[1] = 2 THEN rows[survivor] ELSE EmptyRow]
             /\ serving' = ReplicasOf(2)
        [] OTHER ->
-            (* A fork would adopt a break that is accepted and not chosen, so it has none. *)
-            /\ \A r \in serving : rows[r].accepted >= 0 => HasQuorum(accepts[rows[r].ballot])
             /\ rows' = [r \in Replicas |-> IF r[1] = 2 THEN MergeRows({rows[s] : s \in serving}) ELSE rows[r]]
             /\ serving' = Replicas
 
@@ -209,6 +213,12 @@ HasOnlyLocks == MayCommit /\ ~isExpired /\ \A r \in Replicas : rows[r].value = {
 OneOutcome == ~(IsCommitted /\ IsAbandoned)
 
 NoLostUpdate == IsCommitted /\ written.u # {} => {"t", "u"} \in {written.t, written.u}
+
+SurvivingRivalExcludesCommit == IsCommitted => \A r \in serving : ~HasRivalVersion(r)
+
+(* A fork may choose any break that was ever proposed, and make a recovery abandon T. *)
+ProposedBreakExcludesProof ==
+  Mode = "written" /\ HasQuorum(votes) => \A b \in Ballots : proposals[b] # 0
 
 CommitIsDurable ==
   IsCommitted =>

@@ -17,13 +17,17 @@ VARIABLES lostVersion,  \* the key's version in the lost chain
           lock,         \* the version that the attempt's write lock expects there, or None
           stage,        \* "lost", "taking" the lost chain's writes, "raising" or "open"
           barrier,      \* for each decision owner: "unasked", "waiting" or "clear"
+          marked,       \* those that have answered the barrier in their current epoch
+          handoff,      \* of the decision shard: "none", "chosen" or "active"
+          knowsHandoff, \* the coordinator had that route when it asked for the read lock
           receipt,      \* the attempt's receipt lock at each of them: "none", "held" or "ended"
           readVersion,  \* the version that the lost chain has granted, or None
           accepted, promised, decision,
           delivery,     \* "none", "lost" with its majority, "taken" or "refused"
           writers       \* who has written the revived record
 
-attemptVariables == <<receipt, readVersion, accepted, promised, decision>>
+attemptVariables == <<receipt, readVersion, knowsHandoff, accepted, promised, decision>>
+barrierVariables == <<barrier, marked, handoff>>
 shardVariables == <<record, lock, stage, delivery, writers>>
 
 Init ==
@@ -31,6 +35,7 @@ Init ==
   /\ record \in [version : 0..lostVersion, writer : {"earlier"}]
   /\ lock = None /\ stage = "lost" /\ delivery = "none" /\ writers = {}
   /\ barrier = [owner \in Owners |-> "unasked"]
+  /\ marked = {} /\ handoff = "none" /\ knowsHandoff = FALSE
   /\ receipt = [owner \in Owners |-> "none"]
   /\ readVersion = None /\ accepted = {} /\ promised = {} /\ decision = "none"
 
@@ -44,19 +49,20 @@ IsAnnounced == decision = "abandon" \/ (decision = "commit" /\ delivery # "none"
 
 ---- (* The attempt *)
 
+MayFollowBarrier(owner) ==
+  \/ owner \in marked /\ Weakening # "GrantOmitsBarrier"
+  \/ handoff = "active" /\ ~knowsHandoff /\ Weakening # "CountLaterEpoch"
+
+(* After such a grant, the coordinator asks for its read lock again. *)
 LockReceipt(owner) ==
   /\ receipt[owner] = "none" /\ owner \notin promised
   /\ receipt' = [receipt EXCEPT ![owner] = "held"]
-  /\ UNCHANGED <<readVersion, accepted, promised, decision>>
+  /\ readVersion' = IF ~HasReceiptQuorum /\ MayFollowBarrier(owner) THEN None ELSE readVersion
+  /\ UNCHANGED <<accepted, promised, decision>>
 
 LockRecord ==
   /\ readVersion = None /\ LostChainRuns
-  /\ readVersion' = lostVersion
-  /\ UNCHANGED <<receipt, accepted, promised, decision>>
-
-(* The receipt's quorum is late, so the coordinator no longer counts its read lock. *)
-ExpireReadLock ==
-  /\ ~HasReceiptQuorum /\ readVersion' = None
+  /\ readVersion' = lostVersion /\ knowsHandoff' = (handoff # "none")
   /\ UNCHANGED <<receipt, accepted, promised, decision>>
 
 (* A restart erases cached routes, so no owner rejects the proposal for its origin. *)
@@ -131,23 +137,28 @@ CommitLater ==
 
 ---- (* The operator *)
 
-(* The operator has waited for as long as a read lock counts without the receipt's. *)
+(* A quorum has accepted a chosen successor, and those owners no longer answer. *)
 ListReceiptLocks(owner) ==
-  /\ readVersion = None \/ HasReceiptQuorum \/ Weakening = "CountLateReceipt"
+  /\ handoff # "chosen" \/ Weakening = "AnswerAfterSuccessor"
+  /\ marked' = marked \cup {owner} /\ UNCHANGED handoff
   /\ stage = "taking" /\ barrier[owner] # "clear"
   /\ LET isListed == receipt[owner] = "held" /\ (Weakening = "AwaitAcceptsOnly" => owner \in accepted)
      IN barrier' = [barrier EXCEPT ![owner] = IF isListed THEN "waiting" ELSE "clear"]
+
+AdvanceHandoff ==
+  \/ handoff = "none" /\ handoff' = "chosen" /\ UNCHANGED <<barrier, marked>>
+  \/ handoff = "chosen" /\ handoff' = "active" /\ marked' = {} /\ UNCHANGED barrier
 
 Next ==
   /\ UNCHANGED lostVersion
   /\ \/ /\ \/ \E owner \in Owners : LockReceipt(owner) \/ Accept(owner) \/ EndReceiptLock(owner)
            \/ \E quorum \in Quorums : Recover(quorum)
-           \/ LockRecord \/ ExpireReadLock
-        /\ UNCHANGED <<shardVariables, barrier>>
+        /\ UNCHANGED <<knowsHandoff, shardVariables, barrierVariables>>
+     \/ LockRecord /\ UNCHANGED <<shardVariables, barrierVariables>>
      \/ /\ \/ WriteToLostChain \/ WriteToRevivedShard \/ EndWriteLock
            \/ Revive \/ SetFloor \/ RaiseRecordAndOpen \/ CommitLater
-        /\ UNCHANGED <<attemptVariables, barrier>>
-     \/ /\ \E owner \in Owners : ListReceiptLocks(owner)
+        /\ UNCHANGED <<attemptVariables, barrierVariables>>
+     \/ /\ AdvanceHandoff \/ \E owner \in Owners : ListReceiptLocks(owner)
         /\ UNCHANGED <<attemptVariables, shardVariables>>
 
 ----

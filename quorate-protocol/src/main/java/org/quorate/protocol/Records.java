@@ -41,12 +41,6 @@ public final class Records {
   /** A read lock is stored behind at most this many exclusive locks; later requests queue. */
   public static final int MAX_PREDECESSOR_COUNT = 3;
 
-  /**
-   * An attempt counts its read locks in other shards only if it has its receipt's lock this soon
-   * after it has asked for them. A revival waits as long before it lists the receipt locks.
-   */
-  public static final long MAX_RECEIPT_DELAY_MILLIS = 3_000;
-
   private static final int MAX_NUMBER_LENGTH = 20;
 
   private Records() {}

@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -26,12 +25,15 @@ import org.quorate.protocol.wire.Voter;
 
 /**
  * Waits until every attempt that may have a lock of a stopped chain has ended, in every shard. Such
- * an attempt has its receipt's lock within {@link Records#MAX_RECEIPT_DELAY_MILLIS} or never
- * proposes, and a COMMIT ends that lock only once its writes are delivered.
+ * an attempt has its receipt's lock by now, or learns of this barrier from that lock's grants and
+ * asks for its read locks again. A COMMIT ends that lock only once its writes are delivered.
  */
 final class ReceiptBarrier {
   /** Twice the time in which an ID settles. */
   static final long SHARD_TIMEOUT_MILLIS = 60_000;
+
+  /** Lets a lost majority that has just returned cause a conflict before the shard opens. */
+  private static final long START_DELAY_MILLIS = 3_000;
 
   private static final int MAX_PARALLEL_QUERY_COUNT = 256;
 
@@ -39,6 +41,7 @@ final class ReceiptBarrier {
   private static final int MAX_SENT_ROUTE_COUNT = 8;
 
   private final PeerContext context;
+  private final long barrierId;
   private final List<Route> revivedRoutes;
   private final Consumer<@Nullable String> callback;
   private final Queue<Query> waitingQueries = new ArrayDeque<>();
@@ -48,6 +51,7 @@ final class ReceiptBarrier {
   ReceiptBarrier(
       PeerContext context, List<Route> revivedRoutes, Consumer<@Nullable String> callback) {
     this.context = context;
+    this.barrierId = context.environment().random().nextLong();
     this.revivedRoutes = ImmutableList.copyOf(Iterables.limit(revivedRoutes, MAX_SENT_ROUTE_COUNT));
     this.callback = callback;
   }
@@ -55,7 +59,7 @@ final class ReceiptBarrier {
   /** Starts to wait for {@code shards}, which cover all positions and may have split since. */
   void start(Iterable<Long> shards) {
     shards.forEach(shard -> waitingQueries.add(new Query(shard, Shards.getStart(shard))));
-    context.schedule(Records.MAX_RECEIPT_DELAY_MILLIS, this::startQueries);
+    context.schedule(START_DELAY_MILLIS, this::startQueries);
   }
 
   private void startQueries() {
@@ -88,6 +92,7 @@ final class ReceiptBarrier {
       return Message.newBuilder()
           .setReceiptLockRequest(
               ReceiptLockRequest.newBuilder()
+                  .setBarrierId(barrierId)
                   .setPosition(position)
                   .setEpoch(owned.get(0).getEpoch())
                   .addAllRevivedRoutes(revivedRoutes));

@@ -87,6 +87,11 @@ final class LockBreaker {
             route.getResumptionsList(), resumption -> resumption.getEpoch() < lock.getFirstEpoch());
   }
 
+  /** Such a node may drop a probe's replies itself, and a needless ballot adds to its load. */
+  private boolean isOverloaded() {
+    return peer.environment().load().isOverloaded();
+  }
+
   /** The tries for one attempt on one key. */
   private final class Task {
     private final ByteString key;
@@ -115,11 +120,13 @@ final class LockBreaker {
         tasks.remove(attemptId, key);
       } else if (blocksWrite()) {
         submitBallot(promisedBallot);
+      } else if (isOverloaded()) {
+        scheduleTry();
       } else {
         probes.probeShard(
             Keys.getReceiptKey(transactionId),
             hasQuorum -> {
-              if (hasQuorum) {
+              if (hasQuorum || isOverloaded()) {
                 scheduleTry();
               } else {
                 probeCoOwners(promisedBallot);

@@ -137,7 +137,8 @@ final class LockVoter {
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
-      vote.setMayLackBreak(mayLackBreak(replica, entry));
+      vote.setMayLackBreak(
+          mayLackBreak(replica, row.getBreakRegister(request.getAttemptId()), entry));
     } else if (kind == Vote.Kind.GRANTED) {
       List<RecordLock> predecessors =
           listBlockingLocks(replica, row, request.getAttemptId(), entry);
@@ -146,6 +147,9 @@ final class LockVoter {
               row, request, entry, replica.getId().getEpoch(), predecessors, context.readMarks());
       if (lock.getGrantTimestamp() > request.getTimestamp()) {
         vote.setMinTimestamp(lock.getGrantTimestamp());
+      }
+      if (Keys.isReceiptKey(row.getKey())) {
+        vote.setBarrierHash(replica.getBarriers().getHash());
       }
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
@@ -165,11 +169,10 @@ final class LockVoter {
     if (RequestGate.lacksReadLock(replica, entry)) {
       return Vote.Kind.LATE;
     }
-    Register breakRegister = row.getBreakRegister(request.getAttemptId());
     if (entry.getMode() == LockRequest.Mode.WRITE) {
-      return classifyWrite(replica, breakRegister, request, entry);
+      return classifyWrite(replica, row, request, entry);
     }
-    if (LockBreaks.blocksVotes(breakRegister)) {
+    if (LockBreaks.blocksVotes(row.getBreakRegister(request.getAttemptId()))) {
       return Vote.Kind.RECOVERING;
     }
     Change change = entry.getChange();
@@ -228,23 +231,41 @@ final class LockVoter {
 
   /** COMMIT may be chosen already, and then only a break may keep its write from a quorum. */
   private static Vote.Kind classifyWrite(
-      Replica replica, Register breakRegister, LockRequest request, LockRequest.Entry entry) {
+      Replica replica, LiveRow row, LockRequest request, LockRequest.Entry entry) {
     if (replica.isBelowDeleteWatermark(request.getTransactionId())) {
       return Vote.Kind.EXPIRED;
     }
-    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())) {
+    Register breakRegister = row.getBreakRegister(request.getAttemptId());
+    boolean isRevived = replica.getConfiguration().hasPendingRevival();
+    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())
+        || (isRevived && hasRivalVersion(row.getRecord(), request.getAttemptId(), entry))) {
       return Vote.Kind.BROKEN;
     }
     // The lost owners of a revived shard may have kept the lock, and acknowledged this write.
-    return LockBreaks.isUndecided(breakRegister) && !replica.getConfiguration().hasPendingRevival()
+    return LockBreaks.isUndecided(breakRegister) && !isRevived
         ? Vote.Kind.RECOVERING
         : Vote.Kind.ACKNOWLEDGED;
   }
 
-  /** R7: a revival or a resumption since the read lock of {@code entry} may have lost its break. */
-  private static boolean mayLackBreak(Replica replica, LockRequest.Entry entry) {
+  /**
+   * Returns whether another attempt has committed the version that {@code entry} would write. Only
+   * a break permits that, and the survivors of a revival may all have missed it.
+   */
+  private static boolean hasRivalVersion(Record record, long attemptId, LockRequest.Entry entry) {
+    return !Keys.isReceiptKey(entry.getKey())
+        && record.getVersion() == entry.getChange().getReplace().getExpectedVersion() + 1
+        && record.getWriter() != attemptId;
+  }
+
+  /**
+   * R7: a revival or a resumption since the read lock of {@code entry} may have lost its break, and
+   * a fork may choose a break that was proposed before this chain kept the lock.
+   */
+  private static boolean mayLackBreak(
+      Replica replica, Register breakRegister, LockRequest.Entry entry) {
     return entry.getMode() == LockRequest.Mode.WRITE
-        && (replica.getConfiguration().hasPendingRevival()
+        && (breakRegister.hasLockBreak()
+            || replica.getConfiguration().hasPendingRevival()
             || entry.getLockOrigin().getBranch() != replica.getVoter().getBranch());
   }
 

@@ -70,6 +70,7 @@ public final class Replica {
   private final long createdMillis;
   private final ForeignIds foreignIds;
   private final HandoffProgress handoff = new HandoffProgress();
+  private final AnsweredBarriers barriers = new AnsweredBarriers();
   private final boolean isInherited;
 
   /** Invariant: equals {@link #computeState}, which combines the next four fields. */
@@ -414,6 +415,10 @@ public final class Replica {
   /** Returns the last period that has deleted decision records (R10). */
   public int getExpiringPeriod() {
     return Region.computePeriod(getConfiguration().getDeleteWatermarkMillis());
+  }
+
+  public AnsweredBarriers getBarriers() {
+    return barriers;
   }
 
   /** Counts one request towards the shard's load. */

@@ -37,9 +37,11 @@ public final class ReceiptLocks {
           message,
           Message.newBuilder().setRouteUpdate(RouteUpdate.newBuilder().addRoutes(known.wire())));
     }
-    if (replica == null) {
+    // A coordinator may already know an accepted successor, whose grants would omit this barrier.
+    if (replica == null || replica.getStored().hasAccepted()) {
       return;
     }
+    replica.getBarriers().addBarrier(request.getBarrierId());
     ReceiptLockReply.Builder reply = ReceiptLockReply.newBuilder().setVoter(replica.getVoter());
     for (LiveRow row :
         context

@@ -1,6 +1,8 @@
 package org.quorate.protocol.routing;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ public final class RouteCache {
   public static final long STALL_MILLIS = 8_000;
 
   private static final int MAX_ROUTE_COUNT = 65_536;
+  private static final int MAX_BARRIER_HASH_COUNT = 256;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
 
   private final Map<Long, ShardRoute> routesByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
@@ -43,6 +46,7 @@ public final class RouteCache {
       (cached, offered) ->
           isSilent(cached.getShard()) && RevivalIds.hasRevivalConflict(cached.wire(), offered);
 
+  private ImmutableSet<Long> barrierHashes = ImmutableSet.of();
   private int maxDepth;
   private long maxGeneration;
   private final KeyLayout layout;
@@ -64,6 +68,18 @@ public final class RouteCache {
   /** Returns the position of {@code key} in this network. */
   public long computePosition(ByteString key) {
     return layout.computePosition(key);
+  }
+
+  /**
+   * Returns a snapshot of the latest values of {@code Vote.barrier_hash} that this peer has seen.
+   */
+  public ImmutableSet<Long> getBarrierHashes() {
+    return barrierHashes;
+  }
+
+  public void addBarrierHash(long hash) {
+    barrierHashes =
+        FluentIterable.of(hash).append(barrierHashes).limit(MAX_BARRIER_HASH_COUNT).toSet();
   }
 
   /** Sets the test of whether an offered route replaces a cached one with which it conflicts. */

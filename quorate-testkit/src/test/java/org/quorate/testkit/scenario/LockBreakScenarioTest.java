@@ -2,7 +2,10 @@ package org.quorate.testkit.scenario;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.PROBE;
+import static org.quorate.testkit.scenario.Messages.matchBreakValue;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,14 +13,17 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.BreakRequest;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -27,12 +33,6 @@ import org.quorate.testkit.simulation.network.MessageRule;
 /** Races between an attempt and the break of its read lock, at the owners A, B and C. */
 class LockBreakScenarioTest extends Scenario {
   private static final String OTHER_KEY = "stock/saw";
-  private static final Predicate<Envelope> PROBE =
-      Messages.FROM_NODE.and(
-          Messages.matchMessage(
-              message ->
-                  message.getReadRequest().getEntriesList().stream()
-                      .anyMatch(entry -> Keys.isReceiptKey(entry.getKey()))));
   private static final Predicate<Envelope> BREAK = Messages.matchMessage(Message::hasBreakRequest);
   private static final Predicate<Envelope> BREAK_ACCEPT =
       matchBreakValue(state -> (state.hasKept() || state.hasBrokenVersion()) && !state.getChosen());
@@ -334,6 +334,91 @@ class LockBreakScenarioTest extends Scenario {
         .containsEntry(KEY, createValue(getFloor() + 2, "7"));
   }
 
+  @Test
+  void revivedShardRefusesWriteWhoseVersionRivalHasCommitted() {
+    Call call = reviveAfterMissedBreak(/* rivalCount= */ 1);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(addClient().readSnapshot(List.of(KEY)))
+        .containsEntry(KEY, createValue(getFloor() + 2, "rival"));
+  }
+
+  /** The survivor stores the same as if the orphan had committed, and one rival after it. */
+  @Test
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
+  void revivedShardRefusesWriteThatTwoRivalsHaveFollowed() {
+    Call call = reviveAfterMissedBreak(/* rivalCount= */ 2);
+
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+  }
+
+  @Test
+  void breaksLockBelowRegisterLimit() {
+    assertLockIsBroken(/* registerCount= */ 16_383);
+  }
+
+  @Test
+  @ExpectedToFail(value = "break-registers-exhausted", withExceptions = AssertionError.class)
+  void breaksLockAtRegisterLimit() {
+    assertLockIsBroken(/* registerCount= */ 16_384);
+  }
+
+  /** Each owner first gets {@code registerCount} chosen breaks, as from an earlier outage. */
+  private void assertLockIsBroken(int registerCount) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient client = addClient();
+    LockBreak.Builder state =
+        LockBreak.newBuilder()
+            .setTransactionId(ByteString.copyFrom(client.createTransactionId().toByteArray()))
+            .setBrokenVersion(0)
+            .setChosen(true);
+    Register.Builder register =
+        Register.newBuilder().setPromisedBallot(1).setAcceptedBallot(1).setLockBreak(state);
+    for (int index = 1; index <= registerCount; index++) {
+      BreakRequest.Builder request =
+          BreakRequest.newBuilder()
+              .setKey(Keys.encodeKey("item/" + index))
+              .setRegister(register.setAttemptId(index));
+      for (SimulatedNode owner : cluster.getNodes()) {
+        client
+            .getSession()
+            .getContext()
+            .send(owner.getHost().getPeer(), Message.newBuilder().setBreakRequest(request));
+      }
+      cluster.runFor(Duration.ofMillis(1));
+    }
+    dropMessages(PROBE.or(Messages.CHANGE));
+    startOrphan();
+    runSeconds(10);
+
+    assertThat(NodeState.countStoredLocks(nodeA, KEY)).isZero();
+  }
+
+  /** B and C break the lock of the returned call, and A gets only the commits that follow. */
+  private Call reviveAfterMissedBreak(int rivalCount) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    SimulatedClient rival = addClient();
+    dropMessages(PROBE.or(Messages.CHANGE.and(Messages.matchSenders(rival).negate())));
+    dropMessages(
+        BREAK
+            .or(Messages.RANGE_REPLY)
+            .or(Messages.DELTA_REPLY)
+            .and(Messages.matchRecipients(nodeA).or(Messages.matchSenders(nodeA))));
+    Call call = startOrphan();
+    awaitLocks(KEY, 0, nodeB, nodeC);
+    for (int index = 0; index < rivalCount; index++) {
+      assertCommitted(startCommit(rival, createBlindPut("rival")));
+    }
+    waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 1 + rivalCount);
+    nodeB.crash();
+    nodeC.crash();
+    removeNetworkFaults();
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(15);
+    recoverShards();
+    return call;
+  }
+
   /** Starts to write "7" under a read lock. The client crashes just after its round 2. */
   private Call startOrphan() {
     Call call = startCommit(createBlindPut("7"));
@@ -356,11 +441,6 @@ class LockBreakScenarioTest extends Scenario {
     }
     runSeconds(1);
     return replies.stream().map(reply -> reply.message().getVotes().getVotes(0).getKind()).toList();
-  }
-
-  private static Predicate<Envelope> matchBreakValue(Predicate<LockBreak> predicate) {
-    return Messages.matchMessage(
-        message -> predicate.test(message.getBreakRequest().getRegister().getLockBreak()));
   }
 
   private long countRegisters() {

@@ -17,7 +17,6 @@ import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
@@ -104,34 +103,6 @@ class LostShardScenarioTest extends ShardedScenario {
     assertThat(keyOwners).allMatch(owner -> countStoredLocks(owner, KEY) == 0);
 
     victims.forEach(SimulatedNode::resume);
-    assertCommitted(call);
-    verifyRecord(2, "0");
-  }
-
-  /**
-   * The shard of the record may have been revived meanwhile, behind a barrier that saw no receipt.
-   */
-  @Test
-  void proposesNoWriteUnderReadLockFromLongBeforeReceipt() {
-    startShardedCluster(createSettings());
-    SimulatedClient client = addClient();
-    dropMessages(Messages.RECOVERY);
-    MessageRule grants = holdMessages(Messages.VOTES.and(Messages.matchRecipients(client)));
-    List<Envelope> changes = watchMessages(Messages.CHANGE);
-    Call call =
-        startTransaction(
-            client, createRemoteId(client), createReadAndCommit(KEY, createBlindPut("0")));
-    long attemptId = awaitMessage(Messages.LOCK_REQUEST).message().getLockRequest().getAttemptId();
-    cluster.runFor(Duration.ofMillis(100));
-    dropMessages(Messages.LOCK_REQUEST);
-    dropMessages(Messages.REGISTER_REPLY.or(Messages.OUTCOME));
-    cluster.runFor(Duration.ofMillis(Records.MAX_RECEIPT_DELAY_MILLIS));
-    grants.release();
-    runSeconds(1);
-    assertThat(changes)
-        .noneMatch(change -> change.message().getLockRequest().getAttemptId() == attemptId);
-
-    removeNetworkFaults();
     assertCommitted(call);
     verifyRecord(2, "0");
   }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.quorate.api.TransactionId;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
@@ -81,6 +83,14 @@ final class Messages {
   static final Predicate<Envelope> COMMIT_PROTOCOL =
       LOCK_REQUEST.or(VOTES).or(PROGRESS).or(REGISTER_REQUEST).or(ANNOUNCEMENT).or(REPAIR);
 
+  /** Without these, record owners take a decision shard for lost, and break its read locks. */
+  static final Predicate<Envelope> PROBE =
+      FROM_NODE.and(
+          matchMessage(
+              message ->
+                  message.getReadRequest().getEntriesList().stream()
+                      .anyMatch(entry -> Keys.isReceiptKey(entry.getKey()))));
+
   private Messages() {}
 
   static Predicate<Envelope> matchMessage(Predicate<Message> predicate) {
@@ -90,6 +100,11 @@ final class Messages {
   static Predicate<Envelope> matchVote(Vote.Kind kind) {
     return matchMessage(
         message -> message.getVotes().getVotesList().stream().anyMatch(v -> v.getKind() == kind));
+  }
+
+  static Predicate<Envelope> matchBreakValue(Predicate<LockBreak> predicate) {
+    return matchMessage(
+        message -> predicate.test(message.getBreakRequest().getRegister().getLockBreak()));
   }
 
   static Predicate<Envelope> matchSenders(SimulatedPeer... senders) {

@@ -233,8 +233,10 @@ public final class Attempt implements RegisterCall.Listener {
 
   private void finishRead(
       ReadPlan read, ReadRound round, Consumer<Map<ByteString, Record>> callback) {
-    if (round.hasLateReceipt()) {
-      abandon(new AttemptFailure(Kind.BLOCKED, receiptKey));
+    if (!hasReceiptLock && round.hasLateReceipt()) {
+      hasReceiptLock = true;
+      context.countEvent("read_rounds_repeated");
+      startRound(round.createRepetition());
       return;
     }
     Map<ByteString, LockedRecord> records = round.getRecords();

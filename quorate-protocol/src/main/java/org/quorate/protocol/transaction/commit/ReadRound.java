@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -11,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
@@ -39,17 +42,18 @@ final class ReadRound extends LockRound {
   private final Set<ByteString> skippedKeys = new HashSet<>();
   private final OutcomeSubscriptions predecessors;
   private final ValueDownloads downloads;
-  private final long startMillis;
+  private long startMillis;
   private long latestWriterMillis;
 
   /** The elapsed time at which a predecessor last ended. */
   private long decisionMillis;
 
-  /** A suspend stops the monotonic clock, and not this one. */
-  private final long startWallClockMillis;
+  // What the coordinator knew of the decision shard before it asked for any lock of this round.
+  private final ConfigurationId knownDecisionId;
+  private final ImmutableSet<Long> knownBarrierHashes;
 
-  /** The time that the receipt's quorum has taken by either clock, or 0. */
-  private long receiptMillis;
+  /** A revival's barrier may have passed between the start of this round and the receipt's lock. */
+  private boolean mayFollowBarrier;
 
   /**
    * Creates a round for the {@code keys} that {@code plan} lacks, which may include the receipt's.
@@ -59,7 +63,9 @@ final class ReadRound extends LockRound {
     this.request = attempt.getRequests().createReadRequest(keys).build();
     this.plan = plan;
     this.onComplete = onComplete;
-    this.startWallClockMillis = getWallClockMillis();
+    ShardRoute route = context.routes().findRoute(Keys.computePosition(attempt.getReceiptKey()));
+    this.knownDecisionId = route == null ? ConfigurationId.NONE : route.getId();
+    this.knownBarrierHashes = context.routes().getBarrierHashes();
     this.startMillis = context.getMonotonicMillis();
     this.latestWriterMillis = startMillis;
     this.predecessors = new OutcomeSubscriptions(context, this::handleDecision);
@@ -76,12 +82,24 @@ final class ReadRound extends LockRound {
 
   /** Returns whether a revival of another shard may have missed this attempt's lock there. */
   boolean hasLateReceipt() {
-    return receiptMillis > Records.MAX_RECEIPT_DELAY_MILLIS
+    return mayFollowBarrier
         && !Iterables.all(
             records.values(),
             locked ->
                 Shards.containsPosition(
                     locked.origin().getShard(), Keys.computePosition(attempt.getReceiptKey())));
+  }
+
+  /** Returns a round that asks for the same locks again. Their age counts from this one's start. */
+  ReadRound createRepetition() {
+    ReadRound repetition =
+        new ReadRound(
+            attempt,
+            ImmutableSet.copyOf(Iterables.transform(getTargets(), Target::getKey)),
+            plan,
+            onComplete);
+    repetition.startMillis = startMillis;
+    return repetition;
   }
 
   /** Returns the records of the keys that are locked so far. */
@@ -131,6 +149,9 @@ final class ReadRound extends LockRound {
     if (!isGrant(vote) || isSatisfied(getTarget(vote.getKey()))) {
       return;
     }
+    if (vote.getKey().equals(attempt.getReceiptKey())) {
+      observeReceiptGrant(vote);
+    }
     KeyGrants grants = getGrants(vote.getKey());
     if (grants.namesNewWriter(vote)) {
       latestWriterMillis = context.getMonotonicMillis();
@@ -164,9 +185,6 @@ final class ReadRound extends LockRound {
         subscribeToPredecessors(target);
       } else if (!locked.lacksValue() || !plan.needsValue(key)) {
         records.put(key, locked);
-        if (key.equals(attempt.getReceiptKey())) {
-          receiptMillis = Math.max(getElapsedMillis(), getWallClockMillis() - startWallClockMillis);
-        }
       }
     }
     if (Iterables.all(getTargets(), this::isSatisfied)) {
@@ -234,8 +252,14 @@ final class ReadRound extends LockRound {
     }
   }
 
-  private long getWallClockMillis() {
-    return context.environment().scheduler().getWallClockMillis();
+  /** An owner forgets its barriers with its epoch, which a restart ends too (R7). */
+  private void observeReceiptGrant(Vote grant) {
+    long hash = grant.getBarrierHash();
+    if (hash != 0 && !knownBarrierHashes.contains(hash)) {
+      mayFollowBarrier = true;
+      context.routes().addBarrierHash(hash);
+    }
+    mayFollowBarrier |= !knownDecisionId.hasSameOwners(ConfigurationId.fromVoter(grant.getVoter()));
   }
 
   private KeyGrants getGrants(ByteString key) {
