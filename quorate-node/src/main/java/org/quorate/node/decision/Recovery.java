@@ -91,8 +91,7 @@ final class Recovery implements RegisterCall.Listener {
       context.countEvent("accepted_values_adopted");
       proposal.setDecision(adopted.getAccepted()).addAllWrites(adopted.getWritesList());
     }
-    if (deliveryResult != null
-        && Iterables.any(proposal.getWritesList(), Recovery::isConditional)) {
+    if (deliveryResult != null && Iterables.any(proposal.getWritesList(), this::isConditional)) {
       resolveCondition(proposal);
     }
     propose(ballot, proposal.build());
@@ -109,8 +108,9 @@ final class Recovery implements RegisterCall.Listener {
     }
   }
 
-  private static boolean isConditional(KeyChange write) {
-    return !Keys.isReceiptKey(write.getKey()) && !write.getIrrevocable();
+  /** A member's receipt is delivered like a record, so that delivery too may prove nothing. */
+  private boolean isConditional(KeyChange write) {
+    return !Keys.isReceiptOf(write.getKey(), transactionId) && !write.getIrrevocable();
   }
 
   private void propose(long ballot, Proposal proposal) {

@@ -79,6 +79,23 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(Map.of());
   }
 
+  /** A large value stays out of the proposal, whose only writes are then the two receipts. */
+  @Test
+  void commitOfLargeValueSettlesAfterResumption() {
+    String value = "x".repeat(14_000);
+    TransactionRequest request = TransactionRequest.newBuilder().put(CALENDAR, value).build();
+    MessageRule accepts = dropMessages(Messages.REGISTER_REPLY);
+    Call call = startTransaction(ada, createReadAndCommit(CALENDAR, request));
+    awaitMatches(accepts, 1);
+    cluster.runFor(SHORT_WAIT);
+    ada.crash();
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    removeNetworkFaults();
+
+    verifyChanges(Map.of(CALENDAR, value));
+    assertThat(NodeState.getStoredRecord(nodeA, getReceiptKey(call.id())).getVersion()).isOne();
+  }
+
   @Test
   void declineReleasesLocksAtOnce() {
     Call call = startFunction(CALENDAR);
