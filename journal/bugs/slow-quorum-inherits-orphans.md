@@ -32,5 +32,5 @@ would limit its shards, or one message would have to abort many IDs. Neither was
 
 **Tests.** In `OrphanOverloadScenarioTest`, `settlesOrphansAfterFastOwnerFails` is expected to fail; its control, without the failure, has no late ID.
 `resolvesIdsAndWritesLockedRecordsDuringBacklog` and `recoversAwaitedLockBeforeOlderLocks` cover the fix.
-The first required all 40 writes to commit, which held for only 2 of 6 seeds. Seed 1 commits 32 and seed 3 commits 39, so it requires 30,
-and `commitsEveryWriteOfLockedRecordDuringBacklog` is expected to fail.
+The first requires all 40 writes to commit. Its seed has done so since overloaded owners [start no break](../lock-breaks.md#overload).
+That may be chance: before there were breaks, only 2 of 6 seeds did.

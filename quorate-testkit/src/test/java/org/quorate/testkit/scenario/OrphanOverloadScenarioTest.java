@@ -71,16 +71,6 @@ class OrphanOverloadScenarioTest extends Scenario {
 
   @Test
   void resolvesIdsAndWritesLockedRecordsDuringBacklog() {
-    verifyCallsDuringBacklog(/* minCommitCount= */ 30);
-  }
-
-  @Test
-  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = AssertionError.class)
-  void commitsEveryWriteOfLockedRecordDuringBacklog() {
-    verifyCallsDuringBacklog(/* minCommitCount= */ 40);
-  }
-
-  private void verifyCallsDuringBacklog(int minCommitCount) {
     startOrphansBesideSlowOwner();
     cluster.getNodes().get(0).crash();
     List<PendingResult<Outcome>> outcomes = new ArrayList<>();
@@ -92,9 +82,7 @@ class OrphanOverloadScenarioTest extends Scenario {
     }
 
     assertThat(outcomes).extracting(PendingResult::awaitResult).containsOnly(Outcome.ABORTED);
-    assertThat(writes)
-        .filteredOn(write -> write.awaitResult().isCommitted())
-        .hasSizeGreaterThanOrEqualTo(minCommitCount);
+    assertThat(writes).filteredOn(write -> write.awaitResult().isCommitted()).hasSize(40);
   }
 
   @Test
