@@ -71,7 +71,7 @@ The fill word went too, since it causes the third fault with any number of syncs
 
 The second sync costs what its removal gained in runs A, B and F: 3% of a saturated node's CPU, 9% of a sparse one's, and 29% of
 the log's bytes. Those runs were not repeated. `StorageBenchmark 35000 1 150` at d19ee3b9 took 798, 697 and 684 us and wrote 11.7 to 12.0 KB
-a booking. With one sync it took 754 us and wrote 8.1 KB, in the only one of three alternate runs that gave a result. The shared machine's
+a booking. With one sync it took 754 us and wrote 8.1 KB, in the only one of three alternate runs whose output was kept. The shared machine's
 noise exceeds that difference in CPU time.
 
 Two limits are as in 258b57d2. The first fault remains after a stop between a batch's two syncs. Garbage in a sector that
