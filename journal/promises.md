@@ -213,7 +213,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - V1 `declareWrites` changes no result; a function with one `getAll` and declared writes commits in two round trips. (docs/java-api.md)
 - V2 Several `add`s or `append`s to one key in a function stay one guarded update, and need no read. (CHANGELOG.md)
 - V3 Overlapping guarded updates usually commit in one round, even if their client vanishes after its proposal. Readers write no records. (CHANGELOG.md)
-- V5 A transaction that begins after its ID's shard has lost its quorum locks no record of another shard. (docs/protocol.md)
+- V5 A transaction that begins after its ID's shard has lost its quorum blocks a record of another shard for at most 10 s, with the stated exceptions. (docs/guarantees.md)
 - V6 If a coordinator releases an attempt that no decision quorum answered, the lock holders report the ID 7 s later. (docs/protocol.md)
 - V7 A short outage, even of a third of the nodes, copies no old outcomes. Returning nodes get their own shards back, and others only 5 eligibility delays after the last repair. (CHANGELOG.md)
 - V8 `export` and `exportRecords` start over by themselves; a Java consumer gets the records at the end, or streamed with `onRestart`. (docs/import-export.md)

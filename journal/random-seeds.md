@@ -1,6 +1,6 @@
 # The random seeds of 0.3.0
 
-Six batches of 4,000 new seeds ran after the recovery rules had changed. A seed reproduces only at its commit.
+These batches of new seeds ran after the recovery rules had changed. A seed reproduces only at its commit.
 
 | Commit | Seeds | Attributed to `fork-deletes-commits` | Other failures | Inconclusive |
 |---|---|---|---|---|
@@ -10,12 +10,16 @@ Six batches of 4,000 new seeds ran after the recovery rules had changed. A seed 
 | a46d3d46 | 422001 to 426000 | 13 | 422165, 423754, 423941 | 2 |
 | 5812584a | 426001 to 430000 | 18 | | 1 |
 | 902bcaba | 430001 to 434000 | 17 | 430023, 430407, 430426, 430887, 431594, 432603, 433159 | 1 |
+| 7ce5e42f | 440000 to 443999 | 11 | 440964 | 2 |
+| 00bdc222 | 450000 to 451999 | 7 | 451495 | 1 |
 
 An inconclusive run has no violation, but the checker left over 40% of some kind of case undecided.
 
 | Seeds | Failure | Diagnosis | State |
 |---|---|---|---|
 | 414274 | An owner rejected a release | [rerun-exceeds-key-limit](bugs/rerun-exceeds-key-limit.md) | Fixed |
+| 440964 | `late_settlement` | [slow-resumption-delays-abort](bugs/slow-resumption-delays-abort.md) | Open |
+| 451495 | `late_settlement` | [learner-without-proposal-is-silent](bugs/learner-without-proposal-is-silent.md) | Fixed |
 | 423754 | `late_settlement` | [next-attempt-drops-release-report](bugs/next-attempt-drops-release-report.md) | Fixed |
 | 410137, 410445, 413451, 419215, 421073, 422165 | No shard serves | [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) | Open by design |
 | 423941 | `history_partial_commit` | [fork-deletes-commits](bugs/fork-deletes-commits.md), across shards | Open |
