@@ -8,7 +8,10 @@ Nothing was lost, but each call got a retryable refusal. Each row has a test in 
 | A broken guard was not reported if the function had read a busy key, also with the full invite. | The failed vote ended the read locks. The snapshot that decides the guard then had the updates that had waited for them, so the function reran. | The rerun's commit locks the guarded key, and checks it under all locks. |
 | A member's queued function or request was refused after 11 s, whatever its timeout. | The refusal at a step's limit of 12 s ended the call. | A read has the member's timeout while the member polls. A request is sent again. |
 | A member with only `read` looped functions of 4 s, and another member's transfers were refused. | Each of its locks lasted for the function, which is longer than a writer keeps its first key while it waits for the second. | Locks that include a read-only key last 1 s. |
-| A member's function that read over 1 MiB and a busy key starved. | It read a snapshot, with neither a lock nor a barrier. | For the rerun, the delegate locks the keys that were stale, and checks the others as voted keys. |
+| A member's function that read over 1 MiB and a busy key starved. | It read a snapshot, with neither a lock nor a barrier. | For the rerun, the delegate locks the keys that were stale, and checks the others as voted keys. A rerun keeps its locks during the snapshot that decides a guard. |
+
+**On real nodes,** in one run of each case: 12 of 12 guards were reported, 2 of 2 queued functions committed in 17 s, and 3 of 3 large functions in 8 to 11 s.
+Among the reader's functions, 14 of 14 transfers committed in 0.9 to 5.9 s. Before early delegation, their median was under 1 s.
 
 **Options not built.** Repeating a read step would lose its position in the queue. A limit of 1 s for every execution would starve a slow booking
 that reads a busy read-only key, so a rerun keeps 5 s if its member has any writing right.

@@ -223,7 +223,10 @@ final class RequestCommit {
           failed, Sets.intersection(checkedKeys, records.keySet()), /* isDeclined= */ true);
     } else {
       Set<ByteString> keys = Sets.union(records.keySet(), expectedKeys).immutableCopy();
-      attempts.releaseAttempt(/* isDeclined= */ true);
+      // Rivals need not wait for the snapshot, unless they have made an earlier one stale.
+      if (attempts.getFailedKeys().isEmpty()) {
+        attempts.releaseAttempt(/* isDeclined= */ true);
+      }
       call.runStep(CallState.COMMITTING, () -> checkSnapshot(keys, this::start));
     }
     return true;

@@ -119,15 +119,25 @@ final class BusyKeyScenarioTest extends MemberScenario {
 
   @Test
   void functionWithLargeReadsCommitsAfterReadOfBusyKey() {
+    assertCommitted(runLargeFunction(BOOKING));
+
+    verifyChanges(Map.of(CALENDAR, "ada"));
+  }
+
+  @Test
+  void overdraftWithLargeReadsIsReportedAfterReadOfBusyKey() {
+    assertRefused(runLargeFunction(createPayment(60, 60).build()), RefusalReason.FORBIDDEN);
+
+    verifyChanges(Map.of());
+  }
+
+  private Call runLargeFunction(TransactionRequest request) {
     List<String> keys = new ArrayList<>(List.of(COUNTER));
     for (int index = 0; index < 5; index++) {
       keys.add("calendar/" + index);
       writeRecords(Map.of("calendar/" + index, "x".repeat(Limits.MAX_VALUE_BYTES)));
     }
-
-    assertCommitted(runAmongUpdates(ada, createFunction(ada, keys, 300, BOOKING)));
-
-    verifyChanges(Map.of(CALENDAR, "ada"));
+    return runAmongUpdates(ada, createFunction(ada, keys, 300, request));
   }
 
   /** Starts functions that lock {@code key} for about 20 s in total. */

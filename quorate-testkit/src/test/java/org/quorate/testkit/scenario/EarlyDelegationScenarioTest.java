@@ -139,6 +139,37 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(Map.of(CALENDAR, "bob"));
   }
 
+  /**
+   * The request has a locked read, and an unlocked one with the right version but another value.
+   */
+  @Test
+  void requestWithWrongValueOfUnlockedReadDoesNotCommit() {
+    List<Envelope> requests = watchMessages(matchStep(Kind.COMMIT));
+    dropMessages(
+        matchStep(Kind.COMMIT)
+            .and(sent -> sent.message().getDelegationRequest().hasStartDeadlineMillis()));
+    List<Envelope> refusals =
+        watchMessages(sent -> sent.message().getDelegationReply().getKey().equals(BAN));
+    startFunction(CALENDAR);
+    commitExecution(0, BOOKING);
+    waitUntil(() -> !requests.isEmpty());
+
+    sendStep(
+        requests.get(0).message().getDelegationRequest().toBuilder()
+            .addEntries(
+                DelegationRequest.Entry.newBuilder()
+                    .setKey(BAN)
+                    .setExpectedVersion(1)
+                    .setExpectedValueHash(1)));
+    ada.crash();
+    runSeconds(25);
+
+    assertThat(refusals)
+        .isNotEmpty()
+        .noneMatch(sent -> sent.message().getDelegationReply().getHasValidatedReads());
+    verifyChanges(Map.of());
+  }
+
   @Test
   void duplicateOfRefusedRequestDoesNotCommit() {
     List<Envelope> requests = watchMessages(matchStep(Kind.COMMIT));
