@@ -7,6 +7,7 @@ EXTENDS Integers, FiniteSets, Sequences
 CONSTANTS
   MaxRouteCount,
   MaxGeneration,
+  MaxListed,   \* a route drops its older resumptions, and keeps only the adoptions among them
   Weakening    \* "None", or the name of the one rule to break
 
 VARIABLES
@@ -19,15 +20,30 @@ GetMax(numbers) == CHOOSE number \in numbers \cup {0} : \A other \in numbers : n
 -----------------------------------------------------------------------------
 (* The rules. They do not read the history fields generation and ancestors. *)
 
+SelectLatest(entries, count) == {entry \in entries : Cardinality({other \in entries : other.epoch > entry.epoch}) < count}
+GetListed(route) == SelectLatest(route.resumptions, MaxListed)
+ListsEpoch(route, epoch) == Cardinality(route.resumptions) <= MaxListed \/ \E entry \in GetListed(route) : entry.epoch <= epoch
 GetAdoptions(route) == {entry \in route.resumptions : entry.isAdoption}
-GetLatestAdoptions(route) == {entry \in GetAdoptions(route) : \A other \in GetAdoptions(route) : entry.epoch >= other.epoch}
-GetUnshared(route, other) == {entry \in route.resumptions \ other.resumptions : entry.epoch < other.epoch}
-HaveDiverged(route, other) == GetUnshared(route, other) \cup GetUnshared(other, route) # {}
+GetLatestAdoptions(route) == SelectLatest(GetAdoptions(route), 1)
+GetUnshared(route, other) ==
+  {entry \in GetListed(route) \ other.resumptions : entry.epoch < other.epoch /\ ListsEpoch(other, entry.epoch)}
+
+LacksAdoption(route, adoption) ==
+  /\ adoption \notin route.resumptions
+  /\ Weakening = "KeepLatestDroppedAdoption" =>
+       \A dropped \in GetAdoptions(route) \ GetListed(route) : dropped.epoch <= adoption.epoch
+
+HasMissedAdoption(route, other) ==
+  \E entry \in GetLatestAdoptions(other) : LacksAdoption(route, entry) /\ route.epoch > entry.epoch
+
+HaveDiverged(route, other) ==
+  \/ Weakening # "DropAdoptions" /\ (HasMissedAdoption(route, other) \/ HasMissedAdoption(other, route))
+  \/ GetUnshared(route, other) \cup GetUnshared(other, route) # {}
 
 HasUnsharedAdoption(route, other) ==
   CASE Weakening = "IgnoreAdoption" -> FALSE
     [] Weakening = "CountSharedAdoption" -> GetAdoptions(route) # {}
-    [] OTHER -> GetLatestAdoptions(route) \ other.resumptions # {}
+    [] OTHER -> \E entry \in GetLatestAdoptions(route) : LacksAdoption(other, entry)
 
 HasResumedFirst(route, other) ==
   \E own \in GetUnshared(route, other) : \A rival \in GetUnshared(other, route) :
@@ -72,7 +88,9 @@ ChooseSuccessor(id) ==
             !.generation = generation, !.ancestors = @ \cup {id}])
 
 Revive(id) ==
-  LET listed == IF Weakening = "ListOnlyLatestAdoption" THEN GetLatestAdoptions(routes[id]) ELSE GetAdoptions(routes[id])
+  LET listed == CASE Weakening = "ListOnlyLatestAdoption" -> GetLatestAdoptions(routes[id])
+                  [] Weakening = "ListNoDroppedAdoption" -> GetAdoptions(routes[id]) \cap GetListed(routes[id])
+                  [] OTHER -> GetAdoptions(routes[id])
   IN routes' = Append(routes, [routes[id] EXCEPT
        !.epoch = 0, !.resumptions = {}, !.revival = NextId,
        !.knownIds = @ \cup {NextId} \cup {entry.id : entry \in listed},

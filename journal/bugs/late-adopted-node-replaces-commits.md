@@ -33,5 +33,8 @@ and conflicts with a chain whose latest one it does not list.
 ## Limits
 
 - A late node with a revival or an adoption from after the backup stops the shard until `recover --keep`. No route shows that it is from an earlier generation.
-- In the first fix, a late route with 2,048 resumptions since the backup looked like a descendant that had dropped the entry. Routes and summaries now keep the latest adoption that they drop.
+- In the first fix, a late route with 2,048 resumptions since the backup looked like a descendant that had dropped the entry.
+  The second fix kept the latest dropped adoption, and assumed every adoption of a lower epoch. A late route that had dropped one of its own then still
+  replaced the commits, in the simulator and in the model (`KeepLatestDroppedAdoption`). A revival also omitted the dropped adoption, and did not open (`ListNoDroppedAdoption`).
+  Routes and summaries now keep 16 dropped adoptions and assume none, so a chain conflicts with an ancestor from before those.
 - The random runs have no adoption fault, because their checker allows no lost commit. `keepsCommitsAfterRandomHistory` draws histories and start orders instead.

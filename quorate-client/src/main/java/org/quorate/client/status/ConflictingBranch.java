@@ -90,7 +90,8 @@ public record ConflictingBranch(ShardRoute route, List<Peer> holders) {
         later.getEpoch() > route.getEpoch()
             && Epochs.getGeneration(later.getEpoch()) == Epochs.getGeneration(route.getEpoch())
             && Shards.containsShard(route.getShard(), later.getShard())
-            && Branches.mayDescendFrom(later, Branches.getRoleId(route));
+            && Branches.mayDescendFrom(later, Branches.getRoleId(route))
+            && !Branches.isConflict(later, route);
     return isDescendant || Branches.isFork(route, later) || Branches.supersedesRoute(later, route);
   }
 }

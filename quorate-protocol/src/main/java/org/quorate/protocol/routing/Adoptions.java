@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.Route;
@@ -16,6 +17,9 @@ import org.quorate.protocol.wire.Route;
  * Those commits follow a <i>generation start</i>, or a revival.
  */
 public final class Adoptions {
+  /** A route conflicts with an ancestor whose latest adoption precedes this many dropped ones. */
+  static final int MAX_DROPPED_COUNT = 16;
+
   private Adoptions() {}
 
   /** Returns the latest adoption of {@code route} by any release, or null. */
@@ -30,23 +34,24 @@ public final class Adoptions {
 
   private static Iterable<Resumption> listNewestFirst(Route route) {
     return Iterables.concat(
-        Lists.reverse(route.getResumptionsList()), ImmutableList.of(route.getDroppedAdoption()));
+        Lists.reverse(route.getResumptionsList()), Lists.reverse(route.getDroppedAdoptionsList()));
   }
 
-  /**
-   * Removes the first {@code count} resumptions of {@code route}, and keeps their last adoption.
-   */
+  /** Removes the first {@code count} resumptions of {@code route}, and keeps their adoptions. */
   static void dropResumptions(Route.Builder route, int count) {
     List<Resumption> entries = ImmutableList.copyOf(route.getResumptionsList());
-    entries.subList(0, count).stream()
-        .filter(Resumption::getIsAdoption)
-        .forEach(route::setDroppedAdoption);
+    route.addAllDroppedAdoptions(
+        Iterables.filter(entries.subList(0, count), Resumption::getIsAdoption));
+    while (route.getDroppedAdoptionsCount() > MAX_DROPPED_COUNT) {
+      route.removeDroppedAdoptions(0);
+    }
     route.clearResumptions().addAllResumptions(entries.subList(count, entries.size()));
   }
 
   /** Returns the IDs by which a revival lists the generation starts of {@code route}. */
   static List<Long> listIds(Route route) {
-    return route.getResumptionsList().stream()
+    return Stream.concat(
+            route.getDroppedAdoptionsList().stream(), route.getResumptionsList().stream())
         .filter(Resumption::getStartsGeneration)
         .map(Adoptions::computeId)
         .collect(toImmutableList());
@@ -57,13 +62,8 @@ public final class Adoptions {
     return generationStart.getId() | Long.MIN_VALUE;
   }
 
-  /**
-   * Returns whether {@code route} does not have {@code adoption}, and has dropped no later one.
-   * Returns false if {@code adoption} is null.
-   */
+  /** Returns whether {@code adoption} is not null, and {@code route} does not have it. */
   static boolean lacksAdoption(Route route, @Nullable Resumption adoption) {
-    return adoption != null
-        && !Iterables.contains(listNewestFirst(route), adoption)
-        && route.getDroppedAdoption().getEpoch() <= adoption.getEpoch();
+    return adoption != null && !Iterables.contains(listNewestFirst(route), adoption);
   }
 }

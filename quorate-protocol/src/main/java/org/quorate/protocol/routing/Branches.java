@@ -80,17 +80,15 @@ public final class Branches {
   }
 
   /**
-   * Returns a route that has only the revival, the adoption and the latest resumptions of {@code
+   * Returns a route that has only the revival, the adoptions and the latest resumptions of {@code
    * route}.
    */
   public static Route summarizeChain(Route route) {
     Route.Builder summary =
         Route.newBuilder()
             .addRevivalIds(RevivalIds.getLatestId(route))
+            .addAllDroppedAdoptions(route.getDroppedAdoptionsList())
             .addAllResumptions(route.getResumptionsList());
-    if (route.hasDroppedAdoption()) {
-      summary.setDroppedAdoption(route.getDroppedAdoption());
-    }
     Adoptions.dropResumptions(
         summary, Math.max(0, route.getResumptionsCount() - MAX_SUMMARY_RESUMPTION_COUNT));
     return summary.build();

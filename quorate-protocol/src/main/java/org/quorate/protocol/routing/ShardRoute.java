@@ -39,9 +39,11 @@ public final class ShardRoute {
     checkArgument(
         ownerCount > 0 && ownerCount <= Shards.OWNER_COUNT, "invalid owner count %s", ownerCount);
     checkArgument(
-        route.getResumptionsCount() <= Branches.MAX_RESUMPTION_COUNT,
-        "invalid resumption count %s",
-        route.getResumptionsCount());
+        route.getResumptionsCount() <= Branches.MAX_RESUMPTION_COUNT
+            && route.getDroppedAdoptionsCount() <= Adoptions.MAX_DROPPED_COUNT,
+        "invalid resumption count %s or dropped adoption count %s",
+        route.getResumptionsCount(),
+        route.getDroppedAdoptionsCount());
     checkArgument(
         route.getRevivalIdsCount() <= RevivalIds.MAX_ID_COUNT
             && route.getRejectionsCount() <= Branches.MAX_REJECTION_COUNT,

@@ -234,6 +234,21 @@ class BranchesTest {
     assertThat(Branches.hasDivergedBefore(Branches.summarizeChain(later), adopted)).isFalse();
   }
 
+  @Test
+  void chainConflictsWithAncestorOnlyBeyondLimitOfDroppedAdoptions() {
+    Route first = adoptRoute(createRoute(2, 3), 1);
+    Route second = adoptRoute(first, 2);
+    Route later = second;
+    for (int index = 1; index < Adoptions.MAX_DROPPED_COUNT; index++) {
+      later = adoptRoute(later, 2 + index);
+    }
+    later = resumeRepeatedly(later, Branches.MAX_RESUMPTION_COUNT);
+
+    assertThat(Branches.supersedesRoute(later, second)).isTrue();
+    assertThat(Branches.hasDivergedBefore(Branches.summarizeChain(later), second)).isFalse();
+    assertConflict(later, first);
+  }
+
   private static Route adoptRoute(Route route, long id) {
     return Branches.addResumption(
         route.toBuilder().setEpoch(route.getEpoch() + 1).build(),

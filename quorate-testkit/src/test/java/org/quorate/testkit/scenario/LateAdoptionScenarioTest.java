@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.status.ConflictingBranch;
 import org.quorate.client.status.NetworkStatus;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -101,8 +104,28 @@ class LateAdoptionScenarioTest extends ConflictScenario {
   }
 
   @Test
-  void revivalOfAdoptedChainReplacesItsLostOwners() {
+  void lateNodeWithDroppedAdoptionConflicts() {
+    adoptBackupAndCommit(
+        3,
+        () -> {
+          runEvent(LaterEvent.ADOPTION);
+          fillResumptionList();
+        });
+
+    lateNodes.get(0).start();
+    runSeconds(30);
+
+    assertThat(listArchivedValues(cluster.getNodes())).doesNotContain("adopted");
+    verifyOperatorChooses(restoredNodes, "adopted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivalOfAdoptedChainReplacesItsLostOwners(boolean hasDroppedAdoption) {
     adoptBackupAndCommit(3, List.of());
+    if (hasDroppedAdoption) {
+      fillResumptionList();
+    }
     List<SimulatedNode> lostOwners = List.of(nodeB, nodeC);
     lostOwners.forEach(SimulatedNode::crash);
     runSeconds(30);
@@ -140,12 +163,16 @@ class LateAdoptionScenarioTest extends ConflictScenario {
   }
 
   private void adoptBackupAndCommit(int nodeCount, List<LaterEvent> events) {
+    adoptBackupAndCommit(nodeCount, () -> events.forEach(this::runEvent));
+  }
+
+  private void adoptBackupAndCommit(int nodeCount, Runnable runLaterEvents) {
     startCluster(nodeCount, createSettings().withoutInvariantChecks());
     restoredNodes = cluster.getOwners(KEY);
     Map<SimulatedNode, DiskImage> images = Maps.toMap(restoredNodes, SimulatedNode::captureDisk);
     replaceAllNodes();
     cluster.setBootstrapNodes(cluster.getRunningNodes());
-    events.forEach(this::runEvent);
+    runLaterEvents.run();
     writeRecords(Maps.toMap(KEYS, key -> "abandoned"));
     lateNodes = new ArrayList<>(cluster.getRunningNodes());
     images.forEach(SimulatedNode::restoreFiles);
@@ -174,6 +201,15 @@ class LateAdoptionScenarioTest extends ConflictScenario {
         nodes.forEach(SimulatedNode::start);
       }
     }
+    runSeconds(60);
+  }
+
+  /** Makes the route drop all of its present resumptions. */
+  private void fillResumptionList() {
+    List<SimulatedNode> owners = cluster.getOwners(KEY);
+    StoredResumptions.addResumptions(
+        owners, getConfiguration(Keys.encodeKey(KEY)), Branches.MAX_RESUMPTION_COUNT);
+    owners.forEach(SimulatedNode::start);
     runSeconds(60);
   }
 

@@ -3,18 +3,13 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.testkit.scenario.Messages.ELECTION;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.quorate.node.state.NodeStore;
-import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
-import org.quorate.protocol.wire.Resumption;
 import org.quorate.protocol.wire.RolePhase;
-import org.quorate.protocol.wire.RoleState;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -134,7 +129,11 @@ class RepeatedRestartScenarioTest extends Scenario {
                 .withGenesis(genesis -> genesis.setSingleNode(true))
                 .withoutInvariantChecks());
     nodeA = cluster.getNodes().get(0);
-    storeResumptions(Branches.MAX_RESUMPTION_COUNT - 1);
+    Configuration configuration = getConfiguration(ByteString.copyFromUtf8(KEY));
+    StoredResumptions.addResumptions(
+        List.of(nodeA),
+        configuration,
+        Branches.MAX_RESUMPTION_COUNT - 1 - configuration.getRoute().getResumptionsCount());
     nodeA.restart();
     runSeconds(20);
     Route fullRoute = getRoute();
@@ -151,32 +150,6 @@ class RepeatedRestartScenarioTest extends Scenario {
         .startsWith(fullRoute.getResumptions(1));
     assertThat(cluster.getOwners(KEY)).hasSize(3);
     verifyRecord(1, "10");
-  }
-
-  /** Rewrites the role of A, the only node, as it would be after {@code count} resumptions. */
-  private void storeResumptions(int count) {
-    NodeStore store = new NodeStore(nodeA.getStorage(), () -> 0);
-    Configuration configuration = getConfiguration(ByteString.copyFromUtf8(KEY));
-    Route route = configuration.getRoute();
-    long clockMillis = Iterables.getLast(route.getResumptionsList()).getClockMillis();
-    store.delete(NodeStore.Table.ROLES.createKey(Shards.ROOT, route.getEpoch()));
-    while (route.getResumptionsCount() < count) {
-      route =
-          Branches.addResumption(
-              route.toBuilder().setEpoch(route.getEpoch() + 1).build(),
-              Resumption.newBuilder()
-                  .setEpoch(route.getEpoch())
-                  .setClockMillis(clockMillis)
-                  .build());
-    }
-    store.putMessage(
-        NodeStore.Table.ROLES.createKey(Shards.ROOT, route.getEpoch()),
-        RoleState.newBuilder()
-            .setConfiguration(configuration.toBuilder().setRoute(route))
-            .setActivated(true)
-            .build());
-    store.sync(() -> {});
-    nodeA.rollBackDisk(nodeA.getStorage().captureSyncedImage());
   }
 
   private void assertResumesDuringReads(SimulatedClient staleClient) {
