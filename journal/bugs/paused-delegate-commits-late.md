@@ -24,5 +24,9 @@ its member's revocation. A pause alone committed in none of four phases.
 The second case passed at first, because the simulator fired timers during a sleep. Its timers now run on the monotonic clock, as real ones do.
 Both cases need the member's notices to the other owners to be lost; otherwise those abort the ID after 15 s. No real machine was suspended.
 
-**Tests.** `stoppedDelegateDoesNotCommitTwoMinutesLater`, `DelegationProgressScenarioTest.requestDelayedByFortySecondsDoesNotCommit` and
+**A read's expiry.** Since b9997080 a read has the member's whole timeout, and its attempt kept that expiry for the request. In the simulator, with a timeout
+of 600 s and lost notices, a suspended delegate committed after 120 s. Each step now replaces the open attempt's expiry. A first try changed only new
+rounds and still committed, because the read round retransmitted its stored request.
+
+**Tests.** `EarlyDelegationScenarioTest.suspendedDelegateDoesNotCommitTwoMinutesLater`, `stoppedDelegateDoesNotCommitTwoMinutesLater`, `DelegationProgressScenarioTest.requestDelayedByFortySecondsDoesNotCommit` and
 `slowFunctionWithWrongClockNeedsOneDelegation`.

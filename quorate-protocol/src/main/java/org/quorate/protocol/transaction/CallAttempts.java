@@ -87,13 +87,22 @@ final class CallAttempts {
     this.admission = Admission.createExempt(context);
   }
 
-  /** Makes the lock requests of new attempts expire after {@code timeoutMillis}. */
+  /** Makes all later lock requests expire after {@code timeoutMillis}. */
   void setTimeout(long timeoutMillis) {
     deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     maxExpiryMillis =
         memberTransactionId.isEmpty()
             ? Long.MAX_VALUE
             : context.clock().getMillis() + timeoutMillis;
+    if (openAttempt != null) {
+      openAttempt.setExpiresAtMillis(computeExpiryMillis());
+    }
+  }
+
+  private long computeExpiryMillis() {
+    return Math.min(
+        maxExpiryMillis,
+        context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis());
   }
 
   /** Sets the priority and the read mode, which need a connected client. */
@@ -117,9 +126,7 @@ final class CallAttempts {
         new AttemptPlan(
             ByteString.copyFrom(id.toByteArray()),
             priority,
-            Math.min(
-                maxExpiryMillis,
-                context.clock().getMillis() + deadlineMillis - context.getMonotonicMillis()),
+            computeExpiryMillis(),
             recoveryDelay.getMillis(),
             abandonedNonce,
             snapshotTimestamp,

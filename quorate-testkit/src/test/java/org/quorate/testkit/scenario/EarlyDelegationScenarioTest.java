@@ -211,6 +211,36 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
     verifyChanges(BOOKED);
   }
 
+  /** The function gets its own snapshot, so its request joins an attempt that no owner knows. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 600})
+  void suspendedDelegateDoesNotCommitTwoMinutesLater(int timeoutSeconds) {
+    cluster
+        .getNetwork()
+        .setLinkModel(LinkModel.createUniform(Duration.ofMillis(50), Duration.ofMillis(60)));
+    ada = addMember("ada");
+    ada.readSnapshot(List.of(CALENDAR));
+    ada.setTimeout(Duration.ofSeconds(timeoutSeconds));
+    dropMessages(Messages.matchMessage(Message::hasDelegationNotice));
+    MessageRule locks = dropMessages(Messages.matchMessage(Message::hasLockRequest));
+    startFunction(CALENDAR);
+    commitExecution(0, BOOKING);
+    cluster.runFor(SHORT_WAIT);
+    ada.crash();
+    delegate.startSleep();
+    runSeconds(120);
+
+    delegate.resume();
+    // A route request makes the delegate sample the clocks of its peers.
+    cluster.setBootstrapNodes(List.of(delegate));
+    cluster.addClient().startSnapshot(List.of(BAN));
+    runSeconds(2);
+    locks.remove();
+    runSeconds(30);
+
+    verifyChanges(Map.of());
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
   void declineOfChangedRecordsRerunsFunction(boolean isSilent, boolean replacesDelegate) {

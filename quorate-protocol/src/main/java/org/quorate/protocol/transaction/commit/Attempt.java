@@ -111,6 +111,7 @@ public final class Attempt implements RegisterCall.Listener {
 
   // What earlier states have established.
   private boolean hasQueuedChange;
+  private long expiresAtMillis;
   private boolean hasReceiptLock;
   private boolean hasWaited;
   private AttemptFailure failure = new AttemptFailure(Kind.RECOVERED);
@@ -118,6 +119,7 @@ public final class Attempt implements RegisterCall.Listener {
   public Attempt(PeerContext context, AttemptPlan plan, Listener listener) {
     this.context = context;
     this.plan = plan;
+    this.expiresAtMillis = plan.expiresAtMillis();
     this.listener = listener;
     this.receiptKey = Keys.getReceiptKey(plan.transactionId());
     this.owners = new AttemptOwners(context, receiptKey);
@@ -646,6 +648,15 @@ public final class Attempt implements RegisterCall.Listener {
 
   public ReadValidator getValidator() {
     return validator;
+  }
+
+  /** Replaces the plan's expiry in all later lock requests, including retransmissions. */
+  public void setExpiresAtMillis(long networkMillis) {
+    expiresAtMillis = networkMillis;
+  }
+
+  long getExpiresAtMillis() {
+    return expiresAtMillis;
   }
 
   PeerContext getContext() {

@@ -127,7 +127,6 @@ final class AttemptRequests {
         .setAttemptNonce(nonce)
         .setPriority(plan.priority())
         .setTimestamp(minTimestamp)
-        .setExpiresAtMillis(plan.expiresAtMillis())
         .setRecoveryDelayMillis(getRecoveryDelayMillis())
         .setAbandonedAttemptNonce(plan.abandonedAttemptNonce())
         .setLearner(owners.getLearner())

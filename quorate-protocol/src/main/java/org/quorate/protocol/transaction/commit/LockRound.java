@@ -117,7 +117,10 @@ abstract class LockRound extends QuorumCall<Vote> {
   @Override
   protected final Message.Builder buildRequest(List<Target<Vote>> owned) {
     LockRequest.Builder request =
-        createRequest().setTentative(isTentative).setUnprompted(attempt.getPlan().isUnprompted());
+        createRequest()
+            .setExpiresAtMillis(attempt.getExpiresAtMillis())
+            .setTentative(isTentative)
+            .setUnprompted(attempt.getPlan().isUnprompted());
     for (Target<Vote> target : owned) {
       LockRequest.Entry.Builder entry = createEntry(target.getKey()).setKey(target.getKey());
       if (entry.getMode() == LockRequest.Mode.READ) {
@@ -245,7 +248,7 @@ abstract class LockRound extends QuorumCall<Vote> {
   private boolean isQueueTooLong(Vote vote) {
     long commitMillis =
         context.requester().getRoundTrip().getMeanMillis() * 4 / 3 + COMMIT_OVERHEAD_MILLIS;
-    long remainingMillis = attempt.getPlan().expiresAtMillis() - context.clock().getMillis();
+    long remainingMillis = attempt.getExpiresAtMillis() - context.clock().getMillis();
     return vote.getQueuePosition() * commitMillis > Math.max(remainingMillis / 2, 0);
   }
 
