@@ -71,7 +71,8 @@ MemberNext ==
   /\ ~IsDishonest /\ IsRunning
   /\ \/ \E d \in Delegates \ {step.to : step \in steps} : Send("read", d, 0)
      \/ member.state = "rejected" /\ Send("read", member.delegate, member.nonce)
-     \/ member.state = "executing" /\ Send("commit", member.delegate, member.nonce)
+     (* A request whose step has timed out is sent again. *)
+     \/ member.state \in {"executing", "rejected"} /\ Send("commit", member.delegate, member.nonce)
      \/ \E reply \in replies : Receive(reply)
      (* A snapshot of its own may be older or newer than the locked record. *)
      \/ /\ member.state = "executing" /\ UNCHANGED steps
@@ -175,9 +176,11 @@ AbortReceipt ==
   /\ UNCHANGED <<slot, commits, delegateState, steps, member, isLate>>
 
 (* A started request expires in network time, also at a paused delegate. *)
+(* Its expiry replaces that of the read, which may be much later.        *)
 PassDeadlines ==
   /\ ~IsRunning /\ ~isLate /\ isLate' = TRUE
-  /\ sessions' = [d \in Delegates |-> [sessions[d] EXCEPT !.request = NoRequest]]
+  /\ sessions' = [d \in Delegates |-> [sessions[d] EXCEPT
+       !.request = IF Weakening = "KeepReadExpiry" /\ @.step > 1 THEN @ ELSE NoRequest]]
   /\ UNCHANGED <<stored, holder, nonceCount, replies, isLeaked, steps, member>>
 
 Next == MemberNext \/ DelegateNext \/ RivalWrite \/ AbortReceipt \/ PassDeadlines

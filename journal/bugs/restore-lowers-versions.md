@@ -20,7 +20,7 @@ Found by a model-run tester on real processes, with floors that were multiples o
 | The clock alone | Chosen for all other revivals. |
 
 The clock counts microseconds since 2026, which no record's commits outrun. With correct clocks each floor is therefore the clock, and passes every earlier version in any order of restores.
-Neither the clock term nor the gap is modelled.
+`model/VersionFloors.tla` has the clock term and the gap. Its bounds exclude the cases below.
 
 ## What remains
 

@@ -16,6 +16,6 @@ Only a closed shard restores a receipt. Elsewhere a quorum has the original, whi
 A restored receipt matches any request, like one of 0.1.0 ([reused-id-reported-committed](reused-id-reported-committed.md)).
 
 `RevivedOutcomeScenarioTest` filters messages by type, to give two survivors each pair of states with evidence of the commit.
-The 8 of its 24 pairs that have no proposal and no receipt failed, and so did a delegated commit. This is not modelled.
+The 8 of its 24 pairs that have no proposal and no receipt failed, and so did a delegated commit. `model/RevivedReceipt.tla` has the rule.
 
 **What remains** is [revival-half-applies](revival-half-applies.md): the survivors have at most the receipt's read lock, which an abandoned attempt leaves too.
