@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +47,23 @@ class RedoLogTest {
       Replay replay = replayContent(torn);
       assertThat(replay.isComplete()).as("sector mask %s", sectorMask).isTrue();
       assertThat(replay.lastSequence()).isPositive();
+    }
+  }
+
+  /** The sequence file may be torn, so the log alone must show this damage. */
+  @Test
+  void reportsFlippedBitAtEveryOffsetBeforeLastBatch() throws IOException {
+    writeBatches(/* firstValueSize= */ 10, /* lastValueSize= */ 30);
+    int firstBatchEnd =
+        RedoFile.HEADER_BYTES
+            + BatchCodec.HEADER_BYTES
+            + ByteBuffer.wrap(syncedContents.get(0)).getInt(RedoFile.HEADER_BYTES);
+
+    for (int offset = 0; offset < firstBatchEnd; offset++) {
+      byte[] content = syncedContents.get(1).clone();
+      content[offset] ^= (byte) 0x80;
+
+      assertThat(replayContent(content).isComplete()).as("offset %s", offset).isFalse();
     }
   }
 
