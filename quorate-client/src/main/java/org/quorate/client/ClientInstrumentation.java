@@ -8,10 +8,7 @@ import org.quorate.protocol.runtime.Network;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.UdpEndpoint;
 
-/**
- * Lets the benchmark delay, drop and count the messages of a {@link QuorateClient}. It is no part
- * of the supported API.
- */
+/** Observes, delays or drops the messages of a client. It is no part of the supported API. */
 public class ClientInstrumentation {
   static final ClientInstrumentation NONE = new ClientInstrumentation();
 

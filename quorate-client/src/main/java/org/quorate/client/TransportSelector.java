@@ -3,6 +3,8 @@ package org.quorate.client;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,6 +34,9 @@ final class TransportSelector {
   /** How long probes go unanswered before the fallback is tried, which opens its connection. */
   private static final long FALLBACK_DELAY_MILLIS = 1_000;
 
+  /** A step that takes this long although nodes answer may be losing its large datagrams. */
+  private static final long STALL_MILLIS = 3_000;
+
   private static final long PROBE_INTERVAL_MILLIS = 500;
   private static final long POLL_INTERVAL_MILLIS = 20;
   private static final long RETURN_INTERVAL_MILLIS = 60_000;
@@ -39,6 +44,7 @@ final class TransportSelector {
   private final ClientOptions options;
   private final ClientTransport fallback;
   private final Runnable onChange;
+  private final PathProbes pathProbes = new PathProbes();
   private final BooleanSupplier hasDisconnectedWatch;
 
   /** The latest UDP connection. It is closed while the fallback is selected, except for a probe. */
@@ -49,8 +55,14 @@ final class TransportSelector {
 
   private volatile boolean isClosed;
   private volatile boolean isProbeRequested = true;
-  private int callCount;
+
+  /** When each running step counts as stalled, oldest first. */
+  private final Set<CallDeadline> stallDeadlines = new LinkedHashSet<>();
+
   private CompletableFuture<?> generationCheck = CompletableFuture.completedFuture(null);
+
+  /** The probes for the stalled steps. Used only on the selector's thread. */
+  private CompletableFuture<Boolean> pathCheck = CompletableFuture.completedFuture(false);
 
   /** Once set, the fallback stays selected, so that every call reports the change. */
   private volatile boolean hasGenerationChanged;
@@ -67,7 +79,7 @@ final class TransportSelector {
     this.options = options;
     this.onChange = onChange;
     this.hasDisconnectedWatch = hasDisconnectedWatch;
-    udp = new UdpTransport(new ClientConnection(invite, options));
+    udp = new UdpTransport(new ClientConnection(invite, options, pathProbes));
   }
 
   void startSelection() {
@@ -103,17 +115,18 @@ final class TransportSelector {
 
   /** Runs a blocking step of a call. Silence matters only during such steps. */
   <T extends @Nullable Object> T runStep(Supplier<T> step) {
-    addCalls(1);
+    CallDeadline stallDeadline = new CallDeadline(STALL_MILLIS);
+    synchronized (this) {
+      stallDeadlines.add(stallDeadline);
+      notifyAll();
+    }
     try {
       return step.get();
     } finally {
-      addCalls(-1);
+      synchronized (this) {
+        stallDeadlines.remove(stallDeadline);
+      }
     }
-  }
-
-  private synchronized void addCalls(int count) {
-    callCount += count;
-    notifyAll();
   }
 
   /** Returns {@code result}, and checks the generation if it is a refusal for lack of a quorum. */
@@ -155,6 +168,7 @@ final class TransportSelector {
 
   /** Probes UDP now, whichever transport is selected. */
   private synchronized void requestProbe() {
+    pathProbes.resetResults(udp.getConnection());
     isProbeRequested = true;
     notifyAll();
   }
@@ -212,6 +226,7 @@ final class TransportSelector {
     if (!isProbeRequested && selected != null) {
       waitUntil(() -> isProbeRequested, new CallDeadline(PASSIVE_MILLIS));
       if (hasAnswer.getAsBoolean() || !hasCalls()) {
+        checkStalledPaths();
         return true;
       }
     }
@@ -236,8 +251,28 @@ final class TransportSelector {
     selectTransport(udp);
     if (passesOnlySmallDatagrams() && startFallbackCheck().join()) {
       leaveUdp();
+    } else {
+      checkStalledPaths();
     }
     return true;
+  }
+
+  /** Does not wait for the probes, which would delay the detection of silence. */
+  private void checkStalledPaths() {
+    if (!pathCheck.isDone()) {
+      return;
+    }
+    boolean dropsLargeDatagrams = pathCheck.join();
+    pathCheck = CompletableFuture.completedFuture(false);
+    if (dropsLargeDatagrams) {
+      // If other owners have served the step meanwhile, the next stall repeats the probes.
+      pathProbes.resetResults(udp.getConnection());
+      if (hasStalledStep() && startFallbackCheck().join()) {
+        leaveUdp();
+      }
+    } else if (hasStalledStep()) {
+      pathCheck = pathProbes.startProbes(udp.getConnection());
+    }
   }
 
   /** A rejection is an answer too, and the calls have to report it. */
@@ -252,12 +287,14 @@ final class TransportSelector {
   /** The small probe tells such a path from nodes that are too busy to answer either one. */
   private boolean passesOnlySmallDatagrams() {
     return !passesFullDatagrams()
-        && udp.getConnection().startProbe(/* paddingBytes= */ 0, FALLBACK_DELAY_MILLIS).join();
+        && udp.getConnection()
+            .startProbe(/* paddingBytes= */ 0, PathProbes.UNPADDED_TIMEOUT_MILLIS)
+            .join();
   }
 
   private boolean passesFullDatagrams() {
     return udp.getConnection()
-        .startProbe(DatagramTransport.MAX_DATAGRAM_BYTES, MAX_SILENCE_MILLIS)
+        .startProbe(DatagramTransport.MAX_DATAGRAM_BYTES, PathProbes.PADDED_TIMEOUT_MILLIS)
         .join();
   }
 
@@ -273,7 +310,7 @@ final class TransportSelector {
     }
     ClientConnection previous = udp.getConnection();
     try {
-      udp = new UdpTransport(new ClientConnection(previous.getInvite(), options));
+      udp = new UdpTransport(new ClientConnection(previous.getInvite(), options, pathProbes));
     } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("Could not open a UDP socket: {}", exception.toString());
       return;
@@ -318,7 +355,11 @@ final class TransportSelector {
   }
 
   private synchronized boolean hasCalls() {
-    return callCount > 0;
+    return !stallDeadlines.isEmpty();
+  }
+
+  private synchronized boolean hasStalledStep() {
+    return hasCalls() && stallDeadlines.iterator().next().isExpired();
   }
 
   /** Also ends at close. Defers an interrupt. */

@@ -49,6 +49,10 @@ final class Connection {
   boolean flushPending;
   boolean hasDeferredAck;
   long lastUsedMillis;
+
+  /** The ID of the latest padded route request from {@link #remote}, or 0. */
+  long probeRequestId;
+
   Timer challengeTimer = Timer.NONE;
   @Nullable BulkSender bulkSender;
 

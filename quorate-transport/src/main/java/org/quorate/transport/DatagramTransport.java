@@ -107,12 +107,16 @@ public final class DatagramTransport implements Network {
   /**
    * Makes a liveness message a transfer while the path passes only small datagrams. The failure
    * detector or the copy then gives this peer up, and the first acknowledgement ends the padding.
+   * The reply to a client's padded probe is padded too, so that it tests both directions.
    */
   private Message padLivenessMessage(Connection connection, Message message) {
     // An empty page answers the probe of a copy or an export.
-    if (!(message.hasHeartbeat() || isBackground(message))
-        || !connection.passesOnlySmallDatagrams(context.getNowMillis())
-        || message.getSerializedSize() > Frame.Whole.MAX_MESSAGE_BYTES) {
+    boolean needsPadding =
+        message.hasRouteUpdate()
+            ? connection.probeRequestId != 0 && message.getRequestId() == connection.probeRequestId
+            : (message.hasHeartbeat() || isBackground(message))
+                && connection.passesOnlySmallDatagrams(context.getNowMillis());
+    if (!needsPadding || message.getSerializedSize() > Frame.Whole.MAX_MESSAGE_BYTES) {
       return message;
     }
     context.counters().increment(TransportCounters.MESSAGES_PADDED);
@@ -363,6 +367,9 @@ public final class DatagramTransport implements Network {
       if (message.hasCredentialRejection()) {
         // The remote side may hold an earlier credential of this identity.
         credentials.presentCredential(connection);
+      }
+      if (message.hasRouteRequest() && !message.getPadding().isEmpty()) {
+        connection.probeRequestId = message.getRequestId();
       }
       handler.handleMessage(connection.getSender(claims), message);
     }

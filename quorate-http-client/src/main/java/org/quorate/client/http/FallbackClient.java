@@ -15,7 +15,8 @@ import org.quorate.client.TransportClient;
  * {@link QuorateHttpClient}.
  *
  * <p>It moves to the gateways once no node of its wire version has answered for 3 s and a gateway
- * has. It then probes UDP each minute, after a failed call, and at {@link #handleNetworkChange}.
+ * has, or once a call waits for a node whose path drops large datagrams. It then probes UDP each
+ * minute, after a failed call, and at {@link #handleNetworkChange}.
  *
  * <p>Calls in flight move too, and no ID applies twice. An ID that was created over UDP is bound,
  * so after a move it is only resolved: the result is its commit, or is refused as {@code ABORTED}

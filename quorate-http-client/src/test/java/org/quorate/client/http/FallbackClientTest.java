@@ -26,7 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
@@ -39,6 +39,8 @@ import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.TransactionFunction;
 import org.quorate.client.UnavailableException;
+import org.quorate.node.NodeConfig;
+import org.quorate.node.QuorateNode;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
@@ -101,7 +103,6 @@ class FallbackClientTest extends NetworkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "fallback-ignores-path-mtu", withExceptions = UnavailableException.class)
   void usesGatewayWhileOnlyLargeRepliesAreDropped() throws Exception {
     FallbackClient client =
         connectClient(exemptGateway(network.createMember("ada")), ClientOptions.DEFAULT);
@@ -112,6 +113,47 @@ class FallbackClientTest extends NetworkTest {
     client.handleNetworkChange();
 
     assertThat(client.getRecord("calendar/drill").getString()).isEqualTo(value);
+  }
+
+  /** The other node of the invite owns nothing, and passes every probe. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesGatewayWhileOnlyPathOfOwnerDropsLargeDatagrams(boolean dropsRequests) throws Exception {
+    Invite member =
+        exemptGateway(network.createMember("ada"))
+            .withBootstrapAddresses(List.of(network.startSecondNode(directory.resolve("second"))));
+    String value = "x".repeat(50_000);
+    putValue("calendar/drill", value);
+    FallbackClient client = connectClient(member, ClientOptions.DEFAULT);
+    client.getRecord("calendar/saw");
+
+    if (dropsRequests) {
+      network.relay.setMaxDatagramBytes(1_100);
+      assertThat(client.runTransaction(transaction -> transaction.append("ledger/ada", value)))
+          .isInstanceOf(TransactionResult.Committed.class);
+      assertThat(readValue("ledger/ada")).isEqualTo(value);
+    } else {
+      network.relay.setMaxReplyBytes(1_100);
+      assertThat(client.getRecord("calendar/drill").getString()).isEqualTo(value);
+    }
+    assertThat(client.isUsingGateway()).isTrue();
+  }
+
+  @Test
+  void staysOnUdpWhileCallStallsOnWorkingPath() throws IOException {
+    // A network serves no request until it has three nodes.
+    NodeConfig config =
+        NodeConfig.newBuilder()
+            .setDataDirectory(directory.resolve("closed"))
+            .setListenAddress(TestNetwork.ANY_PORT)
+            .build();
+    QuorateNode.createNetwork(config, Invite.DEFAULT_GENESIS);
+    QuorateNode node = network.addResource(QuorateNode.start(config));
+    FallbackClient client =
+        connectClient(node.getInvite(), ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(11)));
+
+    assertThatThrownBy(() -> client.getRecord("a")).isInstanceOf(UnavailableException.class);
+    assertThat(client.isUsingGateway()).isFalse();
   }
 
   /**

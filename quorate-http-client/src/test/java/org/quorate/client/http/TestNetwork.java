@@ -76,6 +76,17 @@ final class TestNetwork implements AutoCloseable {
     return resource;
   }
 
+  /** Returns the address of a new node with no relay. Of two nodes, only one is an owner. */
+  String startSecondNode(Path directory) throws IOException {
+    NodeConfig config =
+        NodeConfig.newBuilder()
+            .setDataDirectory(directory)
+            .setListenAddress(ANY_PORT)
+            .setInvite(invite)
+            .build();
+    return addResource(QuorateNode.start(config)).getAddress().address();
+  }
+
   /** Returns an invite whose appends need a delegate. */
   Invite createMember(String subject) {
     return new CredentialIssuer(invite)
