@@ -24,7 +24,7 @@ No clock is involved. The price is that a revival needs a quorum of every other 
 ## Faults of the first implementation
 
 - The owner of a revival could choose its floor, commit and be lost while its sources were cut off. A second revival then chose the same floor, and the version fell.
-  Fences now count such owners. The model has one revival and does not cover this; `secondRevivalPassesFloorThatNoSurvivorKnows` does.
+  Fences now [store the floor](bugs/restore-lowers-versions.md#a-lost-owner-of-a-revival). The model has one revival and does not cover this.
 - The list of transactions in doubt grouped commits by timestamp, which several can share. It now uses the attempt ID too. A record does not name its last guarded update.
 - A full list kept its 200,000 earliest commits. It starts 5 minutes before the loss, so above about 670 commits a second it would have omitted all that mattered.
 

@@ -1,7 +1,7 @@
 --------------------------- MODULE RevivedReceipt ----------------------------
 (* An attempt has chosen COMMIT, and its receipt commits or aborts the ID.   *)
 (* Each decision owner gets any of its messages. The shard is then revived   *)
-(* from any owners, and aborts the ID unless it has a receipt.               *)
+(* from any owners, and expires the ID unless it has a receipt.              *)
 EXTENDS TLC
 
 CONSTANTS
@@ -33,15 +33,15 @@ ReceiptOfDecision ==
 Revive(survivors) ==
   /\ merged' = UNION {stored[owner] : owner \in survivors}
   /\ receipt' = IF merged' \cap {"proposal", "receipt"} # {} THEN outcome
-                ELSE IF "decision" \in merged' THEN ReceiptOfDecision ELSE "aborted"
+                ELSE IF "decision" \in merged' THEN ReceiptOfDecision
+                ELSE IF Weakening = "AbortUnknownId" THEN "aborted" ELSE "expired"
   /\ UNCHANGED stored
 
 Next ==
   /\ receipt = "none" /\ UNCHANGED <<outcome, isEarlierRelease>>
   /\ (\E owner \in Owners : StoreMessage(owner)) \/ \E survivors \in SUBSET Owners : Revive(survivors)
 
-(* Violated without a weakening. See journal/bugs/revival-half-applies.md. *)
-OutcomeStays == receipt \in {"none", outcome} \/ (receipt = "expired" /\ isEarlierRelease)
+OutcomeStays == receipt \in {"none", outcome, "expired"}
 
-KnownOutcomeStays == OutcomeStays \/ merged \subseteq {"readLock"}
+KnownOutcomeStays == OutcomeStays /\ (receipt = "expired" => isEarlierRelease \/ merged \subseteq {"readLock"})
 =============================================================================

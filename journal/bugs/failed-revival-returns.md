@@ -41,6 +41,9 @@ The price is that a majority which returns during a revival stops it, even if it
 **Fixed: one returned owner blocked every further revival.** The revival's owner was lost, and a source had restarted, so only its fence named the revived generation. The plan omitted the returned
 owner's earlier copy, but did not list it as diverged, so the loss check found a running owner. A model-run tester found this outage on real processes.
 
+**Fixed: the owner opened the shard by itself.** One `FINISH` started the floor, the raise of all versions (6.6 s for 300,000 records) and the opening, and the owner continued after a restart.
+The proof below covers only one round trip. Each step now needs a request of its own (`ownerWithItsFloorStaysClosedAfterCommandHasFailed`). The model lets a revival open at any time, so it is unchanged.
+
 **Impossible: a revival that opens without hearing of the majority.** The lost owners have committed behind a partition, or they are destroyed. The command and the survivors have the same messages, and the second
 case must open. If only a minority returns, its later records look like commits that only the lost owners had acknowledged before the revival, whose loss the operator accepts by running `recover`.
 

@@ -24,8 +24,12 @@ timestamp is ahead of the clocks, a running client's next ID is expired too, unt
 
 **Changed in 0.3.0.** An adoption expires every earlier ID without a clock, and the mark's cost is gone; see [IDs and generations](../id-generations.md).
 
+**A retry before the import.** A revived shard treated an ID whose receipt it had lost as unused: it aborted the ID, or committed it again. Its configuration now has the time of the revival, and
+nobody can lock the receipt of an earlier ID (`RevivedOutcomeScenarioTest#expiresIdWhoseCommitIsLost`). The import watermark could not serve: it also expires every UUID of a library, and IDs of other shards.
+The cost is that the calls of the outage are expired instead of aborted. The survivors cannot tell when a majority stopped, because it may only have been cut off.
+
 **Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
-dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after both the import and the export's timestamp: an earlier release dated
+dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after the revival, the import and the export's timestamp: an earlier release dated
 it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the
 file lacks its last line, or if a Java caller passes no `ExportSummary`.
 

@@ -22,6 +22,15 @@ Found by a model-run tester on real processes, with floors that were multiples o
 The clock counts microseconds since 2026, which no record's commits outrun. With correct clocks each floor is therefore the clock, and passes every earlier version in any order of restores.
 `model/VersionFloors.tla` has the clock term and the gap. Its bounds exclude the cases below.
 
+## A lost owner of a revival
+
+The owner chose its floor after its sources had last heard from it. A second revival therefore added 3 × 2^39 for each lost owner, which put versions 19 days ahead of correct clocks,
+so the restore of an older backup lowered them. That was listed as a trade-off, but the floor can be known: the owner now chooses it after the merge, and each source stores it in its
+fence before it answers `VERIFY`. The count of unknown floors and a second scan of the records are deleted.
+
+The floor is now the clock at the merge, not at the opening. It ignores the writes that the closed shard takes; one above it keeps its version.
+Tests: `secondRevivalOnSlowClockPassesFloorOfLostOwner` and `restoreAfterRepeatedRevivalRaisesVersions`.
+
 ## What remains
 
 Versions fall in these cases, and repeat only if two floors land within a record's version count of each other.
@@ -34,9 +43,8 @@ The other cases are trade-offs: the floor that one execution needs lowers versio
 
 3. **A clock that is set back to just after a revival.** Stores of a revival at T are revived at T + 20 s, and an older backup at T + 40 s, so F must stay below that clock.
    Or one record has had 40 million commits that the stores lack, and the clock is set back to T + 20 s, so F must exceed it. The gap served the second. The first, with correct clocks, is served now.
-4. **A lost owner of a revival.** It chose a floor on a clock that was days ahead, so F must lead the clock. Or its clock was correct, and an older backup is restored next, so F must not.
-   The first needs no backup and one revival fewer, so the margin of 3 × 2^39 (19 days) for each such owner stays.
-5. **A high version.** A record keeps its distance d from the floor, so it leads the clock for d µs after a revival: 1 s for a million commits, a year for an import from a revived network.
+4. **A high version.** A record keeps its distance d from the floor, so it leads the clock for d µs after a revival: 1 s for a million commits, a year for an import from a revived network.
    A revival within that time adds the gap. A backup without that record is case 2. Keeping the shard closed for d µs would cover it, but an imported d has no useful bound.
+   Giving every record the version floor + 1 would too, but `import --overwrite-older` could then not tell which set-aside records are newer, and those are the only copy of the lost commits.
 
 `secondRestoreOnSlowClockRaisesVersions` is the expected failure.

@@ -18,4 +18,4 @@ A restored receipt matches any request, like one of 0.1.0 ([reused-id-reported-c
 `RevivedOutcomeScenarioTest` filters messages by type, to give two survivors each pair of states with evidence of the commit.
 The 8 of its 24 pairs that have no proposal and no receipt failed, and so did a delegated commit. `model/RevivedReceipt.tla` has the rule.
 
-**What remains** is [revival-half-applies](revival-half-applies.md): the survivors have at most the receipt's read lock, which an abandoned attempt leaves too.
+If the survivors have at most the receipt's read lock, which an abandoned attempt leaves too, the ID is [expired](postdated-id-passes-import.md).

@@ -44,8 +44,8 @@ record ShardRevival(
       - Commits that only the missing owners acknowledged; all commits, where no copy is left.
       - Commits that a restore or damage has removed from every copy.
       - A transaction with a record or its decision record there may be left half applied, in
-        other shards too. Its ID may resolve as aborted although it committed, or commit again.
-        Such transactions are listed before the shards open.
+        other shards too. Such transactions are listed before the shards open.
+      - Outcomes. An earlier transaction ID of these shards that has none is reported as expired.
       Every version in these shards rises, so versions that clients have read no longer match.
       If the missing owners can return, start them instead: their shards then resume with no loss.
       After a revival they set their records aside in files. If they are only cut off and still

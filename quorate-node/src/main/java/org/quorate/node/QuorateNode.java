@@ -130,8 +130,7 @@ public final class QuorateNode implements AutoCloseable {
     long versionFloor =
         ExportOrigin.findLayout(exports) == KeyLayout.PARTITIONED
             ? 0
-            : VersionFloors.computeFloor(
-                highestVersion, /* unknownFloorCount= */ 0, exports.get(0).timestamp());
+            : VersionFloors.computeFloor(highestVersion, exports.get(0).timestamp());
     Set<Revocation> revocations = ExportedRevocations.selectAuthentic(fullInvite, exports);
     return createFirstNode(
         config,

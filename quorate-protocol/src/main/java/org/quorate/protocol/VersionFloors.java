@@ -2,7 +2,6 @@ package org.quorate.protocol;
 
 import com.google.common.primitives.Longs;
 import org.quorate.protocol.wire.Change;
-import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -30,32 +29,25 @@ public final class VersionFloors {
   /**
    * Returns a floor above {@code highestVersion}, whatever the clock. It also rises with {@code
    * timestamp}, because a restored backup holds no evidence of a later revival.
-   *
-   * @param unknownFloorCount how many successive floors lost owners may have chosen since
    */
-  public static long computeFloor(long highestVersion, int unknownFloorCount, long timestamp) {
+  public static long computeFloor(long highestVersion, long timestamp) {
     long clockFloor = computeClockFloor(timestamp);
     long minFloor = (highestVersion / MIN_GAP + 2) * MIN_GAP;
-    return Math.max(clockFloor, minFloor + clockFloor % MIN_GAP) + 3 * MIN_GAP * unknownFloorCount;
+    return Math.max(clockFloor, minFloor + clockFloor % MIN_GAP);
   }
 
   /**
-   * Returns the floor of {@code revival}. An earlier floor has put versions near the clock, so a
-   * gap would put them ahead of it, where no restore of an older backup can pass them. The clock
-   * alone then gives the floor, unless it is behind {@code highestVersion} or {@code
+   * Returns the floor of a revival. An earlier floor has put versions near the clock, so a gap
+   * would put them ahead of it, where no restore of an older backup can pass them. The clock alone
+   * then gives the floor, unless it is behind {@code highestVersion} or {@code
    * latestCommitTimestamp}.
    */
   public static long computeRevivalFloor(
-      PendingRevival revival, long highestVersion, long latestCommitTimestamp, long timestamp) {
+      long highestKnownFloor, long highestVersion, long latestCommitTimestamp, long timestamp) {
     long clockFloor = computeClockFloor(timestamp);
     boolean reliesOnClock =
-        revival.getHighestKnownFloor() > 0
-            && revival.getUnknownFloorCount() == 0
-            && clockFloor > highestVersion
-            && timestamp >= latestCommitTimestamp;
-    return reliesOnClock
-        ? clockFloor
-        : computeFloor(highestVersion, revival.getUnknownFloorCount(), timestamp);
+        highestKnownFloor > 0 && clockFloor > highestVersion && timestamp >= latestCommitTimestamp;
+    return reliesOnClock ? clockFloor : computeFloor(highestVersion, timestamp);
   }
 
   private static long computeClockFloor(long timestamp) {

@@ -5,45 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.protocol.wire.PendingRevival;
 import org.quorate.protocol.wire.Route;
 
 class VersionFloorsTest {
   private static final long TIMESTAMP =
       Instant.parse("2027-01-09T00:00:00Z").toEpochMilli() * 1_000;
 
-  @Test
-  void laterRevivalPassesFloorOfLostOwnerWithFastClock() {
-    long floor = VersionFloors.computeFloor(0, 0, TIMESTAMP);
-    PendingRevival lost = PendingRevival.newBuilder().setHighestKnownFloor(floor).build();
-    PendingRevival repeated = lost.toBuilder().setUnknownFloorCount(1).build();
-    long hourMicros = 3_600_000_000L;
-
-    assertThat(VersionFloors.computeRevivalFloor(repeated, floor, 0, TIMESTAMP + hourMicros))
-        .isGreaterThan(
-            VersionFloors.computeRevivalFloor(lost, floor, 0, TIMESTAMP + 2 * hourMicros));
-  }
-
   /** Just after the origin, a clock is above version 7 and still below the lost versions. */
   @ParameterizedTest
   @ValueSource(strings = {"1970-01-01T00:00:00Z", "2026-01-01T00:00:05Z", "2027-01-09T00:00:00Z"})
   void firstRevivalKeepsGapOnAnyClock(Instant time) {
-    assertThat(
-            VersionFloors.computeRevivalFloor(
-                PendingRevival.getDefaultInstance(), 7, 0, time.toEpochMilli() * 1_000))
+    assertThat(VersionFloors.computeRevivalFloor(0, 7, 0, time.toEpochMilli() * 1_000))
         .isGreaterThan(7 + VersionFloors.MIN_GAP);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 60_000_000, 1L << 50})
   void secondRevivalKeepsGapIfClockIsBehindVersions(long offsetMicros) {
-    long floor = VersionFloors.computeFloor(0, 0, TIMESTAMP);
-    PendingRevival revival = PendingRevival.newBuilder().setHighestKnownFloor(floor).build();
+    long floor = VersionFloors.computeFloor(0, TIMESTAMP);
 
-    assertThat(VersionFloors.computeRevivalFloor(revival, floor, 0, TIMESTAMP - offsetMicros))
+    assertThat(VersionFloors.computeRevivalFloor(floor, floor, 0, TIMESTAMP - offsetMicros))
         .isGreaterThan(floor + VersionFloors.MIN_GAP);
   }
 
@@ -57,7 +40,7 @@ class VersionFloorsTest {
     // The second clock is decades behind.
     for (long timestamp : new long[] {TIMESTAMP, 0, TIMESTAMP, 2 * TIMESTAMP}) {
       exportedVersions.add(version);
-      VersionFloors.replaceFloor(route, VersionFloors.computeFloor(version, 0, timestamp));
+      VersionFloors.replaceFloor(route, VersionFloors.computeFloor(version, timestamp));
       assertThat(route.getVersionFloor()).isGreaterThan(version + VersionFloors.MIN_GAP);
       version = VersionFloors.raiseVersion(version, route.build());
 

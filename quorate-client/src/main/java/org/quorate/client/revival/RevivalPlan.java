@@ -8,7 +8,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -237,6 +236,7 @@ public record RevivalPlan(
               configuration.getRoute().toBuilder().setImportWatermarkMillis(importMillis));
         }
         configuration
+            .setRevivalMillis(Math.max(configuration.getRevivalMillis(), held.getRevivalMillis()))
             .setLockWatermarkMillis(
                 Math.max(configuration.getLockWatermarkMillis(), held.getLockWatermarkMillis()))
             .setDeleteWatermarkMillis(
@@ -284,6 +284,13 @@ public record RevivalPlan(
                     .map(role -> role.getConfiguration().getRoute()))
             .mapToLong(Route::getVersionFloor)
             .reduce(0, Math::max);
+    for (NodeStatus node : status.nodes()) {
+      for (StatusReply.Role role : findRoles(node, shard)) {
+        for (Fence fence : role.getFencesList()) {
+          highestFloor = Math.max(highestFloor, fence.getVersionFloor());
+        }
+      }
+    }
     // An unfinished revival may have taken later writes than the commits that it had lost.
     long mergedTimestamp =
         holders.stream()
@@ -300,26 +307,9 @@ public record RevivalPlan(
     }
     return pending
         .setTakesLostWrites(true)
-        .setHighestKnownFloor(highestFloor)
+        .setVersionFloor(highestFloor)
         .setMergedTimestamp(mergedTimestamp)
-        .setUnknownFloorCount(countUnknownFloors(holders, shard))
         .build();
-  }
-
-  private static int countUnknownFloors(List<NodeStatus> holders, long shard) {
-    int count = 0;
-    for (NodeStatus holder : holders) {
-      for (StatusReply.Role role : findRoles(holder, shard)) {
-        count = Math.max(count, role.getConfiguration().getPendingRevival().getUnknownFloorCount());
-        for (Fence fence : role.getFencesList()) {
-          ByteString ownerKey = Peer.decode(fence.getRoute().getOwners(0)).publicKey();
-          boolean isOwnerLost =
-              holders.stream().noneMatch(other -> other.peer().publicKey().equals(ownerKey));
-          count = Math.max(count, fence.getUnknownFloorCount() + (isOwnerLost ? 1 : 0));
-        }
-      }
-    }
-    return count;
   }
 
   private static long countOrphanedShards(NodeStatus node, long shard) {

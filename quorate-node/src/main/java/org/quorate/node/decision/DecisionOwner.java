@@ -110,7 +110,7 @@ public final class DecisionOwner {
     Replica replica =
         context.replicas().findWritableReplica(context.rows().getPosition(receiptKey));
     if (replica == null
-        || replica.isBelowLockWatermark(transactionId)
+        || replica.isReceiptExpired(transactionId)
         || context.store().isBacklogged()) {
       return;
     }

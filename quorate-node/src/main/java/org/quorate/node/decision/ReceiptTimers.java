@@ -204,7 +204,7 @@ final class ReceiptTimers {
     Replica replica = context.replicas().findLatestReplica(row.getPosition());
     return row.getRecord().getVersion() > 0
             || replica == null
-            || replica.isBelowLockWatermark(Keys.getTransactionId(row.getKey()))
+            || replica.isReceiptExpired(Keys.getTransactionId(row.getKey()))
         ? null
         : replica;
   }

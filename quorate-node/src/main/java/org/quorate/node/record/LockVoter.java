@@ -195,7 +195,9 @@ final class LockVoter {
         && Ballots.isRecovery(row.getPromisedBallot(request.getAttemptId()))) {
       return Vote.Kind.RECOVERING;
     }
-    if (replica.isBelowLockWatermark(request.getTransactionId())) {
+    if (replica.isBelowLockWatermark(request.getTransactionId())
+        || (Keys.isReceiptKey(row.getKey())
+            && replica.precedesRevival(Keys.getTransactionId(row.getKey())))) {
       return Vote.Kind.EXPIRED;
     }
     if (context.peer().clock().getMillis() > request.getExpiresAtMillis()

@@ -29,7 +29,7 @@ public final class HandoffProgress {
   private long otherStagingMillis = Long.MIN_VALUE / 2;
   private long splitDueMillis = Long.MAX_VALUE;
   private boolean isOpenRequested;
-  private long nextVersionFloor;
+  private boolean isRevivalStepRequested;
   private long requestedImportMillis;
 
   public State getState() {
@@ -101,14 +101,13 @@ public final class HandoffProgress {
     return isOpenRequested;
   }
 
-  /** Ends this configuration's step of a pending revival, with the successor's {@code floor}. */
-  public void requestVersionFloor(long floor) {
-    nextVersionFloor = floor;
+  /** Asks for a successor that ends this configuration's step of a pending revival. */
+  public void requestRevivalStep() {
+    isRevivalStepRequested = true;
   }
 
-  /** Returns the requested floor, or 0. */
-  public long getNextVersionFloor() {
-    return nextVersionFloor;
+  public boolean isRevivalStepRequested() {
+    return isRevivalStepRequested;
   }
 
   /** Asks for successors whose import watermark is at least {@code millis}. */

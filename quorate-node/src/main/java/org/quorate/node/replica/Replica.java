@@ -397,6 +397,18 @@ public final class Replica {
         || foreignIds.isExpired(transactionId, getImportWatermarkMillis());
   }
 
+  /**
+   * Returns whether no attempt may lock the receipt of {@code transactionId}. A revival may have
+   * lost the receipt of an earlier ID, which must then neither commit again nor be aborted (R9).
+   */
+  public boolean isReceiptExpired(ByteString transactionId) {
+    return precedesRevival(transactionId) || isBelowLockWatermark(transactionId);
+  }
+
+  public boolean precedesRevival(ByteString transactionId) {
+    return Keys.getCreationMillis(transactionId) < getConfiguration().getRevivalMillis();
+  }
+
   /** Returns the start of the latest import of an export, or 0. */
   public long getImportWatermarkMillis() {
     return getConfiguration().getRoute().getImportWatermarkMillis();

@@ -204,17 +204,16 @@ public final class RevivalFences {
           && !hasLostChainContinued(fence)
           && !context.routes().isOutsideChain(revived)) {
         return context.getMonotonicMillis() - replica.getFencedMillis() < FENCE_HOLD_MILLIS
-            || isAwaitingFloor(position, revived);
+            || isUnopened(position, revived);
       }
     }
     return false;
   }
 
-  /** A shard that has not settled has one copy for as long as it waits for its operator. */
-  private boolean isAwaitingFloor(long position, Route revived) {
+  /** A closed shard has one copy for as long as it waits for its operator. */
+  private boolean isUnopened(long position, Route revived) {
     return hasSoleOwner(position, revived)
-        && requireNonNull(context.routes().findRoute(position)).wire().getVersionFloor()
-            == revived.getVersionFloor();
+        && requireNonNull(context.routes().findRoute(position)).wire().hasLostEpoch();
   }
 
   /** A restart of a sole owner raises the epoch of the {@code revived} shard, and adds no copy. */

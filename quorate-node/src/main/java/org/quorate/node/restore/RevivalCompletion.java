@@ -1,8 +1,7 @@
 package org.quorate.node.restore;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.HashMap;
+import java.util.Map;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.state.LiveRow;
@@ -18,21 +17,23 @@ import org.quorate.protocol.wire.Route;
 
 /**
  * Takes a revived shard from its merge to its opening, at its only owner. Each step ends with a
- * handoff to the same owner, so a restart repeats at most that step.
+ * handoff to the same owner, so a restart repeats at most that step. Each needs a FINISH request of
+ * its own, so a shard whose command has failed stays closed, and replaces no later commit (R7).
  *
  * <pre>
  * takes the lost chain's writes
- *   |  FINISH arrives: choose a floor above every known version
+ *   |  FINISH
  * has the new floor, and takes no write
- *   |  raise the versions of all locks and records
+ *   |  FINISH: raise the versions of all records
+ *   |  FINISH
  * open
  * </pre>
  */
 public final class RevivalCompletion {
   private final ShardContext context;
 
-  /** The replicas whose step has started. */
-  private final Set<Replica> startedReplicas = new HashSet<>();
+  /** The active replicas that have started to raise their versions, and whether that has ended. */
+  private final Map<Replica, Boolean> isRaisedByReplica = new HashMap<>();
 
   RevivalCompletion(ShardContext context) {
     this.context = context;
@@ -46,13 +47,12 @@ public final class RevivalCompletion {
             });
   }
 
-  /** Records in the successor of {@code replica} that the step of {@code replica} has ended. */
-  public static void advanceSuccessor(
-      Replica replica, Route.Builder route, Configuration.Builder configuration) {
+  /** Records in a successor that the step of its predecessor has ended. */
+  public static void advanceSuccessor(Route.Builder route, Configuration.Builder configuration) {
     PendingRevival pending = configuration.getPendingRevival();
     if (pending.getTakesLostWrites()) {
       configuration.setPendingRevival(pending.toBuilder().setTakesLostWrites(false));
-      VersionFloors.replaceFloor(route, replica.getHandoff().getNextVersionFloor());
+      VersionFloors.replaceFloor(route, pending.getVersionFloor());
     } else {
       configuration.clearPendingRevival();
       route.clearLostEpoch();
@@ -71,36 +71,21 @@ public final class RevivalCompletion {
     if (!replica.isActive()) {
       return Result.PENDING;
     }
-    if (replica.getConfiguration().getPendingRevival().getTakesLostWrites()
-        && startedReplicas.add(replica)) {
-      chooseFloor(replica);
+    if (!replica.getConfiguration().hasPendingRevival()) {
+      return Result.DONE;
     }
-    return replica.getConfiguration().hasPendingRevival() ? Result.PENDING : Result.DONE;
-  }
-
-  private void chooseFloor(Replica replica) {
-    PendingRevival pending = replica.getConfiguration().getPendingRevival();
-    LongAccumulator highestVersion = new LongAccumulator(Math::max, pending.getHighestKnownFloor());
-    LongAccumulator latestTimestamp = new LongAccumulator(Math::max, 0);
-    new RecordScan(
-            context,
-            replica.getShard(),
-            record -> {
-              latestTimestamp.accumulate(record.getTimestamp());
-              if (record.getVersion() < VersionFloors.MIN_IGNORED_VERSION) {
-                highestVersion.accumulate(record.getVersion());
-              }
-            },
-            () ->
-                replica
-                    .getHandoff()
-                    .requestVersionFloor(
-                        VersionFloors.computeRevivalFloor(
-                            pending,
-                            highestVersion.get(),
-                            latestTimestamp.get(),
-                            context.peer().clock().getTimestamp())))
-        .start();
+    if (replica.getConfiguration().getPendingRevival().getTakesLostWrites()
+        || isRaisedByReplica.getOrDefault(replica, false)) {
+      replica.getHandoff().requestRevivalStep();
+    } else if (isRaisedByReplica.putIfAbsent(replica, false) == null) {
+      new RecordScan(
+              context,
+              replica.getShard(),
+              record -> raiseRecord(replica, record),
+              () -> isRaisedByReplica.replace(replica, true))
+          .start();
+    }
+    return Result.PENDING;
   }
 
   private void handleReplicaChange(Replica replica) {
@@ -109,18 +94,8 @@ public final class RevivalCompletion {
         && replica == context.replicas().findLatestReplica(Shards.getStart(replica.getShard()))) {
       raiseLocks(replica);
     }
-    Configuration configuration = replica.getConfiguration();
     if (!replica.isActive()) {
-      startedReplicas.remove(replica);
-    } else if (configuration.hasPendingRevival()
-        && !configuration.getPendingRevival().getTakesLostWrites()
-        && startedReplicas.add(replica)) {
-      new RecordScan(
-              context,
-              replica.getShard(),
-              record -> raiseRecord(replica, record),
-              () -> replica.getHandoff().requestVersionFloor(floor))
-          .start();
+      isRaisedByReplica.remove(replica);
     }
   }
 

@@ -23,6 +23,7 @@ import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
+import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
@@ -153,9 +154,12 @@ public final class RevivalService {
         Iterables.all(
             replicas.findOverlappingReplicas(route.getShard()),
             replica -> RevivalFences.hasValidFence(replica, route));
-    return hasValidFences || checkRevival(route) != Result.DONE
-        ? pollLossCheck(request)
-        : Result.OWNER_RUNNING;
+    Result result =
+        hasValidFences || checkRevival(route) != Result.DONE
+            ? pollLossCheck(request)
+            : Result.OWNER_RUNNING;
+    // The fences store the new floor before any client sees it, so a later revival passes it.
+    return result == Result.DONE ? fenceReplicas(request) : result;
   }
 
   private Result checkRevival(Route route) {
@@ -192,8 +196,7 @@ public final class RevivalService {
           Fence.newBuilder()
               .setRoute(route)
               .setLostEpoch(lostEpoch)
-              .setUnknownFloorCount(
-                  request.getConfiguration().getPendingRevival().getUnknownFloorCount())
+              .setVersionFloor(request.getConfiguration().getPendingRevival().getVersionFloor())
               .build();
       for (Replica replica : replicas.findOverlappingReplicas(route.getShard())) {
         replicas.getFences().fenceReplica(replica, fence);
@@ -227,7 +230,7 @@ public final class RevivalService {
         Fence.newBuilder()
             .setRoute(route)
             .setMerged(true)
-            .setUnknownFloorCount(configuration.getPendingRevival().getUnknownFloorCount())
+            .setVersionFloor(configuration.getPendingRevival().getVersionFloor())
             .build();
     for (Replica replica : replicas.findOverlappingReplicas(route.getShard())) {
       if (RevivalFences.hasValidFence(replica, route)) {
@@ -279,7 +282,7 @@ public final class RevivalService {
   private void mergeSources(ReviveRequest request, List<Peer> sources, int sourceIndex) {
     Configuration configuration = request.getConfiguration();
     if (sourceIndex == sources.size()) {
-      verifyMerge(request, sources);
+      scanMergedRecords(request, sources);
       return;
     }
     Consumer<@Nullable RoleState> onEnd =
@@ -295,34 +298,50 @@ public final class RevivalService {
         .start();
   }
 
-  /** The merge may have taken minutes, in which the lost owners may have returned and committed. */
-  private void verifyMerge(ReviveRequest request, List<Peer> sources) {
-    LongAccumulator latest = new LongAccumulator(Math::max, 0);
+  private void scanMergedRecords(ReviveRequest request, List<Peer> sources) {
+    Configuration configuration = request.getConfiguration();
+    LongAccumulator highestVersion =
+        new LongAccumulator(Math::max, configuration.getPendingRevival().getVersionFloor());
+    LongAccumulator latestTimestamp = new LongAccumulator(Math::max, 0);
     new RecordScan(
             context,
-            request.getConfiguration().getRoute().getShard(),
-            record -> latest.accumulate(record.getTimestamp()),
+            configuration.getRoute().getShard(),
+            record -> {
+              latestTimestamp.accumulate(record.getTimestamp());
+              if (record.getVersion() < VersionFloors.MIN_IGNORED_VERSION) {
+                highestVersion.accumulate(record.getVersion());
+              }
+            },
             () ->
-                new MergeVerification(
-                        context,
-                        request,
-                        result -> activateConfiguration(request, sources, latest.get(), result))
-                    .start(sources))
+                verifyMerge(
+                    addMergeResults(request, highestVersion.get(), latestTimestamp.get()), sources))
         .start();
   }
 
-  private Configuration addMergedTimestamp(Configuration configuration, long latestTimestamp) {
-    PendingRevival.Builder pending = configuration.getPendingRevival().toBuilder();
+  private ReviveRequest addMergeResults(
+      ReviveRequest request, long highestVersion, long latestTimestamp) {
+    PendingRevival.Builder pending = request.getConfiguration().getPendingRevival().toBuilder();
+    long timestamp = context.peer().clock().getTimestamp();
     // A wrong clock can date a commit in the future.
-    pending.setMergedTimestamp(
-        Longs.min(
-            pending.getMergedTimestamp(), latestTimestamp, context.peer().clock().getTimestamp()));
-    return configuration.toBuilder().setPendingRevival(pending).build();
+    pending.setMergedTimestamp(Longs.min(pending.getMergedTimestamp(), latestTimestamp, timestamp));
+    pending.setVersionFloor(
+        VersionFloors.computeRevivalFloor(
+            pending.getVersionFloor(), highestVersion, latestTimestamp, timestamp));
+    Configuration.Builder configuration = request.getConfiguration().toBuilder();
+    configuration.setRevivalMillis(
+        Math.max(configuration.getRevivalMillis(), context.peer().clock().getIdMillis()));
+    return request.toBuilder().setConfiguration(configuration.setPendingRevival(pending)).build();
   }
 
-  private void activateConfiguration(
-      ReviveRequest request, List<Peer> sources, long latestTimestamp, Result lossResult) {
-    Configuration configuration = addMergedTimestamp(request.getConfiguration(), latestTimestamp);
+  /** The merge may have taken minutes, in which the lost owners may have returned and committed. */
+  private void verifyMerge(ReviveRequest request, List<Peer> sources) {
+    new MergeVerification(
+            context, request, result -> activateConfiguration(request, sources, result))
+        .start(sources);
+  }
+
+  private void activateConfiguration(ReviveRequest request, List<Peer> sources, Result lossResult) {
+    Configuration configuration = request.getConfiguration();
     Route route = configuration.getRoute();
     Result result = lossResult == Result.DONE ? fenceReplicas(request) : lossResult;
     if (result != Result.DONE) {

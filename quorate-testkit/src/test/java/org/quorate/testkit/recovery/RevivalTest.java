@@ -321,7 +321,7 @@ class RevivalTest {
 
     cluster.waitUntil(() -> cluster.countLocks() == 0, Duration.ofSeconds(30));
     assertThat(cluster.addClient().startResolveOutcome(id).awaitResult())
-        .isEqualTo(Outcome.ABORTED);
+        .isEqualTo(Outcome.EXPIRED);
     verifyService();
   }
 

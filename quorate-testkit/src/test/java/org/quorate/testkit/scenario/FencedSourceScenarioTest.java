@@ -93,7 +93,7 @@ class FencedSourceScenarioTest extends Scenario {
     List.of(elections, staging).forEach(MessageRule::remove);
     confirmation.release();
 
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
     cluster.addNode();
     runSeconds(60);
     // An owner applies a delayed request if it has cached the attempt's COMMIT.

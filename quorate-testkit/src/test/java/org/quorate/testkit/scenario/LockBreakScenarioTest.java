@@ -338,7 +338,7 @@ class LockBreakScenarioTest extends Scenario {
   void revivedShardRefusesWriteWhoseVersionRivalHasCommitted() {
     Call call = reviveAfterMissedBreak(/* rivalCount= */ 1);
 
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
     assertThat(addClient().readSnapshot(List.of(KEY)))
         .containsEntry(KEY, createValue(getFloor() + 2, "rival"));
   }

@@ -197,9 +197,14 @@ class RandomRevivalTest extends Scenario {
   private void checkEntry(LedgerLoad.Entry entry, Map<String, VersionedValue> records) {
     Outcome outcome =
         Iterables.getLast(cluster.getClients()).startResolveOutcome(entry.id()).awaitResult();
-    assertThat(outcome).isIn(Outcome.COMMITTED, Outcome.ABORTED);
-    if (lostKeys.containsEntry(entry.id(), getReceiptKey(entry.id()))) {
+    assertThat(outcome).isNotEqualTo(Outcome.UNKNOWN);
+    ByteString receiptKey = getReceiptKey(entry.id());
+    if (outcome != Outcome.ABORTED && lostKeys.containsEntry(entry.id(), receiptKey)) {
       return;
+    }
+    if (outcome == Outcome.EXPIRED) {
+      assertThat(getCreationMillis(entry.id()))
+          .isLessThan(getConfiguration(receiptKey).getRevivalMillis());
     }
     if (entry.result().isDone()) {
       assertThat(entry.result().awaitResult())
@@ -210,7 +215,7 @@ class RandomRevivalTest extends Scenario {
     }
     for (String key : entry.keys()) {
       String text = LedgerLoad.getText(records, key);
-      if (outcome == Outcome.ABORTED) {
+      if (outcome != Outcome.COMMITTED) {
         assertThat(text).as("%s after %s", key, entry).doesNotContain(entry.token());
       } else if (text.contains(entry.token())
           || !lostKeys.containsEntry(entry.id(), Keys.encodeKey(key))) {

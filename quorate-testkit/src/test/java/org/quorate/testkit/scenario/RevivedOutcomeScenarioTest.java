@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Message;
@@ -87,7 +88,27 @@ class RevivedOutcomeScenarioTest extends MemberScenario {
 
     reviveFrom(evidence, Evidence.NONE);
 
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.ABORTED);
+    boolean isLost = evidence == Evidence.NONE || evidence == Evidence.LOCK;
+    assertThat(resolveOutcome(id)).isEqualTo(isLost ? Outcome.EXPIRED : Outcome.ABORTED);
+  }
+
+  @CartesianTest
+  void expiresIdWhoseCommitIsLost(
+      @CartesianTest.Enum(names = {"NONE", "LOCK"}) Evidence evidence,
+      @CartesianTest.Values(booleans = {false, true}) boolean isMember) {
+    startWithFilters(evidence, Evidence.NONE, isMember);
+    id = client.createPortableTransactionId();
+    TransactionRequest request =
+        TransactionRequest.newBuilder().expect(BAN, 0).append(HISTORY, "a").build();
+    assertCommitted(startCommit(client, id, request));
+
+    reviveFrom(evidence, Evidence.NONE);
+
+    assertThat(startCommit(isMember ? addMember("ada") : addClient(), id, request).awaitResult())
+        .isInstanceOf(TransactionResult.Expired.class);
+    runSeconds(60);
+    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    assertThat(cluster.countLocks()).isZero();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,13 +257,24 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
   }
 
   @Test
+  void ownerWithItsFloorStaysClosedAfterCommandHasFailed() {
+    partitionOwnerWhen(() -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty());
+  }
+
+  @Test
   @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
-  void ownerOpensShardAfterCommandHasFailed() {
+  void replyToLastRequestIsLost() {
+    partitionOwnerWhen(
+        () ->
+            !findOwners(held -> held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival())
+                .isEmpty());
+  }
+
+  /** Asserts that the lost owners' commits survive if the command fails. */
+  private void partitionOwnerWhen(BooleanSupplier condition) {
     loseMajority(3, createSettings());
     var recovery = cluster.addClient().startRecovery();
-    cluster.waitUntil(
-        () -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty(),
-        Duration.ofMinutes(5));
+    cluster.waitUntil(condition, Duration.ofMinutes(5));
     commitDuringFault(Fault.PARTITION, survivors);
     boolean hasFailed = !recovery.awaitResult().failures().isEmpty();
 

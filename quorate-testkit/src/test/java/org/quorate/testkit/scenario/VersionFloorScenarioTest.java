@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,10 +28,12 @@ import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
+import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The versions of a revived shard lie above those that only its lost owners had. */
@@ -242,28 +245,30 @@ class VersionFloorScenarioTest extends MemberScenario {
   }
 
   @Test
-  void secondRevivalPassesFloorThatNoSurvivorKnows() {
-    startCluster(5, createSettings().withoutInvariantChecks());
-    cluster.getOwners(KEY).subList(2, 5).forEach(SimulatedNode::crash);
-    cluster.setBootstrapNodes(List.of(nodeA, nodeB));
-    runSeconds(15);
-    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
-    SimulatedNode owner =
-        findNode(awaitMessage(matchMessage(Message::hasReceiptLockReply)).sender());
-    cluster.isolatePeers(List.of(owner.equals(nodeA) ? nodeB : nodeA));
-    assertThat(recovery.awaitResult().failures()).isEmpty();
-    assertCommitted(startCommit(createRevivedPut("lost")));
-    long lostFloor = getFloor();
-    owner.crash();
-    cluster.getClients().forEach(SimulatedClient::crash);
-    removeNetworkFaults();
-    runSeconds(15);
+  void secondRevivalOnSlowClockPassesFloorOfLostOwner() {
+    startWithTwoSurvivors();
+    long lostFloor = reviveAndLoseOwner();
 
+    cluster.getRunningNodes().get(0).setClockOffset(Duration.ofDays(-30));
+    cluster.getRunningNodes().get(0).restart();
+    runSeconds(15);
     recoverShards();
 
     assertThat(addClient().readSnapshot(List.of(KEY)))
         .containsEntry(KEY, createValue(getFloor() + 1, "10"));
     assertThat(getFloor()).isGreaterThan(lostFloor + VersionFloors.MIN_GAP);
+  }
+
+  @Test
+  void restoreAfterRepeatedRevivalRaisesVersions() {
+    startWithTwoSurvivors();
+    DiskImage backup = nodeA.captureDisk();
+    reviveAndLoseOwner();
+    recoverShards();
+    long version = getFloor() + 1;
+    cluster.getRunningNodes().forEach(SimulatedNode::crash);
+
+    assertThat(reviveFromBackup(backup)).isGreaterThan(version);
   }
 
   @ParameterizedTest
@@ -338,6 +343,30 @@ class VersionFloorScenarioTest extends MemberScenario {
     nodeA.setClockOffset(Duration.ofMinutes(-5));
 
     assertThat(reviveFromBackup(backup)).isGreaterThan(version);
+  }
+
+  private void startWithTwoSurvivors() {
+    startCluster(5, createSettings().withoutInvariantChecks());
+    cluster.getOwners(KEY).subList(2, 5).forEach(SimulatedNode::crash);
+    cluster.setBootstrapNodes(List.of(nodeA, nodeB));
+    runSeconds(15);
+  }
+
+  /** Returns the floor of a revival whose source has heard nothing since the merge. */
+  private long reviveAndLoseOwner() {
+    Predicate<Envelope> confirmation =
+        matchMessage(message -> message.getReviveRequest().getStep() == ReviveRequest.Step.CONFIRM);
+    dropMessages(confirmation);
+    PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
+    cluster.isolatePeers(List.of(findNode(awaitMessage(confirmation).recipient())));
+    assertThat(recovery.awaitResult().failures()).isEmpty();
+    assertCommitted(startCommit(createRevivedPut("lost")));
+    long floor = getFloor();
+    cluster.getOwners(KEY).forEach(SimulatedNode::crash);
+    cluster.getClients().forEach(SimulatedClient::crash);
+    removeNetworkFaults();
+    runSeconds(15);
+    return floor;
   }
 
   /** Returns the version of {@link #KEY} after a revival from {@code backup} alone. */

@@ -262,7 +262,7 @@ public final class HandoffPlanner {
 
   private boolean isHandoffRequested() {
     return replica.getHandoff().isOpenRequested()
-        || replica.getHandoff().getNextVersionFloor() > 0
+        || replica.getHandoff().isRevivalStepRequested()
         || replica.isImportMarkRequested()
         || markCheck.isMarkAbsent()
         || !context.replicas().getConflicts().listRejectableRoutes(replica).isEmpty();
@@ -514,8 +514,8 @@ public final class HandoffPlanner {
         replica.getConfiguration().toBuilder().clearIncarnations();
     configuration.setAwaitsImport(
         configuration.getAwaitsImport() && !replica.getHandoff().isOpenRequested());
-    if (replica.getHandoff().getNextVersionFloor() > 0) {
-      RevivalCompletion.advanceSuccessor(replica, route, configuration);
+    if (replica.getHandoff().isRevivalStepRequested()) {
+      RevivalCompletion.advanceSuccessor(route, configuration);
     }
     Set<ByteString> mustCopy = new HashSet<>();
     Set<ByteString> skipped = new HashSet<>();

@@ -37,6 +37,7 @@ public final class RetentionClock {
         clock.raiseIdFloor(watermarkMillis + retentionMillis / 2);
       }
       clock.raiseIdFloor(replica.getImportWatermarkMillis());
+      clock.raiseIdFloor(replica.getConfiguration().getRevivalMillis());
       if (clock.isSynchronized() && replica.countActivatedOwners() >= replica.getQuorumSize()) {
         clock.raiseHorizon(clock.getMillis());
       }
