@@ -5,7 +5,7 @@
 
 ## Choices
 
-[Protocol](../docs/protocol.md#change-feed) has the steps. The rejected options were not built.
+[Protocol](../docs/protocol/reads.md#change-feed) has the steps. The rejected options were not built.
 
 | Question | Choice | Rejected |
 |---|---|---|

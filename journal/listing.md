@@ -5,7 +5,7 @@ because all 7 owners send every value. The target is 2.2 MB and 10 s under the d
 
 ## The read
 
-[Protocol](../docs/protocol.md#listing) has the steps, and `model/Listing.tla` the read mark. The model has no handoff, and takes the
+[Protocol](../docs/protocol/reads.md#listing) has the steps, and `model/Listing.tla` the read mark. The model has no handoff, and takes the
 read of one key from `Snapshot.tla`. The rejected options were not built.
 
 | Option | Verdict |

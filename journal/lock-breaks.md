@@ -3,7 +3,7 @@
 **Problem.** Only the decision owners could end a lock, so an attempt [locked its receipt first](bugs/dead-shard-locks-healthy-records.md).
 That cost every transaction across shards one round trip of three.
 
-**Choice.** The owners of a record choose by Paxos whether a read lock ends; see [the protocol](../docs/protocol.md#breaking-a-read-lock).
+**Choice.** The owners of a record choose by Paxos whether a read lock ends; see [the protocol](../docs/protocol/attempt-recovery.md#breaking-a-read-lock).
 Without faults they send nothing for it, and a read lock stores one more number.
 
 ## Gain

@@ -28,7 +28,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - T6 Concurrent `add`s all commit unless they break a bound; `append`s all commit, in one order. Rivals queue oldest first. (docs/java-api.md)
 - T7 `decline` or an exception writes nothing; the exception is rethrown. (docs/java-api.md)
 - T8 A contended call whose turn would come too late is refused with `conflict`; a function of a few seconds does not starve against guarded updates. (docs/java-api.md, CHANGELOG.md)
-- T9 `guard` is reported only if the update really breaks its guard. (docs/protocol.md)
+- T9 `guard` is reported only if the update really breaks its guard. (docs/protocol/transactions.md)
 
 ## IDs and retries
 
@@ -39,7 +39,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - I5 Outcomes last 7 days (`--retention`) of elapsed time; then the ID is expired and cannot commit. An ID further ahead than that is an input error. (docs/guarantees.md)
 - I6 Wrong clocks neither delete outcomes early nor expire new IDs. (CHANGELOG.md)
 - I7 An ID whose receipt a quorum has locked has an outcome within 30 s, unprompted, and leaves no lock. (docs/guarantees.md)
-- I8 A client that vanishes before its function ends leaves an aborted transaction, 15 s after its last message. A minority that is cut off cannot abort a running call. (docs/protocol.md)
+- I8 A client that vanishes before its function ends leaves an aborted transaction, 15 s after its last message. A minority that is cut off cannot abort a running call. (docs/protocol/attempt-recovery.md)
 
 ## Reads, snapshots and watches
 
@@ -60,12 +60,12 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - F4 Within 30 s of any fault's end, full restart and full disks included, commits resume with no operator; shards regain their owners; no node exceeds a 256 MiB heap. (docs/guarantees.md)
 - F5 A killed or frozen client's attempt is settled by the owners; thawed, it reports that outcome, retries or says unknown. (docs/guarantees.md)
 - F6 Under overload calls wait; one that would wait over a quarter of its timeout, or 5 s, is `unavailable`. After the first 3 s most refusals take a round trip or 500 ms. One flooding sender does not stop others. (docs/guarantees.md)
-- F7 Silent, slow, lossy or stalled owners are replaced (1 of 7 in about 11 s); one cut link replaces nobody. Shards shrink to 3 owners and grow back. (docs/protocol.md)
+- F7 Silent, slow, lossy or stalled owners are replaced (1 of 7 in about 11 s); one cut link replaces nobody. Shards shrink to 3 owners and grow back. (docs/protocol/ownership.md)
 - F8 After a power cut, up to 7 nodes serve after 4 s, or 11 s if an owner is away. A restart within seconds causes no copy. (CHANGELOG.md)
 - F9 A new network serves nothing below 3 nodes, unless `--single-node`. A node may own shards after 30 s, if reachable. (docs/operations.md)
 - F10 A node keeps its identity across address changes; host names are resolved again; IPv4 and IPv6 work at once. (docs/operations.md)
 - F11 In a partition, a shard serves only clients that reach a majority of its owners. (docs/guarantees.md)
-- F12 Newcomers and one household get no majority of a shard, if other peers allow it. (docs/protocol.md)
+- F12 Newcomers and one household get no majority of a shard, if other peers allow it. (docs/protocol/ownership.md)
 - F13 Wrong clocks affect progress only, and only while no majority of nodes agrees on the time. (docs/guarantees.md)
 
 ## Storage and erasure
@@ -205,8 +205,8 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - G4 A transaction may read a key that it cannot write; its commit raises that version and keeps the value. A node holds the lock, for at most 12 s. (docs/guarantees.md)
 - G5 A member commits and resolves only IDs (UUIDv8) created with a credential of its subject. It can read, but not abort, the recorded outcome of a full invite's ID. After an import it gets expired for any other member's ID. An administrator resolves every ID, and commits no member's. (docs/guarantees.md)
 - G6 Whatever a member sends, the promises hold for every key on which it lacks `read` or `write`, and no other transaction is split, lost or repeated there. On other keys it can hold a lock for about 40 s at a time. (docs/guarantees.md)
-- G7 A delegated transaction commits once: a changed version reruns the function, a silent delegate is replaced, the receipt lets only one commit, and a duplicate never overturns a refusal. (docs/protocol.md)
-- G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus request and records), 12 s for each step; a delegate's locks last 5 s while the function runs, one at a time on a key that the member may not overwrite; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol.md)
+- G7 A delegated transaction commits once: a changed version reruns the function, a silent delegate is replaced, the receipt lets only one commit, and a duplicate never overturns a refusal. (docs/protocol/members.md)
+- G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus request and records), 12 s for each step; a delegate's locks last 5 s while the function runs, one at a time on a key that the member may not overwrite; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol/members.md)
 
 ## Other promises
 
@@ -214,11 +214,11 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - V2 Several `add`s or `append`s to one key in a function stay one guarded update, and need no read. (CHANGELOG.md)
 - V3 Overlapping guarded updates usually commit in one round, even if their client vanishes after its proposal. Readers write no records. (CHANGELOG.md)
 - V5 A transaction that begins after its ID's shard has lost its quorum blocks a record of another shard for at most 10 s, with the stated exceptions. (docs/guarantees.md)
-- V6 If a coordinator releases an attempt that no decision quorum answered, the lock holders report the ID 7 s later. (docs/protocol.md)
+- V6 If a coordinator releases an attempt that no decision quorum answered, the lock holders report the ID 7 s later. (docs/protocol/attempt-recovery.md)
 - V7 A short outage, even of a third of the nodes, copies no old outcomes. Returning nodes get their own shards back, and others only 5 eligibility delays after the last repair. (CHANGELOG.md)
 - V8 `export` and `exportRecords` start over by themselves; a Java consumer gets the records at the end, or streamed with `onRestart`. (docs/import-export.md)
 - V11 `connect` learns the network time and a small shard map in the background. (CHANGELOG.md)
-- V12 Owners ignore a member's timestamp that is beyond their bound and over 30 s ahead of network time. (docs/protocol.md)
+- V12 Owners ignore a member's timestamp that is beyond their bound and over 30 s ahead of network time. (docs/protocol/retention.md)
 - V13 A contended version-checked record commits about twice a second at wide-area delays. (docs/java-api.md)
 
 ## Where the documents promise less than the requirements
@@ -227,7 +227,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - N2 (B9) Phones and NATed peers are only clients. No real phone or public Internet was tested. (README.md)
 - N3 (B9, B10) A build before the correctness fixes ran 400 nodes, 2,000,000 records and 1,200/s. This version has not run on 1,000 nodes. A year of 40,000 nodes is estimated to lose 1.5 to 6 quorums. (docs/performance.md)
 - N4 (B1) Owners are the current epoch's, not the closest now. A minority counts until repair ends, and newcomers in a handoff count. (docs/guarantees.md)
-- N5 (B1) Shards may shrink to 3 owners or, by `leave`, 1. Syncs are trusted. (docs/protocol.md, docs/guarantees.md)
+- N5 (B1) Shards may shrink to 3 owners or, by `leave`, 1. Syncs are trusted. (docs/protocol/ownership.md, docs/guarantees.md)
 - N6 (B1 to B3, B5, F2) Some rollbacks and clones go undetected. A cut-off restored majority serves a fork, whose commits are set aside, and a transaction that reaches it can commit in part. (docs/guarantees.md)
 - N7 (B1 to B5) No promise holds across `recover`. (docs/recovery.md)
 - N8 (B2) Imports are not atomic; a partial export can have part of a transaction. (docs/import-export.md)
@@ -242,7 +242,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - N18 (R1) Concurrent `add`s may get versions out of real-time order. (docs/guarantees.md)
 - N19 (F4) After 2,048 restarts of its majority, a shard keeps its owners until an adoption. (docs/limits-and-trust.md)
 - N20 (S3) Stopped nodes, former owners and `set-aside/` keep values; key hashes stay for ever. (docs/storage.md, docs/limits-and-trust.md)
-- N21 (Z1) A function's reads take locks before its writes can be checked. (docs/protocol.md)
+- N21 (Z1) A function's reads take locks before its writes can be checked. (docs/protocol/transactions.md)
 - N22 (C4) With six other healthy owners, a stopping node hands nothing off. (QuorateNode.java)
 - N23 (U1) Upgrading stops every node, one way. Mixed versions never ran. (docs/operations.md, docs/limits-and-trust.md)
 - N24 Windows was tested only under Wine. (docs/limits-and-trust.md)

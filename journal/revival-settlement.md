@@ -4,7 +4,7 @@
 [refused some committed writes](bugs/revival-refuses-postdated-write.md), and others
 [replaced later commits](bugs/late-write-overwrites-revived-shard.md). Its versions also fell, so an old expected version could match a new value.
 
-**Decision.** The shard takes every such write while it is closed, and none afterwards; [protocol.md](../docs/protocol.md#revival) has the steps.
+**Decision.** The shard takes every such write while it is closed, and none afterwards; [protocol.md](../docs/protocol/restart.md#revival) has the steps.
 No clock is involved. The price is that a revival needs a quorum of every other shard, or `--open`.
 
 ## Options

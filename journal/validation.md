@@ -8,7 +8,7 @@ several records first waited for the decision owners to confirm its locks, which
 ## Decision
 
 A read bound 4 round trips ahead makes the reads a snapshot without that round. Only a result other than a commit needs
-real-time order from its reads, and gets it from a [validation](../docs/protocol.md#validation) at the record owners.
+real-time order from its reads, and gets it from a [validation](../docs/protocol/transactions.md#validation) at the record owners.
 A discarded execution may see two unrelated commits out of order; `DiscardedExecution` in `model/checks.txt` shows it.
 
 ## Gain
