@@ -20,6 +20,7 @@ Failures?" (2020).
 | `FileChannel.force` on a new channel syncs what another one wrote | Javadoc: only this channel's writes are guaranteed. fsync(2): all data of the file, but an error goes to the descriptors that were open. | **Not guaranteed. Fixed** for the export and the WAL, which now sync the descriptor that wrote. Directories still rely on Linux. |
 | With `synchronous=FULL`, a commit returns after its WAL frames are synced | `wal.c`, strace | Holds: one `fsync` for each commit. |
 | A commit may be retried after a failed sync | Rebello et al.: ext4, XFS and Btrfs mark the pages clean. `wal.c`: frames enter the index only after the sync. | Holds, because the retry writes the frames again. See below. |
+| A batch of the redo log may be retried after a failed sync | The same | Holds, by reading the code: `RedoFile` writes the batch again at the same offset before each sync. An acknowledgement waits for this log; SQLite commits only the checkpoints. |
 | A sync at start makes a killed process's commits durable | The same | **Wrong after a failed sync. Fixed.** See below. |
 | A failed copy from the WAL to the database is repeated | `wal.c`, `main.c` | **Wrong for a partly blocked copy. Fixed.** See below. |
 | `getErrorCode` is the primary result code, so `SQLITE_CORRUPT_INDEX` counts as corruption | `SQLiteException` | Holds: it masks the low byte. |
@@ -41,7 +42,7 @@ appended to them. A power loss would then have cut the WAL at the hole, with eve
 |---|---|
 | `wal_checkpoint(TRUNCATE)` at start | Closes the hole, but may grow the database, which fails on a full disk. Not built. |
 | `wal_checkpoint(PASSIVE)` at start | Until the next write, a power loss replays a prefix of the WAL over newer pages. Not built. |
-| Write the WAL's bytes again in place, then sync, before SQLite opens it | Chosen. It costs one pass over the file, and only after an unclean stop. |
+| Write the WAL's bytes again in place, then sync, before SQLite opens it | Chosen. It costs one pass over the file, and only after an unclean stop. The redo log is rewritten in the same way before it is replayed. |
 
 When a reader blocks part of a checkpoint, SQLite copies the other pages, records
 them as copied and does not sync. If their write-back fails, the next checkpoint's sync reports it,
@@ -82,14 +83,14 @@ Datagrams that an unread loopback socket held, one run each:
 
 | Assumption | Source | Verdict |
 |---|---|---|
-| `HttpConnection` may be extended | It is in the package `server.internal` | **Wrong. Fixed:** the [header limits](bugs/http-header-memory.md) use only `ServerConnector`, `SocketChannelEndPoint` and `HttpParser`. |
+| `HttpConnection` may be extended | It is in the package `server.internal` | **Wrong. Fixed:** the [header limits](bugs/http-header-memory.md) use public classes, such as `ServerConnector`, `SocketChannelEndPoint` and `HttpParser`. |
 
 ## Cipher
 
 | Assumption | Source | Verdict |
 |---|---|---|
 | No nonce repeats under one key | RFC 7539, section 4: a repeat reveals the XOR of the plaintexts and reuses the Poly1305 key | **Holds only with high probability.** See below. |
-| The sequence number never wraps | `ConnectionTable`, `Header` | Holds: a session is replaced at 1.5 x 2^30, and a negative number is rejected. |
+| The sequence number never wraps | `ConnectionTable`, `Header` | Holds: a session starts below 2^30 and is replaced at 1.5 x 2^30, and a negative number is rejected. |
 | One key may serve both directions | `DatagramReader` | Holds. A reflected long header fails the membership tag, which covers the receiver's key, and a short one names the other side's connection ID. |
 | A cipher object is reusable after a failed tag | `ChaCha20Poly1305.init` | Holds: `init` resets all state. |
 | No plaintext is used before its tag is verified | `processBytes` emits plaintext early | Holds: `DatagramCipher` returns it only after `doFinal`. |
