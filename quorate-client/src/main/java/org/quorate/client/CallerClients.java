@@ -87,7 +87,7 @@ public final class CallerClients implements AutoCloseable {
         new ClientConnection(
             converted,
             options,
-            ClientInstrumentation.NONE,
+            server.getInstrumentation(),
             new ClientConnection.SharedResources(loop, server.getBootstrapAddresses()));
     server.copyRoutesTo(connection);
     return new QuorateClient(new UdpTransport(connection), options);

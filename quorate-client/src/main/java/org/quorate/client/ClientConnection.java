@@ -66,6 +66,7 @@ final class ClientConnection {
   record SharedResources(EventLoop loop, BootstrapAddresses bootstrapAddresses) {}
 
   private final Invite invite;
+  private final ClientInstrumentation instrumentation;
   private final EventLoop loop;
   private final boolean ownsLoop;
   private final Scheduler scheduler = new ClosableScheduler();
@@ -109,6 +110,7 @@ final class ClientConnection {
       @Nullable SharedResources shared)
       throws IOException {
     this.invite = invite;
+    this.instrumentation = instrumentation;
     Path stateDirectory = options.stateDirectory();
     routeFile = stateDirectory == null ? null : new RouteFile(stateDirectory, invite);
     List<Route> savedRoutes =
@@ -418,6 +420,10 @@ final class ClientConnection {
 
   Invite getInvite() {
     return invite;
+  }
+
+  ClientInstrumentation getInstrumentation() {
+    return instrumentation;
   }
 
   EventLoop getLoop() {

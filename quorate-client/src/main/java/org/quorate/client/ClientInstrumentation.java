@@ -17,7 +17,13 @@ public class ClientInstrumentation {
 
   /** Connects a client with {@link ClientOptions#DEFAULT} and this instrumentation. */
   protected final QuorateClient connectClient(Invite invite) throws IOException {
-    return QuorateClient.connect(invite, ClientOptions.DEFAULT, this);
+    return connectClient(invite, ClientOptions.DEFAULT);
+  }
+
+  /** Connects a client with this instrumentation, which the clients of its gateway inherit. */
+  protected final QuorateClient connectClient(Invite invite, ClientOptions options)
+      throws IOException {
+    return QuorateClient.connect(invite, options, this);
   }
 
   /** Returns the network through which the client sends. The arguments belong to {@code loop}. */

@@ -29,6 +29,7 @@ import org.quorate.gateway.Gateway;
 import org.quorate.gateway.GatewayConfig;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.storage.JdbcSqliteEngine;
 import org.quorate.protocol.Peer;
 
 /**
@@ -55,12 +56,13 @@ public final class TestCluster implements AutoCloseable {
   /** An owner learns of a newly eligible node with a delay, so one poll is not enough. */
   private static final int READY_POLL_COUNT = 3;
 
+  private final UdpFilter udpFilter = new UdpFilter();
   private final Path directory;
   private final int nodeCount;
-  private final Invite network;
   private final Map<Integer, QuorateNode> runningNodes = new TreeMap<>();
   private final Map<Integer, String> addresses = new TreeMap<>();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private Invite network;
   private boolean isClosed;
 
   private TestCluster(Path directory, int nodeCount) throws IOException {
@@ -90,10 +92,7 @@ public final class TestCluster implements AutoCloseable {
         nodeCount);
     TestCluster cluster = new TestCluster(Files.createTempDirectory("quorate-test-"), nodeCount);
     try {
-      for (int index = 0; index < nodeCount; index++) {
-        cluster.restartNode(index);
-      }
-      cluster.waitUntilReady();
+      cluster.startNodes();
       return cluster;
     } catch (IOException | RuntimeException exception) {
       cluster.close();
@@ -120,7 +119,7 @@ public final class TestCluster implements AutoCloseable {
   public synchronized QuorateClient connectClient(Invite invite, ClientOptions options)
       throws IOException {
     checkOpen();
-    QuorateClient client = QuorateClient.connect(invite, options);
+    QuorateClient client = udpFilter.connectExemptClient(invite, options);
     closeActions.push(client::close);
     return client;
   }
@@ -142,6 +141,15 @@ public final class TestCluster implements AutoCloseable {
                 /* clientTimeout= */ Duration.ofSeconds(30)));
     closeActions.push(gateway::close);
     return gateway.getUri();
+  }
+
+  /**
+   * Blocks or unblocks UDP for the clients that the app has connected itself, in any process.
+   * Gateways and the clients from {@link #connectClient()} keep working. Only the nodes' replies
+   * are dropped, so a blocked client's transaction may still commit.
+   */
+  public void setUdpBlocked(boolean isBlocked) {
+    udpFilter.setBlocked(isBlocked);
   }
 
   /**
@@ -173,6 +181,24 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
+   * Restarts the network in a new generation, as after the restore of a backup that lacks no
+   * commit. Closes this cluster's clients and gateways. Through a new gateway, the calls of an
+   * earlier invite throw {@link org.quorate.api.GenerationChangedException}.
+   *
+   * @throws IOException if a node cannot start, or the network does not become ready
+   */
+  public synchronized void restoreNetwork() throws IOException {
+    checkOpen();
+    stopAll();
+    long generation = network.getGeneration() + 1;
+    for (int index = 0; index < nodeCount; index++) {
+      QuorateNode.adopt(getDataDirectory(index), new JdbcSqliteEngine(), generation);
+    }
+    network = network.withGeneration(generation);
+    startNodes();
+  }
+
+  /**
    * Waits until every running node may own shards and all owners of every shard are active. A
    * stopped owner prevents that until it is restarted or another node has replaced it.
    *
@@ -181,7 +207,8 @@ public final class TestCluster implements AutoCloseable {
   public void waitUntilReady() throws IOException {
     long startNanos = System.nanoTime();
     try (QuorateClient client =
-        QuorateClient.connect(getInvite(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT))) {
+        udpFilter.connectExemptClient(
+            getInvite(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT))) {
       for (int readyPollCount = 0; readyPollCount < READY_POLL_COUNT; ) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         List<Peer> peers = getRunningPeers();
@@ -204,10 +231,26 @@ public final class TestCluster implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (!isClosed) {
       isClosed = true;
-      closeActions.forEach(Runnable::run);
-      List.copyOf(runningNodes.keySet()).forEach(this::stopNode);
+      stopAll();
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+  }
+
+  private void startNodes() throws IOException {
+    for (int index = 0; index < nodeCount; index++) {
+      restartNode(index);
+    }
+    waitUntilReady();
+  }
+
+  private void stopAll() {
+    closeActions.forEach(Runnable::run);
+    closeActions.clear();
+    List.copyOf(runningNodes.keySet()).forEach(this::stopNode);
+  }
+
+  private Path getDataDirectory(int index) {
+    return directory.resolve("node-" + index);
   }
 
   private synchronized List<Peer> getRunningPeers() {
@@ -219,7 +262,8 @@ public final class TestCluster implements AutoCloseable {
 
   private NodeConfig.Builder createConfig(int index) {
     return NodeConfig.newBuilder()
-        .setDataDirectory(directory.resolve("node-" + index))
+        .setDataDirectory(getDataDirectory(index))
+        .setNetworkConditions(udpFilter)
         .setListenAddress("127.0.0.1:0");
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.client.QuorateClient;
@@ -32,6 +33,37 @@ class TestClusterTest {
       }
       cluster.waitUntilReady();
       assertThat(client.getRecord("log").getString()).isEqualTo("ab");
+    }
+  }
+
+  @Test
+  void blocksUdpOnlyForClientsOfApp() throws IOException {
+    try (TestCluster cluster = TestCluster.start(3);
+        QuorateClient appClient = QuorateClient.connect(cluster.getInvite())) {
+      appendText(appClient, "a");
+
+      cluster.setUdpBlocked(true);
+      cluster.restartNode(0);
+      cluster.waitUntilReady();
+      appendText(cluster.connectClient(), "b");
+      assertThatExceptionOfType(UnavailableException.class)
+          .isThrownBy(() -> appClient.withTimeout(Duration.ofSeconds(1)).getSnapshot("log"));
+
+      cluster.setUdpBlocked(false);
+      assertThat(appClient.getRecord("log").getString()).isEqualTo("ab");
+    }
+  }
+
+  @Test
+  void keepsRecordsInEachNewGeneration() throws IOException {
+    try (TestCluster cluster = TestCluster.start(3)) {
+      for (String text : List.of("a", "b")) {
+        long generation = cluster.getInvite().getGeneration();
+        appendText(cluster.connectClient(), text);
+        cluster.restoreNetwork();
+        assertThat(cluster.getInvite().getGeneration()).isNotEqualTo(generation);
+      }
+      assertThat(cluster.connectClient().getRecord("log").getString()).isEqualTo("ab");
     }
   }
 
