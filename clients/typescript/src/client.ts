@@ -18,6 +18,7 @@ import type {
   Snapshot,
   TransactionRequest,
   TransactionResult,
+  VersionedValue,
 } from "./types.js";
 import { Watches, type WatchOptions } from "./watch.js";
 import {
@@ -85,6 +86,16 @@ export class QuorateClient {
     const records = decodeSnapshot(page);
     this.#watches.recordRead(records);
     return { records, cursor: page.cursor };
+  }
+
+  /** Yields the records of every page of `listRecords`. The timeout limits each page. */
+  async *listAllRecords(partition: string): AsyncGenerator<[string, VersionedValue], void> {
+    let cursor: string | null = null;
+    do {
+      const page = await this.listRecords(partition, { cursor });
+      yield* page.records;
+      cursor = page.cursor;
+    } while (cursor !== null);
   }
 
   /**

@@ -1,5 +1,6 @@
 export { QuorateClient, type RunOptions } from "./client.js";
 export { type ClientOptions, GatewayError, GenerationChangedError } from "./http.js";
+export { computeKeyDigest } from "./key-digest.js";
 export { OwnedValue } from "./owned-value.js";
 export type { Transaction } from "./transaction.js";
 export type * from "./types.js";

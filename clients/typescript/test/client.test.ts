@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import type { Snapshot, Transaction } from "../src/index.js";
+import { computeKeyDigest, type Snapshot, type Transaction } from "../src/index.js";
 import { stopService, TestNetwork } from "./network.js";
 
 function createIncrement(key: string) {
@@ -55,6 +55,23 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     await assert.rejects(client.listRecords("item/"), /must end at its first/);
   });
 
+  test("lists every page of a partition", async () => {
+    const client = network.createClient();
+    const keys = ["photo/~/a", "photo/~/b", "photo/~/c"];
+    await client.runTransaction((transaction) => {
+      for (const key of keys) {
+        transaction.put(key, "x".repeat(200_000));
+      }
+    });
+
+    const listedKeys: string[] = [];
+    for await (const [key] of client.listAllRecords("photo/~/")) {
+      listedKeys.push(key);
+    }
+
+    assert.deepEqual(listedKeys.sort(), keys);
+  });
+
   test("reads the change feed", async () => {
     const client = network.createClient();
     const prefix = "feed/é😀/";
@@ -75,6 +92,8 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
       [`${prefix}drill`],
     );
     assert.ok(first.changes.some((event) => event.keyHash?.endsWith(expectedHash)));
+    assert.equal(await computeKeyDigest({ key: "feed/gone" }), expectedHash);
+    assert.ok((await Promise.all(first.changes.map(computeKeyDigest))).includes(expectedHash));
     assert.deepEqual([first.hasMore, second.changes], [false, []]);
     await assert.rejects(client.readChangePage({ cursor: first.cursor }), /does not cover/);
   });

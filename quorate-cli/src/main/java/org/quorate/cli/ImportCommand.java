@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.api.ForbiddenException;
 import org.quorate.client.ImportCounts;
 import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
@@ -125,7 +126,8 @@ final class ImportCommand extends ClientCommand {
             return hasRecord;
           });
     } catch (RuntimeException exception) {
-      if (!(exception instanceof IllegalArgumentException)) {
+      if (!(exception instanceof IllegalArgumentException
+          || exception instanceof ForbiddenException)) {
         reportStop();
       }
       throw exception;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.RecordPage;
+import org.quorate.client.RecordClient;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "list",
-    description = "Read one page of the records in a partition.",
+    description = "Read one page of the records in a partition, or all of them.",
     footer = {
       "%nPrints the records like get, in the order of their hashes. If more may follow, standard",
       "error names the next cursor. With --json it is in the output, and null on the last page.",
@@ -36,19 +37,30 @@ final class ListCommand extends RecordCommand {
       description = "Continue after the page with this cursor.")
   private @Nullable String cursor;
 
+  @Option(names = "--all", description = "Also print every later page. Each has its own timeout.")
+  private boolean readsAllPages;
+
   @Override
   public Integer call() throws IOException {
     return runWithRecordClient(
         client -> {
-          RecordPage page = client.listRecords(partition, limit, cursor);
-          if (printsJson() || !page.records().isEmpty()) {
-            printResult(
-                () -> JsonForms.formatPage(page), () -> TextForms.formatRecords(page.records()));
+          RecordPage page = printPage(client, cursor);
+          while (readsAllPages && page.cursor() != null && !getOutput().checkError()) {
+            page = printPage(client, page.cursor());
           }
-          if (!printsJson() && page.cursor() != null) {
-            printError("more records may follow; continue with --cursor " + page.cursor());
+          if (!printsJson() && !readsAllPages && page.cursor() != null) {
+            printError(
+                "more records may follow; pass --all, or continue with --cursor " + page.cursor());
           }
           return ExitCodes.SUCCESS;
         });
+  }
+
+  private RecordPage printPage(RecordClient client, @Nullable String pageCursor) {
+    RecordPage page = client.listRecords(partition, limit, pageCursor);
+    if (printsJson() || !page.records().isEmpty()) {
+      printResult(() -> JsonForms.formatPage(page), () -> TextForms.formatRecords(page.records()));
+    }
+    return page;
   }
 }

@@ -131,7 +131,9 @@ class CredentialEndToEndTest {
                 runCommand("import", node, lines.toString())))
         .allSatisfy(
             result -> {
-              assertThat(result.errors()).contains("only runs nodes");
+              assertThat(result.errors())
+                  .contains("only runs nodes")
+                  .doesNotContain("run it again");
               assertThat(result.exitCode()).isEqualTo(ExitCodes.REFUSED);
             });
     assertThat(runCommand("gateway", node, "--listen=127.0.0.1:0").exitCode())

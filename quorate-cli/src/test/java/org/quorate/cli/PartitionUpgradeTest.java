@@ -245,6 +245,8 @@ class PartitionUpgradeTest {
             "item/~/kept\t1\t1", "item/~/returned\t3\t3", "item/~/new\t1\t1");
     assertThat(runClient("list", PARTITION, "--limit=2", "--json").output())
         .contains("\"cursor\":\"" + cursor);
+    assertThat(runClient("list", PARTITION, "--limit=1", "--all"))
+        .isEqualTo(new CommandResult(0, first.output() + second.output(), ""));
     assertThat(runClient("list", "none/~/")).isEqualTo(new CommandResult(0, "", ""));
     assertThat(runClient("list", "none/~/", "--json").output())
         .isEqualToIgnoringNewLines("{\"records\":[],\"cursor\":null}");

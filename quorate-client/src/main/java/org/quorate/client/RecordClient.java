@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ChangeCursor;
@@ -227,6 +228,20 @@ public interface RecordClient extends AutoCloseable {
    * @throws UnavailableException if the timeout expires or the client is closed first
    */
   RecordPage listRecords(String partition, int limit, @Nullable String cursor);
+
+  /**
+   * Reads every page of {@link #listRecords}, and passes each record to {@code listener} on the
+   * calling thread. The timeout limits each page, so a call that throws may have passed some
+   * records.
+   */
+  default void listAllRecords(String partition, BiConsumer<String, VersionedValue> listener) {
+    String cursor = null;
+    do {
+      RecordPage page = listRecords(partition, Limits.MAX_PAGE_RECORD_COUNT, cursor);
+      page.records().forEach(listener);
+      cursor = page.cursor();
+    } while (cursor != null);
+  }
 
   /** Starts {@link #listRecords}. */
   CompletableFuture<RecordPage> listRecordsAsync(

@@ -253,7 +253,7 @@ public abstract class TransportClient implements RecordClient {
   @Override
   public final ChangePage readChangePage(@Nullable ChangeCursor cursor, String prefix) {
     transport.checkRecordAccess();
-    ChangeLimits.checkPrefix(prefix);
+    ChangeLimits.checkPrefix(requireNonNull(prefix, "prefix is null; pass \"\" for every key"));
     return ClientConnection.waitForResult(
         transport.startChangeRead(cursor, prefix, getTimeoutMillis()));
   }

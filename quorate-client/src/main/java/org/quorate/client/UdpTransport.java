@@ -143,9 +143,9 @@ final class UdpTransport implements ClientTransport {
         });
   }
 
-  private static String describeReadFailure(int retryCount) {
+  private String describeReadFailure(int retryCount) {
     return retryCount == 0
-        ? "the owners are overloaded, or no quorum answered the read"
+        ? describeSilence("read")
         : "concurrent commits to the snapshot's keys invalidated "
             + retryCount
             + " of its reads, and none succeeded";
@@ -166,11 +166,22 @@ final class UdpTransport implements ClientTransport {
 
   @Override
   public CompletableFuture<RecordPage> startPageRead(PageRequest request, long timeoutMillis) {
-    return startOperation(
-        "the owners are overloaded, or no quorum answered the listing",
-        timeoutMillis,
-        (session, callback) ->
-            session.getCoordinator().listRecords(request, timeoutMillis, callback));
+    return connection
+        .<RecordPage>startOptionalOperation(
+            timeoutMillis,
+            (session, callback) ->
+                session.getCoordinator().listRecords(request, timeoutMillis, callback))
+        .thenApply(
+            page ->
+                page.orElseThrow(
+                    () -> createUnavailableError(describeSilence("listing"), timeoutMillis)));
+  }
+
+  private String describeSilence(String operation) {
+    return connection.hasReachedNetwork()
+        ? "the owners are overloaded, a restore has not finished, or no quorum answered the "
+            + operation
+        : "the " + operation + " has reached no node";
   }
 
   /** One coordinator runs the whole call, and knows its own attempts. */
@@ -317,10 +328,13 @@ final class UdpTransport implements ClientTransport {
   }
 
   UnavailableException createUnavailableError(String problem, long timeoutMillis) {
+    if (connection.isClosed()) {
+      return new UnavailableException(problem + " before the client was closed");
+    }
+    // A client that no node has ever answered may end a call before its timeout.
+    String timeoutFormat =
+        connection.hasReachedNetwork() ? " within the timeout of %s ms" : " (timeout of %s ms)";
     return new UnavailableException(
-        connection.isClosed()
-            ? problem + " before the client was closed"
-            : connection.explainProblem(
-                problem + " within the timeout of " + timeoutMillis + " ms"));
+        connection.explainProblem(problem + String.format(timeoutFormat, timeoutMillis)));
   }
 }

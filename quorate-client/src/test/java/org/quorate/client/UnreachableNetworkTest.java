@@ -106,7 +106,8 @@ class UnreachableNetworkTest {
   void reportsReadsAsUnavailable() {
     assertThatExceptionOfType(UnavailableException.class)
         .isThrownBy(() -> client.getSnapshot("a"))
-        .withMessageContaining("timeout of 100 ms");
+        .withMessageContaining("timeout of 100 ms")
+        .withMessageStartingWith("the read has reached no node");
     assertThatExceptionOfType(UnavailableException.class).isThrownBy(() -> client.locate("a"));
     assertThat(client.getSnapshotAsync(List.of("a")))
         .failsWithin(Duration.ofSeconds(30))

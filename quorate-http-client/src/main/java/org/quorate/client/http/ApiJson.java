@@ -23,6 +23,7 @@ import org.quorate.api.ChangeEvent;
 import org.quorate.api.ChangePage;
 import org.quorate.api.CredentialException;
 import org.quorate.api.GenerationChangedException;
+import org.quorate.api.HashedKeys;
 import org.quorate.api.Invite;
 import org.quorate.api.KeyLocation;
 import org.quorate.api.NodeAddress;
@@ -41,6 +42,7 @@ final class ApiJson {
   private ApiJson() {}
 
   static byte[] encodeKeys(Collection<String> keys) {
+    keys.forEach(ApiJson::checkTextKey);
     return encodeObject(ImmutableMap.of("keys", keys));
   }
 
@@ -52,6 +54,8 @@ final class ApiJson {
   }
 
   static byte[] encodeRequest(TransactionRequest request) {
+    request.getExpectedVersions().keySet().forEach(ApiJson::checkTextKey);
+    request.getWrites().keySet().forEach(ApiJson::checkTextKey);
     Map<String, Object> puts = new LinkedHashMap<>();
     Map<String, Object> additions = new LinkedHashMap<>();
     Map<String, Object> appends = new LinkedHashMap<>();
@@ -187,6 +191,10 @@ final class ApiJson {
         refusal.getString("detail"),
         kind,
         kind == null ? null : refusal.getString("key"));
+  }
+
+  private static void checkTextKey(String key) {
+    checkArgument(!HashedKeys.isHashedKey(key), "the HTTP API takes no hashed key; pass its text");
   }
 
   private static void checkMinVersion(String key, long minVersion) {

@@ -1,13 +1,16 @@
 package org.quorate.client.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +59,23 @@ class ChangeFeedTest extends NetworkTest {
         .containsExactlyInAnyOrder(
             new ChangeEvent(ChangeEvent.Kind.KEY, PREFIX),
             new ChangeEvent(ChangeEvent.Kind.KEY_HASH, HashedKeys.formatHash("other")));
+    assertThat(events)
+        .map(ChangeEvent::computeKeyDigest)
+        .containsExactlyInAnyOrderElementsOf(
+            Lists.transform(
+                List.of(PREFIX, "other"),
+                key -> Hashing.sha256().hashString(key, UTF_8).toString().substring(0, 32)));
     assertThat(client.readChangePage(cursor, PREFIX).changes()).isEmpty();
+  }
+
+  @Test
+  void httpClientRejectsHashedKey() throws IOException {
+    RecordClient client = network.connectOver("http", network.invite);
+    String key = HashedKeys.hashKey("other");
+
+    assertThatThrownBy(() -> client.getRecord(key)).hasMessageContaining("takes no hashed key");
+    assertThatThrownBy(() -> client.runTransaction(transaction -> transaction.delete(key)))
+        .hasMessageContaining("takes no hashed key");
   }
 
   @ParameterizedTest

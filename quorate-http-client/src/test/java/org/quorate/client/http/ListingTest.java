@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -74,6 +75,9 @@ class ListingTest extends NetworkTest {
           .isSortedAccordingTo(
               Comparator.comparing(record -> HashedKeys.hashKey(record.getKey(), network.invite)));
     }
+    Map<String, VersionedValue> allRecords = new HashMap<>();
+    client.listAllRecords(PARTITION, allRecords::put);
+    assertThat(allRecords).isEqualTo(network.operator.getSnapshot(keys));
     assertThat(client.listRecords("calendar/none/~/", 1, null))
         .isEqualTo(new RecordPage(Map.of(), null));
   }

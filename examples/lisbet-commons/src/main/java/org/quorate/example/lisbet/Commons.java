@@ -107,8 +107,7 @@ final class Commons {
     } else if (damageFee < 0 || damageFee > heldAmount) {
       transaction.decline("damageFee must be between 0 and " + heldAmount + ", got " + damageFee);
     } else {
-      // An expired hold frees the slot. The change feed would report a deletion only by its hash.
-      transaction.put(slotKey, OwnedValue.encodeValue(booking.member(), Instant.EPOCH, ""));
+      transaction.delete(slotKey);
       member.bookings().remove(booking);
       transaction.delete(heldKey);
       Accounts.changeBalance(transaction, member, heldAmount - damageFee, verb + booking);

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -133,19 +131,15 @@ public final class Demo {
     System.out.println("  refused: " + refused.detail());
   }
 
-  /** Simulates a firewall: the phone has no cached route, and its invite's address is silent. */
   private void bookWithoutUdp(Booking booking) throws IOException {
-    try (DatagramSocket silentSocket = new DatagramSocket(new InetSocketAddress("localhost", 0))) {
-      Invite invite =
-          getInvite(booking.member())
-              .withBootstrapAddresses(List.of("localhost:" + silentSocket.getLocalPort()));
-      Process phone = startPhone(invite, formatArguments(booking));
-      phone.getOutputStream().close();
-      String output = new String(phone.getInputStream().readAllBytes(), UTF_8);
-      String expected = "booked " + booking + " over HTTP";
-      checkState(output.contains(expected), "expected \"" + expected + "\", got " + output);
-      System.out.println("  phone: " + expected);
-    }
+    cluster.setUdpBlocked(true);
+    Process phone = startPhone(getInvite(booking.member()), formatArguments(booking));
+    phone.getOutputStream().close();
+    String output = new String(phone.getInputStream().readAllBytes(), UTF_8);
+    cluster.setUdpBlocked(false);
+    String expected = "booked " + booking + " over HTTP";
+    checkState(output.contains(expected), "expected \"" + expected + "\", got " + output);
+    System.out.println("  phone: " + expected);
   }
 
   private void waitForNotification(String expected) throws IOException, InterruptedException {

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -41,20 +39,8 @@ final class Notifications {
         steward.readChanges(
             Files.exists(cursorFile) ? new ChangeCursor(Files.readString(cursorFile)) : null,
             Commons.SLOT_PREFIX,
-            event -> {
-              // The app deletes no slot, and the keys of a reset or unavailable shard follow later.
-              if (event.kind() == ChangeEvent.Kind.KEY) {
-                notifyLender(steward, event.value());
-              }
-            });
-    Path temporaryFile = Path.of(cursorFile + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        cursor.text(),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+            event -> handleEvent(steward, event));
+    StateFiles.replaceFile(cursorFile, cursor.text());
   }
 
   /** Returns the latest notification of each slot, in the order of items and days. */
@@ -67,7 +53,23 @@ final class Notifications {
     return "inbox/" + lender + "/~/";
   }
 
-  private static void notifyLender(RecordClient steward, String slotKey) {
+  private static void handleEvent(RecordClient steward, ChangeEvent event) {
+    // The keys of a reset or unavailable shard follow later.
+    if (event.kind() != ChangeEvent.Kind.KEY && event.kind() != ChangeEvent.Kind.KEY_HASH) {
+      return;
+    }
+    // The store erases a deleted key, so each notification saves its slot's key under the digest.
+    String indexKey = "slot-key/" + event.computeKeyDigest();
+    String slotKey =
+        event.kind() == ChangeEvent.Kind.KEY
+            ? event.value()
+            : steward.getRecord(indexKey).getString();
+    if (slotKey != null) {
+      notifyLender(steward, slotKey, indexKey);
+    }
+  }
+
+  private static void notifyLender(RecordClient steward, String slotKey, String indexKey) {
     // A modified app can create any key under the prefix, which must not stop the feed.
     Matcher fields = SLOT_KEY.matcher(slotKey);
     Optional<Catalog.Item> item =
@@ -82,7 +84,10 @@ final class Notifications {
     Optional<String> borrower = Commons.findBorrower(steward.getRecord(slotKey));
     TransactionResult result =
         steward.runTransaction(
-            transaction -> updateInbox(transaction, item.get().lender(), slotName, borrower));
+            transaction -> {
+              transaction.put(indexKey, slotKey);
+              updateInbox(transaction, item.get().lender(), slotName, borrower);
+            });
     if (!result.isCommitted()
         && !(result instanceof TransactionResult.Refused refused
             && refused.reason() == RefusalReason.DECLINED)) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.io.IOException;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.api.Invite;
+import org.quorate.api.Limits;
 import org.quorate.api.OwnedValue;
 import org.quorate.api.RefusalKind;
 import org.quorate.api.RefusalReason;
@@ -253,7 +254,7 @@ class CommonsTest {
   @Test
   void listsEveryPageOfOneNeighborhood() {
     Map<String, Item> expectedItems = new HashMap<>(Map.of("drill", ITEM));
-    while (expectedItems.size() <= Partitions.PAGE_SIZE) {
+    while (expectedItems.size() <= Limits.MAX_PAGE_RECORD_COUNT) {
       List<String> names =
           IntStream.range(expectedItems.size(), expectedItems.size() + 50)
               .mapToObj(index -> "saw-" + index)
@@ -316,12 +317,10 @@ class CommonsTest {
   void listsAndBooksThroughGatewayWhenUdpIsBlocked() throws IOException {
     addMember("ben");
     Booking nextDay = new Booking("ben", DRILL, BOOKING.day().plusDays(1));
-    try (DatagramSocket silentSocket = new DatagramSocket(new InetSocketAddress("localhost", 0));
-        FallbackClient ben =
-            FallbackClient.connect(
-                issueInvite("ben")
-                    .withBootstrapAddresses(List.of("localhost:" + silentSocket.getLocalPort())),
-                List.of(cluster.startGateway()))) {
+    try (FallbackClient ben =
+        FallbackClient.connect(issueInvite("ben"), List.of(cluster.startGateway()))) {
+      assertThat(Commons.isBooked(ben, BOOKING)).isTrue();
+      cluster.setUdpBlocked(true);
       assertThat(Catalog.listItems(ben, "elm")).containsOnlyKeys("drill");
       commitTransaction(ben, transaction -> Commons.bookItem(transaction, nextDay, PRICE));
 
@@ -333,6 +332,24 @@ class CommonsTest {
     }
     assertThat(Commons.isBooked(client, nextDay)).isTrue();
     assertThat(readAccount("ben").balance()).isEqualTo(10);
+  }
+
+  @Test
+  void phoneBooksAfterRestoreAndKeepsConvertedInvite() throws IOException {
+    addMember("ben");
+    Invite invite = issueInvite("ben");
+    Booking nextDay = new Booking("ben", DRILL, BOOKING.day().plusDays(1));
+    cluster.restoreNetwork();
+
+    new Phone(InputStream.nullInputStream())
+        .runApp(invite, directory, List.of(cluster.startGateway()), nextDay);
+    assertThat(Commons.isBooked(cluster.connectClient(), nextDay)).isTrue();
+
+    Path convertedFile = directory.resolve("converted-invite");
+    FileTime conversionTime = Files.getLastModifiedTime(convertedFile);
+    new Phone(InputStream.nullInputStream())
+        .runApp(invite, directory, List.of(cluster.startGateway()), nextDay);
+    assertThat(Files.getLastModifiedTime(convertedFile)).isEqualTo(conversionTime);
   }
 
   @Test
