@@ -1,6 +1,6 @@
 # A revival can leave a transaction half applied
 
-Known from the design of the revival, and reproduced in the simulator. **Open; the first two cases are impossible
+Known from the design of the revival, and reproduced in the simulator. **Open; both cases are impossible
 to fix.**
 
 **A write that only the lost owners had.** A transfer commits with four of the seven owners of one key,
@@ -19,22 +19,9 @@ then. Only a lease from outside the shard could stop them, and that would make a
 Neither case can be refused, because a majority of the current owners is missing in both, and the survivors cannot tell whether
 it holds a commit. The shard therefore waits until an operator, who has been shown both risks, orders the revival.
 
-**A break that only the lost owners had.** They [break](../lock-breaks.md) the read lock of T, whose `COMMIT` is chosen but undelivered, and U commits on the version that T has read.
-The revived shard refuses T's write if its newest version is U's. Otherwise it takes the write, and T commits too:
-
-| The survivors have | The same stores result if |
-|---|---|
-| Nothing of U | The lost owners have acknowledged T's write. U's write is lost, as in the first case. |
-| U's write lock without its outcome | That lock is a minority's vote. Waiting for U's outcome would tell the two apart; that is not built. |
-| A version after U's | T has committed, and another attempt after it. |
-
-T may have been reported as committed in each run on the right, so no recovery may abandon it. At 258b57d2, before breaks, U cannot commit until T has ended, so this case is new.
-It needs every survivor to miss the break's announcement and each reconciliation until the loss, and T to stay undelivered.
-A fix has to carry the break in each later version of the record. A break that waits for all owners would also do, but would never end in a regional failure.
-
 **What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The shard
 [takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
-writes of both cases can be read and imported.
+writes of both cases can be read and imported. A [lock break](../break-marks.md) now survives with any change that follows it.
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
-`majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, and `LockBreakScenarioTest.revivedShardRefusesWriteThatTwoRivalsHaveFollowed`, all expected to fail.
+`majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.

@@ -24,6 +24,11 @@ public final class LockBreaks {
     return register.hasLockBreak() && !(state.getChosen() && state.getKept());
   }
 
+  /** Returns whether a break may be chosen, and its attempt may have no outcome. */
+  public static boolean isUnsettled(Register register) {
+    return blocksVotes(register) && !register.getLockBreak().getSettled();
+  }
+
   /** Returns whether {@code register} has promised a ballot, and knows no chosen value. */
   public static boolean isUndecided(Register register) {
     return register.hasLockBreak() && !register.getLockBreak().getChosen();
@@ -45,8 +50,16 @@ public final class LockBreaks {
             && (source.getLockBreak().getChosen()
                 || source.getAcceptedBallot() >= local.getAcceptedBallot());
     Register newest = takesSource ? source : local;
-    return newest.toBuilder()
-        .setPromisedBallot(Math.max(local.getPromisedBallot(), source.getPromisedBallot()))
+    boolean isSettled = local.getLockBreak().getSettled() || source.getLockBreak().getSettled();
+    return (isSettled ? markSettled(newest) : newest)
+        .toBuilder()
+            .setPromisedBallot(Math.max(local.getPromisedBallot(), source.getPromisedBallot()))
+            .build();
+  }
+
+  public static Register markSettled(Register register) {
+    return register.toBuilder()
+        .setLockBreak(register.getLockBreak().toBuilder().setSettled(true))
         .build();
   }
 

@@ -135,6 +135,7 @@ public final class Records {
   public static Record applyLock(Record record, RecordLock lock, long commitTimestamp) {
     Record.Builder next =
         record.toBuilder().setVersion(record.getVersion() + 1).setTimestamp(commitTimestamp);
+    BreakMarks.applyMark(record, lock.getChange(), next);
     if (!lock.getChange().hasReplace()) {
       next.clearWriter();
       return (canUpdate(record, lock.getChange())
@@ -172,6 +173,8 @@ public final class Records {
             .compare(record.getVersion(), other.getVersion())
             .compare(record.getTimestamp(), other.getTimestamp())
             .compare(record.getWriter(), other.getWriter())
+            .compareFalseFirst(record.hasBreakMark(), other.hasBreakMark())
+            .compare(record.getBreakMark(), other.getBreakMark())
             .compareFalseFirst(record.hasValue(), other.hasValue())
             .compare(
                 record.getValue(), other.getValue(), ByteString.unsignedLexicographicalComparator())

@@ -90,6 +90,6 @@ public final class VersionFloors {
     if (replace.getNewVersion() > 0) {
       replace.setNewVersion(raiseVersion(replace.getNewVersion(), route));
     }
-    return Change.newBuilder().setReplace(replace).build();
+    return change.toBuilder().setReplace(replace).build();
   }
 }

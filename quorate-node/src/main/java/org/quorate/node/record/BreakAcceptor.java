@@ -28,11 +28,17 @@ import org.quorate.protocol.wire.Register;
  */
 final class BreakAcceptor {
   private final OwnerContext context;
+  private final LockHolders holders;
   private final RecordRepairer repairer;
   private final Consumer<LiveRow> onChosen;
 
-  BreakAcceptor(OwnerContext context, RecordRepairer repairer, Consumer<LiveRow> onChosen) {
+  BreakAcceptor(
+      OwnerContext context,
+      LockHolders holders,
+      RecordRepairer repairer,
+      Consumer<LiveRow> onChosen) {
     this.context = context;
+    this.holders = holders;
     this.repairer = repairer;
     this.onChosen = onChosen;
   }
@@ -87,11 +93,26 @@ final class BreakAcceptor {
     }
   }
 
+  /** Notes that {@code attemptId} has an outcome, if {@code row} has its break register. */
+  void settleRegister(LiveRow row, long attemptId) {
+    Register register = row.getBreakRegister(attemptId);
+    if (LockBreaks.isUnsettled(register)) {
+      context.rows().putRegister(row, LockBreaks.markSettled(register));
+    }
+  }
+
   private void adoptRegister(Replica replica, LiveRow row, Register register) {
     LockBreak state = register.getLockBreak();
     if (replica.isBelowDeleteWatermark(state.getTransactionId())) {
       context.rows().removeRegister(row, register.getAttemptId());
       return;
+    }
+    if (LockBreaks.isUnsettled(register)) {
+      holders.watchAttempt(
+          row.getKey(),
+          state.getTransactionId(),
+          register.getAttemptId(),
+          OwnerContext.DEFAULT_RECOVERY_DELAY_MILLIS);
     }
     if (state.getChosen() && state.getBrokenVersion() > row.getRecord().getVersion()) {
       repairer.fetchRecord(row.getKey(), state.getBrokenVersion(), 0, 0);

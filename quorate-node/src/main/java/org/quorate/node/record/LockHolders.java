@@ -103,7 +103,12 @@ final class LockHolders {
 
   /** Starts the wait for the outcome of a stored or merged {@code lock}, unless it has started. */
   void watchLock(ByteString key, RecordLock lock, long delayMillis) {
-    Holder holder = addKey(lock.getTransactionId(), lock.getAttemptId(), key);
+    watchAttempt(key, lock.getTransactionId(), lock.getAttemptId(), delayMillis);
+  }
+
+  /** Does the same for an attempt whose lock on {@code key} may have ended with a break. */
+  void watchAttempt(ByteString key, ByteString transactionId, long attemptId, long delayMillis) {
+    Holder holder = addKey(transactionId, attemptId, key);
     if (holder.timer == Timer.NONE) {
       holder.scheduleOverdue(delayMillis);
     }

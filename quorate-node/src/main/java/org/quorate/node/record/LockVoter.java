@@ -16,6 +16,7 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
+import org.quorate.protocol.BreakMarks;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
@@ -134,6 +135,9 @@ final class LockVoter {
                           && !lock.isUnconditional()
                           && !lock.isYoungerThan(request)));
     }
+    if (row.hasUnsettledBreak()) {
+      vote.setBreakMark(BreakMarks.getNextMark(row.getRecord()));
+    }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
@@ -223,6 +227,9 @@ final class LockVoter {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
     }
+    if (entry.getMode() == LockRequest.Mode.VOTE && hasWrongMark(row, change)) {
+      return Vote.Kind.WRONG_MARK;
+    }
     if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
     }
@@ -238,25 +245,23 @@ final class LockVoter {
       return Vote.Kind.EXPIRED;
     }
     Register breakRegister = row.getBreakRegister(request.getAttemptId());
-    boolean isRevived = replica.getConfiguration().hasPendingRevival();
-    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())
-        || (isRevived && hasRivalVersion(row.getRecord(), request.getAttemptId(), entry))) {
+    long expectedVersion = entry.getChange().getReplace().getExpectedVersion();
+    if (LockBreaks.isBrokenAt(breakRegister, expectedVersion)) {
       return Vote.Kind.BROKEN;
     }
-    // The lost owners of a revived shard may have kept the lock, and acknowledged this write.
-    return LockBreaks.isUndecided(breakRegister) && !isRevived
-        ? Vote.Kind.RECOVERING
-        : Vote.Kind.ACKNOWLEDGED;
+    if (replica.getConfiguration().hasPendingRevival()) {
+      // Despite a promise, the lost owners may have kept the lock and acknowledged this write.
+      return LostChainWrites.classifyWrite(
+          row.getRecord(), row.getLocks(), request, expectedVersion);
+    }
+    return LockBreaks.isUndecided(breakRegister) ? Vote.Kind.RECOVERING : Vote.Kind.ACKNOWLEDGED;
   }
 
-  /**
-   * Returns whether another attempt has committed the version that {@code entry} would write. Only
-   * a break permits that, and the survivors of a revival may all have missed it.
-   */
-  private static boolean hasRivalVersion(Record record, long attemptId, LockRequest.Entry entry) {
-    return !Keys.isReceiptKey(entry.getKey())
-        && record.getVersion() == entry.getChange().getReplace().getExpectedVersion() + 1
-        && record.getWriter() != attemptId;
+  /** A mark below the next one would exclude a write that has committed. */
+  private static boolean hasWrongMark(LiveRow row, Change change) {
+    return change.hasBreakMark()
+        ? change.getBreakMark() < BreakMarks.getNextMark(row.getRecord())
+        : row.hasUnsettledBreak();
   }
 
   /**

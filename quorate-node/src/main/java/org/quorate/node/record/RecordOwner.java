@@ -80,7 +80,7 @@ public final class RecordOwner {
     exports = new ExportService(context, barriers, holders);
     values = new ValueCache(context);
     repairer = new RecordRepairer(context);
-    breaks = new BreakAcceptor(context, repairer, this::releaseRow);
+    breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
     voter = new LockVoter(context, holders);
     lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
@@ -342,6 +342,8 @@ public final class RecordOwner {
     }
     if (Keys.isReceiptKey(row.getKey())) {
       decisions.recordDecision(row, attemptId, decision);
+    } else {
+      breaks.settleRegister(row, attemptId);
     }
     releaseRow(row);
   }

@@ -1,5 +1,6 @@
 package org.quorate.node.state;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
@@ -134,6 +135,11 @@ public final class LiveRow {
   public Register getBreakRegister(long attemptId) {
     Register register = registers.isEmpty() ? null : registers.get(attemptId);
     return register != null && register.hasLockBreak() ? register : Register.getDefaultInstance();
+  }
+
+  /** Returns whether the changes of this key need a break mark. */
+  public boolean hasUnsettledBreak() {
+    return !registers.isEmpty() && Iterables.any(registers.values(), LockBreaks::isUnsettled);
   }
 
   /** R8: returns whether the record, alone or with a chosen break, ends {@code lock}. */

@@ -7,8 +7,8 @@ import org.quorate.protocol.wire.Record;
 
 /** A committed record or outcome as a scan finds it, parsed on demand. */
 public record StoredRecord(ByteString storageKey, ByteString storageValue) {
-  /** The largest encoding of a version, a timestamp and a writer. */
-  private static final int MAX_TOMBSTONE_BYTES = 31;
+  /** The largest encoding of a version, a timestamp, a writer and a break mark. */
+  private static final int MAX_TOMBSTONE_BYTES = 42;
 
   /** Returns the position that orders the record in the store. */
   public long getPosition() {

@@ -23,6 +23,7 @@ import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.AttemptPlan;
 import org.quorate.protocol.transaction.commit.ReadPlan;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
+import org.quorate.protocol.transaction.commit.VotedKeyMarks;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
 
@@ -42,6 +43,7 @@ final class CallAttempts {
   private final Attempt.Listener listener;
   private final IdRenewal renewal;
   private final RecoveryDelay recoveryDelay;
+  private final VotedKeyMarks marks = new VotedKeyMarks();
 
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
@@ -132,7 +134,8 @@ final class CallAttempts {
             snapshotTimestamp,
             admission,
             /* isUnprompted= */ false,
-            memberTransactionId);
+            memberTransactionId,
+            marks);
     openAttempt = new Attempt(context, plan, listener);
     return openAttempt;
   }

@@ -343,9 +343,8 @@ class LockBreakScenarioTest extends Scenario {
         .containsEntry(KEY, createValue(getFloor() + 2, "rival"));
   }
 
-  /** The survivor stores the same as if the orphan had committed, and one rival after it. */
+  /** Only the break mark differs from a commit of the orphan, and one rival after it. */
   @Test
-  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
   void revivedShardRefusesWriteThatTwoRivalsHaveFollowed() {
     Call call = reviveAfterMissedBreak(/* rivalCount= */ 2);
 

@@ -31,6 +31,8 @@ import org.quorate.client.revival.RevivalReport;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.testkit.simulation.ClusterSettings;
@@ -39,7 +41,6 @@ import org.quorate.testkit.simulation.ShardMap;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
-import org.quorate.testkit.simulation.network.MessageRule;
 
 /**
  * Loses a majority under load, and interrupts its revival at random times. The property {@code
@@ -63,6 +64,16 @@ class RandomRevivalTest extends Scenario {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryWriteThatSurvivesAndReusesNoVersion(long seed) {
+    runRevivals(seed, /* losesBreaks= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void commitsNoBrokenAttemptBesideSurvivingRival(long seed) {
+    runRevivals(seed, /* losesBreaks= */ true);
+  }
+
+  private void runRevivals(long seed, boolean losesBreaks) {
     ClusterSettings settings = ClusterSettings.createDefault(seed).withoutInvariantChecks();
     startCluster(
         List.of(5, 12, 24).get((int) (seed % 3)),
@@ -71,7 +82,7 @@ class RandomRevivalTest extends Scenario {
     load = new LedgerLoad(cluster);
 
     for (int count = random.nextInt(1, 3); count > 0; count--) {
-      loseAndReviveMajority();
+      loseAndReviveMajority(losesBreaks);
     }
 
     Map<String, VersionedValue> records = auditKeys();
@@ -79,7 +90,7 @@ class RandomRevivalTest extends Scenario {
     load.snapshots.forEach(first -> load.snapshots.forEach(second -> checkVersions(first, second)));
   }
 
-  private void loseAndReviveMajority() {
+  private void loseAndReviveMajority(boolean losesBreaks) {
     List<SimulatedNode> owners = new ArrayList<>(cluster.getOwners(LedgerLoad.SHARED_KEYS.get(0)));
     Collections.shuffle(owners, random);
     int lostCount = random.nextInt(owners.size() / 2 + 1, owners.size());
@@ -89,19 +100,22 @@ class RandomRevivalTest extends Scenario {
     load.setClients(clients);
     ShardMap shards = cluster.getShardMap();
 
-    load.runTransactions(30, 100);
-    MessageRule lag =
-        dropMessages(
-            random.nextBoolean()
-                ? Messages.matchRecipients(survivors)
-                : Messages.CHANGE.and(Messages.matchRecipients(owners)));
+    if (losesBreaks) {
+      breakLocks(owners, survivors);
+    } else {
+      load.runTransactions(30, 100);
+    }
+    dropMessages(
+        random.nextBoolean()
+            ? Messages.matchRecipients(survivors)
+            : Messages.CHANGE.and(Messages.matchRecipients(owners)));
     load.runTransactions(random.nextInt(15), 100);
     List<SimulatedNode> lostOwners = owners.subList(0, lostCount);
     load.entries.forEach(entry -> recordLostKeys(shards, lostOwners, entry));
     lostOwners.forEach(SimulatedNode::crash);
     clients.subList(0, 2).forEach(SimulatedClient::crash);
     clients.subList(2, 4).forEach(SimulatedClient::pause);
-    lag.remove();
+    removeNetworkFaults();
     load.runTransactions(15, 2_000);
     interruptRecoveries();
     PendingResult<RevivalReport> recovery = cluster.addClient().startRecovery();
@@ -119,6 +133,20 @@ class RandomRevivalTest extends Scenario {
     load.runTransactions(40, 1_000);
     runSeconds(30);
     cluster.waitUntilSettled();
+  }
+
+  /** Leaves some chosen COMMITs undelivered, and hides the breaks from {@code survivors}. */
+  private void breakLocks(List<SimulatedNode> owners, List<SimulatedNode> survivors) {
+    Predicate<Envelope> writes =
+        Messages.matchMessage(
+            message ->
+                message.getLockRequest().getAttemptId() % 2 == 0
+                    && message.getLockRequest().getEntriesList().stream()
+                        .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
+    dropMessages(Messages.PROBE.or(writes.and(Messages.matchRecipients(owners))));
+    dropMessages(
+        Messages.matchMessage(Message::hasBreakRequest).and(Messages.matchRecipients(survivors)));
+    load.runTransactions(25, 3_000);
   }
 
   private void interruptRecoveries() {

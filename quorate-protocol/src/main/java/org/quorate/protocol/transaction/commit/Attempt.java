@@ -133,6 +133,7 @@ public final class Attempt implements RegisterCall.Listener {
             context::admitVoter);
     this.proposer = new Proposer(context, this, proof);
     this.progress = new ProgressSender(context, this);
+    plan.marks().startAttempt();
     context.requester().registerHandler(requests.getAttemptId(), this::handleNotice);
   }
 
@@ -182,7 +183,11 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.QUEUED);
     context.countEvent("queue_waits");
     requests.permitQueueing();
-    QueueRound round = new QueueRound(this, entry, waitsForPredecessors, onGranted);
+    LockRequest.Entry marked =
+        entry.hasChange()
+            ? entry.toBuilder().setChange(addBreakMark(entry.getKey(), entry.getChange())).build()
+            : entry;
+    QueueRound round = new QueueRound(this, marked, waitsForPredecessors, onGranted);
     hasQueuedChange = round.hasChange();
     startRound(round);
   }
@@ -320,8 +325,9 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.WRITING);
     Change change = RequestPlanner.createReceiptChange(receipt);
     KeyChange receiptChange = KeyChange.newBuilder().setKey(receiptKey).setChange(change).build();
-    WriteSet writeSet =
-        new WriteSet(receiptChange, changes, references, valueHashes, lockedRecords);
+    Map<ByteString, Change> marked =
+        ImmutableMap.copyOf(Maps.transformEntries(changes, this::addBreakMark));
+    WriteSet writeSet = new WriteSet(receiptChange, marked, references, valueHashes, lockedRecords);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
@@ -346,6 +352,11 @@ public final class Attempt implements RegisterCall.Listener {
               context.requester().getPolicy().computeDelayMillis(1),
               this::proposeAbortWithoutVotes);
     }
+  }
+
+  private Change addBreakMark(ByteString key, Change change) {
+    LockedRecord locked = lockedRecords.get(key);
+    return locked == null ? plan.marks().addMark(key, change) : locked.addMark(change);
   }
 
   /** A resolver that can send but not receive leaves the count of its votes to the other owners. */
@@ -413,6 +424,7 @@ public final class Attempt implements RegisterCall.Listener {
   /** Counts a vote of any round. */
   void observeVote(Peer sender, Vote vote) {
     proof.addVote(vote);
+    plan.marks().addVote(vote);
     owners.addVote(sender, vote);
     progress.observeVote();
   }

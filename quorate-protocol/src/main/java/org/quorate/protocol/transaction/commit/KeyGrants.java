@@ -128,7 +128,18 @@ final class KeyGrants {
         isFolded,
         minTimestamp,
         tally.countReplies(Vote::getExceedsDiskLimit) > 0,
+        needsBreakMark(record, tally),
         tally.getOrigin());
+  }
+
+  /** A grant may precede the break, unless its own record has the mark. */
+  private static boolean needsBreakMark(Record record, QuorumTally<Vote> tally) {
+    return tally.countReplies(Vote::hasBreakMark) > 0
+        || (record.hasBreakMark()
+            && !tally.hasQuorum(
+                grant ->
+                    grant.getRecord().hasBreakMark()
+                        && grant.getRecord().getBreakMark() == record.getBreakMark()));
   }
 
   /** Returns the committed predecessors that the newest record lacks, in their order. */

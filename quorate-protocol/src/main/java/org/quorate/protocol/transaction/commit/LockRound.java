@@ -240,7 +240,7 @@ abstract class LockRound extends QuorumCall<Vote> {
       case RECOVERING, BROKEN -> Kind.RECOVERED;
       case OVERLOADED -> Kind.OVERLOADED;
       case EXPIRED -> Kind.EXPIRED;
-      case LATE, UNRECOGNIZED -> Kind.CONFLICT;
+      case LATE, WRONG_MARK, UNRECOGNIZED -> Kind.CONFLICT;
     };
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.protocol.transaction.commit;
 
+import org.quorate.protocol.BreakMarks;
+import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 
@@ -11,6 +13,7 @@ import org.quorate.protocol.wire.Record;
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
  * @param exceedsDiskLimit whether some owner would refuse more data
+ * @param needsBreakMark whether a broken attempt on the key may have no outcome
  * @param origin the configuration that has granted the lock
  */
 record LockedRecord(
@@ -19,4 +22,12 @@ record LockedRecord(
     boolean isFolded,
     long minTimestamp,
     boolean exceedsDiskLimit,
-    QuorumOrigin origin) {}
+    boolean needsBreakMark,
+    QuorumOrigin origin) {
+  /** Returns {@code change} with its break mark, if it needs one. */
+  Change addMark(Change change) {
+    return needsBreakMark
+        ? change.toBuilder().setBreakMark(BreakMarks.getNextMark(record)).build()
+        : change;
+  }
+}

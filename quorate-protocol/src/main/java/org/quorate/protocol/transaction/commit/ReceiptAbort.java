@@ -79,7 +79,8 @@ public final class ReceiptAbort {
             /* snapshotTimestamp= */ 0,
             Admission.createExempt(context),
             isUnprompted,
-            /* memberTransactionId= */ ByteString.EMPTY);
+            /* memberTransactionId= */ ByteString.EMPTY,
+            new VotedKeyMarks());
     Attempt attempt = new Attempt(context, plan, listener);
     attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -154,6 +155,9 @@ public final class WriteSet {
     for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
       ByteString key = locked.getKey();
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
+      if (locked.getValue().record().hasBreakMark()) {
+        return ImmutableMap.of();
+      }
       if (Records.isSelfContained(change)
           && !references.containsKey(key)
           && !locked.getValue().exceedsDiskLimit()) {
@@ -161,7 +165,10 @@ public final class WriteSet {
         byteCount += key.size() + change.getSerializedSize();
       }
     }
-    return byteCount <= MAX_PROPOSAL_BYTES ? carried : ImmutableMap.of();
+    // A revived shard may keep a delivery waiting for the outcome of a change with a break mark.
+    return byteCount <= MAX_PROPOSAL_BYTES && !Iterables.any(changes.values(), Change::hasBreakMark)
+        ? carried
+        : ImmutableMap.of();
   }
 
   private static Change addUnchangedValue(Change change, LockedRecord locked) {
@@ -170,7 +177,7 @@ public final class WriteSet {
     }
     Change.Replace.Builder replace = change.getReplace().toBuilder();
     Record record = locked.record();
-    return Change.newBuilder()
+    return change.toBuilder()
         .setReplace(
             record.hasValue() ? replace.setValue(record.getValue()) : replace.setDelete(true))
         .build();

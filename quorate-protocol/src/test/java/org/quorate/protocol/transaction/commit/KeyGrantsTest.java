@@ -36,12 +36,28 @@ class KeyGrantsTest {
         .isEqualTo(expectedVersion);
   }
 
+  /** A marked version can end the write lock of a broken attempt at an owner with no register. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void keepsBreakMarkUnlessQuorumOfGrantsHasIt(boolean hasQuorum, boolean expected) {
+    Record.Builder marked = Record.newBuilder().setVersion(2).setBreakMark(1);
+    addGrant(
+        Voter.newBuilder().setEpoch(1), hasQuorum ? marked : Record.newBuilder().setVersion(1));
+    addGrant(Voter.newBuilder().setEpoch(1).setIndex(1), marked);
+
+    assertThat(requireNonNull(grants.findRecord(tally)).needsBreakMark()).isEqualTo(expected);
+  }
+
   private void addGrant(Voter.Builder voter, long version) {
+    addGrant(voter, Record.newBuilder().setVersion(version));
+  }
+
+  private void addGrant(Voter.Builder voter, Record.Builder record) {
     Vote grant =
         Vote.newBuilder()
             .setKind(Vote.Kind.GRANTED)
             .setVoter(voter.setCount(3))
-            .setRecord(Record.newBuilder().setVersion(version))
+            .setRecord(record)
             .build();
     tally.addReply(grant.getVoter(), grant);
     grants.addGrant(grant);

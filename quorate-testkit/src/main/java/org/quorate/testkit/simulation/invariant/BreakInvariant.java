@@ -104,7 +104,7 @@ public final class BreakInvariant implements MessageObserver {
 
   private void addChosenValue(BreakRequest request, SimulatedHost sender) {
     Register register = request.getRegister();
-    LockBreak value = register.getLockBreak();
+    LockBreak value = register.getLockBreak().toBuilder().clearSettled().build();
     if (!value.getChosen() || isExempt.test(request.getKey())) {
       return;
     }

@@ -1,0 +1,260 @@
+package org.quorate.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.Messages.matchMessage;
+import static org.quorate.testkit.scenario.Messages.matchRecipients;
+import static org.quorate.testkit.scenario.Messages.matchSenders;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.quorate.api.Outcome;
+import org.quorate.api.TransactionId;
+import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.wire.Change;
+import org.quorate.protocol.wire.LockRequest;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.testkit.simulation.SimulatedClient;
+import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.MessageRule;
+
+/** B and C break the lock of an orphan whose COMMIT is chosen, and only A survives. */
+class BreakMarkScenarioTest extends MemberScenario {
+  private static final String ORPHAN_KEY = "stock/saw";
+  private static final Predicate<Envelope> WRITE =
+      matchMessage(
+          message ->
+              message.getLockRequest().getEntriesList().stream()
+                  .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
+
+  enum Rival {
+    PUT,
+    CHECKED_PUT,
+    DELETE,
+    READ,
+    ADD,
+    DELEGATED
+  }
+
+  enum Orphan {
+    WRITE,
+    READ,
+    DELEGATED
+  }
+
+  /** Matches whatever would tell the record owners the outcome of the orphan. */
+  private Predicate<Envelope> orphanOutcomes = envelope -> false;
+
+  @CartesianTest
+  void revivalAbandonsOrphanAfterRivals(
+      @CartesianTest.Enum Rival rival, @CartesianTest.Values(ints = {1, 3}) int rivalCount) {
+    breakLock(Orphan.WRITE);
+    for (int version = 1; version <= rivalCount; version++) {
+      assertCommitted(startRival(rival, version));
+    }
+    waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 1 + rivalCount);
+
+    assertRevivalKeepsRecord();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revivalAbandonsOrphanAfterOutcomeOfRivalLock(Rival rival) {
+    breakLock(Orphan.WRITE);
+    dropCommitsAtSurvivor();
+    assertCommitted(startRival(rival, /* version= */ 1));
+    runSeconds(1);
+    assertThat(NodeState.getStoredRecord(nodeA, KEY).getVersion()).isOne();
+
+    assertRevivalKeepsRecord();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revivalAbandonsOrphanAfterMissedRival(Orphan orphan) {
+    breakLock(orphan);
+    dropCommitsAtSurvivor();
+    MessageRule requests = dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA)));
+    assertCommitted(startRival(Rival.ADD, /* version= */ 1));
+    requests.remove();
+    assertCommitted(startRival(Rival.PUT, /* version= */ 2));
+    runSeconds(1);
+
+    assertRevivalKeepsRecord();
+  }
+
+  /** The lost owners may have acknowledged the write, and refused the rival. */
+  @ParameterizedTest
+  @EnumSource(names = {"PUT", "DELETE"})
+  void revivalTakesWriteAfterAbandonedRival(Rival rival) {
+    Call orphan = breakLock(Orphan.WRITE);
+    dropMessages(Messages.REGISTER_REQUEST.or(Messages.REGISTER_REPLY));
+    Call call = startRival(rival, /* version= */ 1);
+    awaitMessage(Messages.CHANGE.and(matchSenders(call.client())));
+    cluster.runFor(Duration.ofMillis(500));
+    call.client().crash();
+
+    reviveSurvivor();
+
+    assertThat(resolveOutcome(orphan.id())).isEqualTo(Outcome.COMMITTED);
+    assertThat(readValue(KEY)).isEqualTo("7");
+  }
+
+  /** The rival follows the orphan's ABANDON, so it sets no mark. */
+  @Test
+  void revivalAbandonsOrphanAgainIfRivalHasWrittenItsVersion() {
+    breakLock(Orphan.WRITE);
+    removeNetworkFaults();
+    hideBreaksFromSurvivor();
+    dropMessages(
+        Messages.RECOVERY.or(orphanOutcomes).and(matchRecipients(nodeA).or(matchSenders(nodeA))));
+    runSeconds(10);
+    assertCommitted(startRival(Rival.PUT, /* version= */ 1));
+    waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 2);
+    assertThat(NodeState.getStoredRecord(nodeA, KEY).hasBreakMark()).isFalse();
+
+    assertRevivalKeepsRecord();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksEndWithOutcomeOfOrphan(boolean replacesOwners) {
+    breakLock(Orphan.WRITE);
+    removeNetworkFaults();
+    MessageRule writes = dropMessages(WRITE.or(orphanOutcomes));
+    if (replacesOwners) {
+      replaceAllNodes();
+    }
+    assertCommitted(startRival(Rival.PUT, /* version= */ 1));
+    runSeconds(2);
+    assertThat(cluster.getOwners(KEY))
+        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBreakMark() == 1);
+
+    writes.remove();
+    runSeconds(20);
+    List<Envelope> carriedWrites = watchMessages(WRITE);
+    assertCommitted(startRival(Rival.PUT, /* version= */ 2));
+    assertThat(carriedWrites).isEmpty();
+    assertCommitted(startRival(Rival.PUT, /* version= */ 3));
+
+    assertThat(carriedWrites).isNotEmpty();
+  }
+
+  /** That mark would make a revived shard refuse the committed write of version 1. */
+  @Test
+  void refusesVoteWithOutdatedMark() {
+    startCluster(3);
+    MessageRule requests = dropMessages(Messages.CHANGE.or(Messages.REGISTER_REQUEST));
+    SimulatedClient sender = addClient();
+    Call call = startCommit(createDecrement());
+    LockRequest.Builder request =
+        awaitMessage(Messages.CHANGE).message().getLockRequest().toBuilder();
+    call.client().crash();
+    runSeconds(1);
+    requests.remove();
+    Change.Builder change = request.getEntries(0).getChange().toBuilder().setBreakMark(0);
+    request.setEntries(0, request.getEntries(0).toBuilder().setChange(change));
+
+    List<Envelope> refusals = watchMessages(Messages.matchVote(Vote.Kind.WRONG_MARK));
+    sender
+        .getSession()
+        .getContext()
+        .send(nodeA.getHost().getPeer(), Message.newBuilder().setLockRequest(request));
+    runSeconds(1);
+
+    assertThat(refusals).hasSize(1);
+  }
+
+  private Call breakLock(Orphan orphan) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    dropMessages(Messages.PROBE.or(WRITE));
+    hideBreaksFromSurvivor();
+    // With the orphan's lock, A would keep the voted keys of rivals waiting.
+    MessageRule locks = dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA)));
+    TransactionRequest.Builder request = TransactionRequest.newBuilder().put(ORPHAN_KEY, "7");
+    if (orphan != Orphan.READ) {
+      request.put(KEY, "7");
+    }
+    Call call =
+        startTransaction(
+            orphan == Orphan.DELEGATED ? addDelegatingMember() : addClient(),
+            createReadAndCommit(KEY, request.build()));
+    Envelope write = awaitMessage(WRITE);
+    assertThat(Messages.FROM_NODE.test(write)).isEqualTo(orphan == Orphan.DELEGATED);
+    ByteString id = write.message().getLockRequest().getTransactionId();
+    orphanOutcomes = Messages.matchDecisions(TransactionId.fromByteArray(id.toByteArray()));
+    cluster.runFor(Duration.ofMillis(100));
+    call.client().crash();
+    awaitLocks(KEY, 0, nodeB, nodeC);
+    locks.remove();
+    return call;
+  }
+
+  private void hideBreaksFromSurvivor() {
+    dropMessages(
+        matchMessage(message -> message.hasBreakRequest() || message.hasDelegationRequest())
+            .or(Messages.RANGE_REPLY)
+            .or(Messages.DELTA_REPLY)
+            .and(matchRecipients(nodeA).or(matchSenders(nodeA))));
+  }
+
+  private void dropCommitsAtSurvivor() {
+    dropMessages(
+        Messages.ANNOUNCEMENT
+            .or(Messages.REGISTER_REPLY)
+            .or(Messages.REPAIR)
+            .or(matchMessage(Message::hasFetchReply))
+            .and(matchRecipients(nodeA)));
+  }
+
+  private SimulatedClient addDelegatingMember() {
+    return cluster.addClient(createMember("ada", "read,write:stock/*", "read:ban/*"));
+  }
+
+  private Call startRival(Rival rival, long version) {
+    TransactionRequest.Builder request = TransactionRequest.newBuilder();
+    return switch (rival) {
+      case PUT -> startCommit(createBlindPut("rival"));
+      case CHECKED_PUT -> startCommit(request.expect(KEY, version).put(KEY, "rival").build());
+      case DELETE -> startCommit(request.delete(KEY).build());
+      case READ ->
+          startTransaction(addClient(), createReadAndCommit(KEY, request.put("note", "a").build()));
+      case ADD -> startCommit(createDecrement());
+      case DELEGATED ->
+          startTransaction(
+              addDelegatingMember(), createReadAndCommit(KEY, createBlindPut("rival")));
+    };
+  }
+
+  private void assertRevivalKeepsRecord() {
+    String expected = readValue(KEY);
+
+    reviveSurvivor();
+
+    assertThat(readValue(KEY)).isEqualTo(expected);
+    assertThat(readValue(ORPHAN_KEY)).isNull();
+    assertThat(NodeState.getCount(nodeA, "broken_commits_abandoned")).isPositive();
+  }
+
+  private void reviveSurvivor() {
+    nodeB.crash();
+    nodeC.crash();
+    removeNetworkFaults();
+    cluster.setBootstrapNodes(List.of(nodeA));
+    runSeconds(15);
+    recoverShards();
+  }
+
+  private @Nullable String readValue(String key) {
+    return requireNonNull(addClient().readSnapshot(List.of(key)).get(key)).getString();
+  }
+}
