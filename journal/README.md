@@ -25,7 +25,7 @@ Each file records one design decision: the problem, every option with its number
 - [Early delegation](early-delegation.md)
 - [Containing a regional failure](failure-containment.md)
 - [Breaking read locks, so that a booking takes two round trips](lock-breaks.md)
-- [A lock break survives a revival with any change that follows it](break-marks.md)
+- [A lock break survives a revival with any change that follows it](lost-breaks.md)
 - [The cost of messages, first contacts and garbage collection](message-cost.md)
 - [The store's CPU time and disk writes](store-cost.md)
 - [Validation in place of the lock check](validation.md)

@@ -21,7 +21,7 @@ it holds a commit. The shard therefore waits until an operator, who has been sho
 
 **What was fixed around them.** A revival is refused if any survivor reaches a missing owner. The shard
 [takes the writes in flight](../revival-settlement.md) before it opens, and the command lists commits whatever the age of their ID. Owners that return set their records aside, so the missing
-writes of both cases can be read and imported. A [lock break](../break-marks.md) now survives with any change that follows it.
+writes of both cases can be read and imported. A [lock break](../lost-breaks.md) now survives with any change that follows it.
 
 **Tests.** `RevivalScenarioTest.revivalKeepsTransferWhole` and
 `majorityThatIsCutOffDoesNotCommitBesideRevivedShard`, both expected to fail.

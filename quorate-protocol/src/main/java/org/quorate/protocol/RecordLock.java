@@ -2,11 +2,13 @@ package org.quorate.protocol;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.LockRequest;
@@ -79,7 +81,11 @@ public final class RecordLock {
 
   /** Returns the lock without what differs between owners. */
   public Lock encodeForExport() {
-    return encodeForMerge().toBuilder().clearMaxTimestamp().clearFirstEpoch().build();
+    return encodeForMerge().toBuilder()
+        .clearMaxTimestamp()
+        .clearFirstEpoch()
+        .clearReportedBreak()
+        .build();
   }
 
   /** Returns what a waiter needs in order to apply the lock itself, less a large change. */
@@ -165,6 +171,10 @@ public final class RecordLock {
     return new RecordLock(wire.toBuilder().setFirstEpoch(epoch));
   }
 
+  public RecordLock addReportedBreak(BrokenLock reported) {
+    return new RecordLock(wire.toBuilder().setReportedBreak(reported));
+  }
+
   public RecordLock markCommitted(long timestamp) {
     return new RecordLock(wire.toBuilder().setCommitTimestamp(timestamp));
   }
@@ -182,6 +192,9 @@ public final class RecordLock {
                 .setCommitTimestamp(Math.max(getCommitTimestamp(), source.getCommitTimestamp()));
     if (source.hasChange() && !merged.hasChange()) {
       merged.setChange(source.getChange());
+    }
+    if (source.wire.hasReportedBreak()) {
+      merged.setReportedBreak(source.wire.getReportedBreak());
     }
     if (isProvisional() && !merged.getProvisional()) {
       // R6: readers have passed this owner's lock, so its grant permits no commit below them.
@@ -307,6 +320,13 @@ public final class RecordLock {
 
   public Change getChange() {
     return wire.getChange();
+  }
+
+  /** Returns the breaks that the change lists, and a reported one of this lock. */
+  public List<BrokenLock> listKnownBreaks() {
+    return BrokenLocks.mergeLists(
+        wire.hasReportedBreak() ? ImmutableList.of(wire.getReportedBreak()) : ImmutableList.of(),
+        getChange().getBrokenLocksList());
   }
 
   /** Returns a timestamp below which the attempt never commits. */

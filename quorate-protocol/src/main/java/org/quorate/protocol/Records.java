@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -135,7 +136,14 @@ public final class Records {
   public static Record applyLock(Record record, RecordLock lock, long commitTimestamp) {
     Record.Builder next =
         record.toBuilder().setVersion(record.getVersion() + 1).setTimestamp(commitTimestamp);
-    BreakMarks.applyMark(record, lock.getChange(), next);
+    if (record.getBrokenLocksCount() + lock.getChange().getBrokenLocksCount() > 0) {
+      // A guarded update removes no break, because its votes may precede that break.
+      next.clearBrokenLocks()
+          .addAllBrokenLocks(
+              BrokenLocks.mergeLists(
+                  lock.getChange().getBrokenLocksList(),
+                  lock.isShared() ? record.getBrokenLocksList() : ImmutableList.of()));
+    }
     if (!lock.getChange().hasReplace()) {
       next.clearWriter();
       return (canUpdate(record, lock.getChange())
@@ -173,8 +181,8 @@ public final class Records {
             .compare(record.getVersion(), other.getVersion())
             .compare(record.getTimestamp(), other.getTimestamp())
             .compare(record.getWriter(), other.getWriter())
-            .compareFalseFirst(record.hasBreakMark(), other.hasBreakMark())
-            .compare(record.getBreakMark(), other.getBreakMark())
+            .compare(
+                record.getBrokenLocksList(), other.getBrokenLocksList(), BrokenLocks.LIST_ORDER)
             .compareFalseFirst(record.hasValue(), other.hasValue())
             .compare(
                 record.getValue(), other.getValue(), ByteString.unsignedLexicographicalComparator())

@@ -18,6 +18,7 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
@@ -360,6 +361,7 @@ public final class DecisionOwner {
     ByteString receiptKey = OwnerContext.toReceiptKey(request.getTransactionId());
     for (KeyChange write : proposal.getWritesList()) {
       Change.Replace replace = write.getChange().getReplace();
+      BrokenLocks.checkList(write.getChange());
       checkArgument(
           write.getKey().size() <= Limits.MAX_KEY_BYTES
               && replace.getValue().size() <= Limits.MAX_VALUE_BYTES

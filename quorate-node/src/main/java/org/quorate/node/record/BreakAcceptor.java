@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.api.Limits;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.Peer;
@@ -16,6 +19,7 @@ import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.routing.QuorumOrigins;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
@@ -88,8 +92,28 @@ final class BreakAcceptor {
 
   /** Takes charge of the registers of a record's {@code row} after a merge or an activation. */
   void adoptRow(Replica replica, LiveRow row) {
+    restoreLostBreaks(replica, row);
     for (Register register : ImmutableList.copyOf(row.getRegisters())) {
       adoptRegister(replica, row, register);
+    }
+  }
+
+  /**
+   * Gives a closed revived shard the registers of the breaks that the record or a lock of {@code
+   * row} lists. Any other shard has its registers at a quorum, and does not rely on a client's
+   * list.
+   */
+  void restoreLostBreaks(Replica replica, LiveRow row) {
+    if (!replica.getConfiguration().hasPendingRevival() || Keys.isReceiptKey(row.getKey())) {
+      return;
+    }
+    List<BrokenLock> listed = new ArrayList<>(row.getRecord().getBrokenLocksList());
+    row.getLocks().forEach(lock -> listed.addAll(lock.listKnownBreaks()));
+    for (BrokenLock lock : listed) {
+      if (!row.getBreakRegister(lock.getAttemptId()).getLockBreak().getChosen()) {
+        context.peer().countEvent("lost_breaks_restored");
+        context.rows().putRegister(row, BrokenLocks.toRegister(lock));
+      }
     }
   }
 

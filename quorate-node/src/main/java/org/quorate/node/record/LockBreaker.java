@@ -9,11 +9,13 @@ import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.wire.LockRequest;
@@ -58,6 +60,19 @@ final class LockBreaker {
     if (lock != null && !lock.hasChange() && !Keys.isReceiptKey(key)) {
       ensureTask(key, lock.getTransactionId(), attemptId, /* hasBlockedWrite= */ false);
     }
+  }
+
+  /**
+   * Returns whether the read lock of {@code entry} has to wait for a quorum of its decision shard,
+   * because the key is close to its limit of breaks.
+   */
+  boolean requiresReceipt(LockRequest request, LockRequest.Entry entry) {
+    LiveRow row = context.rows().findPendingRow(entry.getKey());
+    return row != null
+        && Records.isRecordRead(entry)
+        && !request.getFollowsReceipt()
+        && row.getLock(request.getAttemptId()) == null
+        && row.countUnsettledBreaks() >= BrokenLocks.MAX_UNSETTLED_COUNT / 4;
   }
 
   /** Has a value chosen in the register whose promise blocks the write of {@code request}. */
@@ -183,12 +198,15 @@ final class LockBreaker {
     }
 
     private boolean mayBreak(Replica replica) {
-      RecordLock lock = context.rows().getRow(key).getLock(attemptId);
+      LiveRow row = context.rows().getRow(key);
+      RecordLock lock = row.getLock(attemptId);
       return lock != null
           && !lock.hasChange()
           && isFromCurrentBranch(lock, replica.getConfiguration().getRoute())
           && !context.recentDecisions().containsKey(attemptId)
           && !getRegister().getLockBreak().getChosen()
+          && (getRegister().hasLockBreak()
+              || row.countUnsettledBreaks() < BrokenLocks.MAX_UNSETTLED_COUNT)
           && context.rows().getBreakRegisterCount() < MAX_REGISTER_COUNT;
     }
 

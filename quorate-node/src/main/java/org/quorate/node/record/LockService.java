@@ -18,6 +18,7 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.MessageParts;
@@ -104,6 +105,7 @@ final class LockService {
     }
     for (LockRequest.Entry entry : request.getEntriesList()) {
       Change change = entry.getChange();
+      BrokenLocks.checkList(change);
       checkArgument(
           entry.getKey().size() <= Limits.MAX_KEY_BYTES
               && LargeValues.getValue(change).size() <= Limits.MAX_VALUE_BYTES,
@@ -151,7 +153,7 @@ final class LockService {
       // If the decision shard had no quorum, nobody could end the lock until it returned.
       boolean isUnlocked =
           !exceedsSenderLimit
-              && request.getTentative()
+              && (request.getTentative() || breaker.requiresReceipt(request, entry))
               && !isWrite
               && !isDecisionShard(replica, request);
       if (isUnlocked

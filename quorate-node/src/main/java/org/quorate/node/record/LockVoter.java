@@ -16,7 +16,6 @@ import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.BoundedMap;
-import org.quorate.protocol.BreakMarks;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
@@ -58,11 +57,13 @@ final class LockVoter {
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
+  private final BreakAcceptor breaks;
 
   /** The timestamp of the version that a transaction last read from a key without writing. */
   private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
 
-  LockVoter(OwnerContext context, LockHolders holders) {
+  LockVoter(OwnerContext context, LockHolders holders, BreakAcceptor breaks) {
+    this.breaks = breaks;
     this.context = context;
     this.locks = context.rows().getLockTable();
     this.holders = holders;
@@ -117,6 +118,8 @@ final class LockVoter {
       LockRequest request,
       LockRequest.Entry entry,
       QueueState queue) {
+    locks.addReportedBreaks(row, entry.getChange());
+    breaks.restoreLostBreaks(replica, row);
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {
       // Another owner has skipped this read lock, and the vote must not inherit its grant.
@@ -135,9 +138,7 @@ final class LockVoter {
                           && !lock.isUnconditional()
                           && !lock.isYoungerThan(request)));
     }
-    if (row.hasUnsettledBreak()) {
-      vote.setBreakMark(BreakMarks.getNextMark(row.getRecord()));
-    }
+    vote.addAllBrokenLocks(row.listBrokenLocks());
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
@@ -227,8 +228,9 @@ final class LockVoter {
       // Later locks never revoke a grant.
       return Vote.Kind.GRANTED;
     }
-    if (entry.getMode() == LockRequest.Mode.VOTE && hasWrongMark(row, change)) {
-      return Vote.Kind.WRONG_MARK;
+    if (entry.getMode() == LockRequest.Mode.VOTE
+        && !change.getBrokenLocksList().containsAll(row.listBrokenLocks())) {
+      return Vote.Kind.UNLISTED_BREAK;
     }
     if (entry.getSkippable() && (queue.hasOlderWaiter() || prefersSharedLock(row))) {
       return Vote.Kind.SKIPPED;
@@ -245,23 +247,25 @@ final class LockVoter {
       return Vote.Kind.EXPIRED;
     }
     Register breakRegister = row.getBreakRegister(request.getAttemptId());
-    long expectedVersion = entry.getChange().getReplace().getExpectedVersion();
-    if (LockBreaks.isBrokenAt(breakRegister, expectedVersion)) {
+    boolean isRevived = replica.getConfiguration().hasPendingRevival();
+    if (LockBreaks.isBrokenAt(breakRegister, entry.getChange().getReplace().getExpectedVersion())
+        || (isRevived && hasRivalVersion(row.getRecord(), request.getAttemptId(), entry))) {
       return Vote.Kind.BROKEN;
     }
-    if (replica.getConfiguration().hasPendingRevival()) {
-      // Despite a promise, the lost owners may have kept the lock and acknowledged this write.
-      return LostChainWrites.classifyWrite(
-          row.getRecord(), row.getLocks(), request, expectedVersion);
-    }
-    return LockBreaks.isUndecided(breakRegister) ? Vote.Kind.RECOVERING : Vote.Kind.ACKNOWLEDGED;
+    // The lost owners of a revived shard may have kept the lock, and acknowledged this write.
+    return LockBreaks.isUndecided(breakRegister) && !isRevived
+        ? Vote.Kind.RECOVERING
+        : Vote.Kind.ACKNOWLEDGED;
   }
 
-  /** A mark below the next one would exclude a write that has committed. */
-  private static boolean hasWrongMark(LiveRow row, Change change) {
-    return change.hasBreakMark()
-        ? change.getBreakMark() < BreakMarks.getNextMark(row.getRecord())
-        : row.hasUnsettledBreak();
+  /**
+   * Returns whether another attempt has committed the version that {@code entry} would write. The
+   * survivors of a revival may all have missed the ABANDON that permits that.
+   */
+  private static boolean hasRivalVersion(Record record, long attemptId, LockRequest.Entry entry) {
+    return !Keys.isReceiptKey(entry.getKey())
+        && record.getVersion() == entry.getChange().getReplace().getExpectedVersion() + 1
+        && record.getWriter() != attemptId;
   }
 
   /**

@@ -82,7 +82,7 @@ public final class RecordOwner {
     repairer = new RecordRepairer(context);
     breaks = new BreakAcceptor(context, holders, repairer, this::releaseRow);
     decisions = new DecisionOwner(context, this::applyOutcome);
-    voter = new LockVoter(context, holders);
+    voter = new LockVoter(context, holders, breaks);
     lockRequests = new LockService(context, holders, voter, repairer, breaker, decisions);
     context.rows().setMergeListener(this::handleMerge);
     context.replicas().addListener(this::handleReplicaChange);

@@ -1,16 +1,20 @@
 package org.quorate.node.state;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Row;
@@ -137,9 +141,16 @@ public final class LiveRow {
     return register != null && register.hasLockBreak() ? register : Register.getDefaultInstance();
   }
 
-  /** Returns whether the changes of this key need a break mark. */
-  public boolean hasUnsettledBreak() {
-    return !registers.isEmpty() && Iterables.any(registers.values(), LockBreaks::isUnsettled);
+  /** Returns the breaks that the next change of this key has to list. */
+  public List<BrokenLock> listBrokenLocks() {
+    return registers.isEmpty()
+        ? ImmutableList.of()
+        : BrokenLocks.listUnsettled(registers.values(), getRecord());
+  }
+
+  /** Returns how many breaks are started or chosen, and wait for their attempts' outcomes. */
+  public int countUnsettledBreaks() {
+    return Iterables.size(Iterables.filter(registers.values(), LockBreaks::isUnsettled));
   }
 
   /** R8: returns whether the record, alone or with a chosen break, ends {@code lock}. */

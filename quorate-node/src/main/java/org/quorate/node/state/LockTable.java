@@ -19,6 +19,7 @@ import org.quorate.protocol.Records;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.LockRequest;
@@ -41,6 +42,7 @@ public final class LockTable {
   public static final long WAITER_EXPIRY_MILLIS = 4_000;
 
   private static final int LOCK_OVERHEAD_BYTES = 400;
+  private static final int BROKEN_LOCK_HEAP_BYTES = 112;
   private static final int KEY_HASH_HEAP_BYTES = 64;
 
   /** What an owner still has to do after {@link #applyDecision}. */
@@ -160,6 +162,16 @@ public final class LockTable {
         findOrCreateLock(row, Keys.getTransactionId(row.key), attemptId, /* priority= */ 0);
     if (!lock.hasChange()) {
       writeLock(row, lock.replaceChange(change));
+    }
+  }
+
+  /** Notes each break that {@code change} lists in its lock, if this owner still has that. */
+  public void addReportedBreaks(LiveRow row, Change change) {
+    for (BrokenLock reported : change.getBrokenLocksList()) {
+      RecordLock lock = row.getLock(reported.getAttemptId());
+      if (lock != null) {
+        updateLock(row, lock.addReportedBreak(reported));
+      }
     }
   }
 
@@ -313,6 +325,7 @@ public final class LockTable {
     return LOCK_OVERHEAD_BYTES
         + change.getReplace().getValue().size()
         + change.getAppend().size()
+        + BROKEN_LOCK_HEAP_BYTES * change.getBrokenLocksCount()
         + KEY_HASH_HEAP_BYTES * lock.getUnorderedKeyHashes().size();
   }
 }

@@ -2,13 +2,15 @@ package org.quorate.node.state;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import java.nio.ByteBuffer;
 import org.quorate.protocol.wire.Record;
 
 /** A committed record or outcome as a scan finds it, parsed on demand. */
 public record StoredRecord(ByteString storageKey, ByteString storageValue) {
-  /** The largest encoding of a version, a timestamp, a writer and a break mark. */
-  private static final int MAX_TOMBSTONE_BYTES = 42;
+  /** The first byte of a stored value that has its key, which a tombstone omits. */
+  private static final byte KEY_TAG =
+      Record.KEY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   /** Returns the position that orders the record in the store. */
   public long getPosition() {
@@ -24,7 +26,7 @@ public record StoredRecord(ByteString storageKey, ByteString storageValue) {
   }
 
   boolean isTombstone() {
-    return storageValue.size() <= MAX_TOMBSTONE_BYTES
+    return (storageValue.isEmpty() || storageValue.byteAt(0) != KEY_TAG)
         && getPeriod() == Region.RECORD_PERIOD
         && !NodeStore.parseValue(Record.parser(), storageValue).hasValue();
   }

@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,7 +24,7 @@ import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.commit.AttemptPlan;
 import org.quorate.protocol.transaction.commit.ReadPlan;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
-import org.quorate.protocol.transaction.commit.VotedKeyMarks;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Record;
 
@@ -43,7 +44,7 @@ final class CallAttempts {
   private final Attempt.Listener listener;
   private final IdRenewal renewal;
   private final RecoveryDelay recoveryDelay;
-  private final VotedKeyMarks marks = new VotedKeyMarks();
+  private final Map<ByteString, List<BrokenLock>> reportedBreaks = new HashMap<>();
 
   /** The latest version read of each key whose value was needed. It spares a second download. */
   private final Map<ByteString, Record> knownRecords = new HashMap<>();
@@ -135,7 +136,7 @@ final class CallAttempts {
             admission,
             /* isUnprompted= */ false,
             memberTransactionId,
-            marks);
+            reportedBreaks);
     openAttempt = new Attempt(context, plan, listener);
     return openAttempt;
   }

@@ -343,12 +343,14 @@ class LockBreakScenarioTest extends Scenario {
         .containsEntry(KEY, createValue(getFloor() + 2, "rival"));
   }
 
-  /** Only the break mark differs from a commit of the orphan, and one rival after it. */
+  /**
+   * Only the record's list of breaks differs from a commit of the orphan, and one rival after it.
+   */
   @Test
   void revivedShardRefusesWriteThatTwoRivalsHaveFollowed() {
     Call call = reviveAfterMissedBreak(/* rivalCount= */ 2);
 
-    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.ABORTED);
+    assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.EXPIRED);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.quorate.api.Outcome;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
@@ -89,6 +90,32 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(30);
     assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
     verifyRecord(2, "9");
+  }
+
+  /** Each unsettled break enlarges the record, so later attempts lock their receipts first. */
+  @Test
+  void servesRecordAfterMoreOrphansThanItMayList() {
+    startShardedCluster(createSettings());
+    List<SimulatedClient> clients = addClients(BrokenLocks.MAX_UNSETTLED_COUNT + 1);
+    SimulatedClient rival = addClient();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    for (SimulatedClient client : clients) {
+      TransactionId id = createRemoteId(client);
+      dropMessages(Messages.matchDecisions(id).and(Messages.OUTCOME));
+      startTransaction(client, id, createReadAndCommit(KEY, createBlindPut("0")));
+      cluster.runFor(Duration.ofMillis(500));
+      client.crash();
+      waitUntil(
+          () ->
+              cluster.getOwners(KEY).stream().allMatch(owner -> countStoredLocks(owner, KEY) == 0));
+    }
+
+    assertCommitted(startCommit(rival, createIdInShardOf(rival, KEY), createBlindPut("9")));
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::resume);
+    List<Envelope> votes = watchMessages(Messages.matchVote(Vote.Kind.UNLOCKED));
+    assertCommitted(startCommit(rival, createRemoteId(rival), createBlindPut("8")));
+    assertThat(votes).isNotEmpty();
+    verifyRecord(3, "8");
   }
 
   @Test

@@ -145,7 +145,10 @@ class RandomRevivalTest extends Scenario {
                         .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
     dropMessages(Messages.PROBE.or(writes.and(Messages.matchRecipients(owners))));
     dropMessages(
-        Messages.matchMessage(Message::hasBreakRequest).and(Messages.matchRecipients(survivors)));
+        Messages.matchMessage(Message::hasBreakRequest)
+            .or(Messages.RANGE_REPLY)
+            .or(Messages.DELTA_REPLY)
+            .and(Messages.matchRecipients(survivors)));
     load.runTransactions(25, 3_000);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -13,11 +14,13 @@ import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.AttemptIds;
+import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
@@ -30,6 +33,7 @@ import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
 import org.quorate.protocol.transaction.paxos.RegisterCall;
 import org.quorate.protocol.wire.AttemptOutcome;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
@@ -87,6 +91,9 @@ public final class Attempt implements RegisterCall.Listener {
   private final ProgressSender progress;
   private final DeadlockDetector deadlocks = new DeadlockDetector(this);
 
+  /** What earlier attempts have learned. It is fixed, because a grant holds for one change. */
+  private final Map<ByteString, List<BrokenLock>> votedKeyBreaks;
+
   /** Every key for which a lock was requested. */
   private final Set<ByteString> requestedKeys = new LinkedHashSet<>();
 
@@ -133,7 +140,7 @@ public final class Attempt implements RegisterCall.Listener {
             context::admitVoter);
     this.proposer = new Proposer(context, this, proof);
     this.progress = new ProgressSender(context, this);
-    plan.marks().startAttempt();
+    this.votedKeyBreaks = ImmutableMap.copyOf(plan.reportedBreaks());
     context.requester().registerHandler(requests.getAttemptId(), this::handleNotice);
   }
 
@@ -183,11 +190,11 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.QUEUED);
     context.countEvent("queue_waits");
     requests.permitQueueing();
-    LockRequest.Entry marked =
+    LockRequest.Entry completed =
         entry.hasChange()
-            ? entry.toBuilder().setChange(addBreakMark(entry.getKey(), entry.getChange())).build()
+            ? entry.toBuilder().setChange(addBrokenLocks(entry.getKey(), entry.getChange())).build()
             : entry;
-    QueueRound round = new QueueRound(this, marked, waitsForPredecessors, onGranted);
+    QueueRound round = new QueueRound(this, completed, waitsForPredecessors, onGranted);
     hasQueuedChange = round.hasChange();
     startRound(round);
   }
@@ -325,9 +332,10 @@ public final class Attempt implements RegisterCall.Listener {
     endRound(AttemptState.WRITING);
     Change change = RequestPlanner.createReceiptChange(receipt);
     KeyChange receiptChange = KeyChange.newBuilder().setKey(receiptKey).setChange(change).build();
-    Map<ByteString, Change> marked =
-        ImmutableMap.copyOf(Maps.transformEntries(changes, this::addBreakMark));
-    WriteSet writeSet = new WriteSet(receiptChange, marked, references, valueHashes, lockedRecords);
+    Map<ByteString, Change> completed = new LinkedHashMap<>();
+    changes.forEach((key, planned) -> completed.put(key, addBrokenLocks(key, planned)));
+    WriteSet writeSet =
+        new WriteSet(receiptChange, completed, references, valueHashes, lockedRecords);
     boolean isReadLocked = hasReceiptLock && writeSet.getVotedKeys().isEmpty();
     LockRequest.Builder request =
         requests.createLockRequest(isReadLocked ? 0 : requests.computeVoteTimestamp());
@@ -354,9 +362,13 @@ public final class Attempt implements RegisterCall.Listener {
     }
   }
 
-  private Change addBreakMark(ByteString key, Change change) {
+  private Change addBrokenLocks(ByteString key, Change change) {
     LockedRecord locked = lockedRecords.get(key);
-    return locked == null ? plan.marks().addMark(key, change) : locked.addMark(change);
+    List<BrokenLock> locks =
+        locked == null
+            ? votedKeyBreaks.getOrDefault(key, ImmutableList.of())
+            : locked.brokenLocks();
+    return locks.isEmpty() ? change : change.toBuilder().addAllBrokenLocks(locks).build();
   }
 
   /** A resolver that can send but not receive leaves the count of its votes to the other owners. */
@@ -424,7 +436,13 @@ public final class Attempt implements RegisterCall.Listener {
   /** Counts a vote of any round. */
   void observeVote(Peer sender, Vote vote) {
     proof.addVote(vote);
-    plan.marks().addVote(vote);
+    if (vote.getBrokenLocksCount() > 0) {
+      plan.reportedBreaks()
+          .merge(
+              vote.getKey(),
+              vote.getBrokenLocksList(),
+              (known, added) -> BrokenLocks.mergeLists(added, known));
+    }
     owners.addVote(sender, vote);
     progress.observeVote();
   }

@@ -1,7 +1,10 @@
 package org.quorate.protocol.transaction.commit;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
 import org.quorate.protocol.rpc.Admission;
+import org.quorate.protocol.wire.BrokenLock;
 
 /**
  * What all rounds of one attempt have in common.
@@ -11,7 +14,7 @@ import org.quorate.protocol.rpc.Admission;
  * @param admission gives the first round's requests their shedding rank
  * @param isUnprompted see {@code LockRequest.unprompted}
  * @param memberTransactionId see {@code LockRequest.member_transaction_id}
- * @param marks shared by the attempts of one call
+ * @param reportedBreaks the broken locks of the voted keys, which each attempt of a call adds to
  */
 public record AttemptPlan(
     ByteString transactionId,
@@ -23,4 +26,4 @@ public record AttemptPlan(
     Admission admission,
     boolean isUnprompted,
     ByteString memberTransactionId,
-    VotedKeyMarks marks) {}
+    Map<ByteString, List<BrokenLock>> reportedBreaks) {}

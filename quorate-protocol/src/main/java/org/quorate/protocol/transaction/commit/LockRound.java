@@ -28,7 +28,9 @@ abstract class LockRound extends QuorumCall<Vote> {
 
   protected final Attempt attempt;
 
-  /** Whether the owners of other shards than the receipt's answer without storing a change. */
+  private final boolean hasChanges;
+
+  /** Whether the owners of other shards than the receipt's may answer without a lock. */
   private boolean isTentative;
 
   private boolean hasUnlockedVote;
@@ -36,9 +38,9 @@ abstract class LockRound extends QuorumCall<Vote> {
   LockRound(Attempt attempt, Collection<ByteString> keys, boolean hasChanges) {
     super(attempt.getContext(), keys, LockRound::isFinal);
     this.attempt = attempt;
+    this.hasChanges = hasChanges;
     isTentative =
-        hasChanges
-            && keys.size() > 1
+        keys.size() > 1
             && keys.contains(attempt.getReceiptKey())
             && !attempt.getOwners().hasDecisionQuorum();
   }
@@ -119,7 +121,8 @@ abstract class LockRound extends QuorumCall<Vote> {
     LockRequest.Builder request =
         createRequest()
             .setExpiresAtMillis(attempt.getExpiresAtMillis())
-            .setTentative(isTentative)
+            .setTentative(hasChanges && isTentative)
+            .setFollowsReceipt(!hasChanges && !isTentative)
             .setUnprompted(attempt.getPlan().isUnprompted());
     for (Target<Vote> target : owned) {
       LockRequest.Entry.Builder entry = createEntry(target.getKey()).setKey(target.getKey());
@@ -240,7 +243,7 @@ abstract class LockRound extends QuorumCall<Vote> {
       case RECOVERING, BROKEN -> Kind.RECOVERED;
       case OVERLOADED -> Kind.OVERLOADED;
       case EXPIRED -> Kind.EXPIRED;
-      case LATE, WRONG_MARK, UNRECOGNIZED -> Kind.CONFLICT;
+      case LATE, UNLISTED_BREAK, UNRECOGNIZED -> Kind.CONFLICT;
     };
   }
 

@@ -1,7 +1,7 @@
 package org.quorate.protocol.transaction.commit;
 
-import org.quorate.protocol.BreakMarks;
-import org.quorate.protocol.wire.Change;
+import java.util.List;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.QuorumOrigin;
 import org.quorate.protocol.wire.Record;
 
@@ -13,7 +13,7 @@ import org.quorate.protocol.wire.Record;
  *     have this version
  * @param minTimestamp the lowest commit timestamp that the version and the grants permit
  * @param exceedsDiskLimit whether some owner would refuse more data
- * @param needsBreakMark whether a broken attempt on the key may have no outcome
+ * @param brokenLocks those that the key's change has to list
  * @param origin the configuration that has granted the lock
  */
 record LockedRecord(
@@ -22,12 +22,5 @@ record LockedRecord(
     boolean isFolded,
     long minTimestamp,
     boolean exceedsDiskLimit,
-    boolean needsBreakMark,
-    QuorumOrigin origin) {
-  /** Returns {@code change} with its break mark, if it needs one. */
-  Change addMark(Change change) {
-    return needsBreakMark
-        ? change.toBuilder().setBreakMark(BreakMarks.getNextMark(record)).build()
-        : change;
-  }
-}
+    List<BrokenLock> brokenLocks,
+    QuorumOrigin origin) {}

@@ -3,6 +3,7 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.quorate.api.TransactionId;
@@ -80,7 +81,7 @@ public final class ReceiptAbort {
             Admission.createExempt(context),
             isUnprompted,
             /* memberTransactionId= */ ByteString.EMPTY,
-            new VotedKeyMarks());
+            /* reportedBreaks= */ new HashMap<>());
     Attempt attempt = new Attempt(context, plan, listener);
     attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;

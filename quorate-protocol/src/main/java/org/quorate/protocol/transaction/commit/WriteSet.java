@@ -3,7 +3,6 @@ package org.quorate.protocol.transaction.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
@@ -155,9 +154,6 @@ public final class WriteSet {
     for (Map.Entry<ByteString, LockedRecord> locked : lockedRecords.entrySet()) {
       ByteString key = locked.getKey();
       Change change = addUnchangedValue(requireNonNull(changes.get(key)), locked.getValue());
-      if (locked.getValue().record().hasBreakMark()) {
-        return ImmutableMap.of();
-      }
       if (Records.isSelfContained(change)
           && !references.containsKey(key)
           && !locked.getValue().exceedsDiskLimit()) {
@@ -165,10 +161,7 @@ public final class WriteSet {
         byteCount += key.size() + change.getSerializedSize();
       }
     }
-    // A revived shard may keep a delivery waiting for the outcome of a change with a break mark.
-    return byteCount <= MAX_PROPOSAL_BYTES && !Iterables.any(changes.values(), Change::hasBreakMark)
-        ? carried
-        : ImmutableMap.of();
+    return byteCount <= MAX_PROPOSAL_BYTES ? carried : ImmutableMap.of();
   }
 
   private static Change addUnchangedValue(Change change, LockedRecord locked) {

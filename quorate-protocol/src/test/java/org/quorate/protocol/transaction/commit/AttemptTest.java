@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -115,7 +116,7 @@ class AttemptTest {
               Admission.createExempt(owners.getContext()),
               /* isUnprompted= */ false,
               /* memberTransactionId= */ ByteString.EMPTY,
-              new VotedKeyMarks()),
+              /* reportedBreaks= */ new HashMap<>()),
           (outcome, failure) ->
               callbacks.add(
                   Records.isCommit(outcome.getDecision())

@@ -10,6 +10,7 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.ScriptedOwners;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Vote;
 import org.quorate.protocol.wire.Voter;
@@ -36,16 +37,16 @@ class KeyGrantsTest {
         .isEqualTo(expectedVersion);
   }
 
-  /** A marked version can end the write lock of a broken attempt at an owner with no register. */
+  /** A rival's version can end the write lock of a broken attempt at an owner with no register. */
   @ParameterizedTest
-  @CsvSource({"false, true", "true, false"})
-  void keepsBreakMarkUnlessQuorumOfGrantsHasIt(boolean hasQuorum, boolean expected) {
-    Record.Builder marked = Record.newBuilder().setVersion(2).setBreakMark(1);
-    addGrant(
-        Voter.newBuilder().setEpoch(1), hasQuorum ? marked : Record.newBuilder().setVersion(1));
-    addGrant(Voter.newBuilder().setEpoch(1).setIndex(1), marked);
+  @CsvSource({"false, 1", "true, 0"})
+  void keepsBreakUnlessQuorumOfRecordsListsIt(boolean hasQuorum, int expectedCount) {
+    Record.Builder rival =
+        Record.newBuilder().setVersion(2).addBrokenLocks(BrokenLock.newBuilder().setAttemptId(7));
+    addGrant(Voter.newBuilder().setEpoch(1), hasQuorum ? rival : Record.newBuilder().setVersion(1));
+    addGrant(Voter.newBuilder().setEpoch(1).setIndex(1), rival);
 
-    assertThat(requireNonNull(grants.findRecord(tally)).needsBreakMark()).isEqualTo(expected);
+    assertThat(requireNonNull(grants.findRecord(tally)).brokenLocks()).hasSize(expectedCount);
   }
 
   private void addGrant(Voter.Builder voter, long version) {

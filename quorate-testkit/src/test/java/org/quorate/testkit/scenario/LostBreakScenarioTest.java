@@ -16,19 +16,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Vote;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** B and C break the lock of an orphan whose COMMIT is chosen, and only A survives. */
-class BreakMarkScenarioTest extends MemberScenario {
+class LostBreakScenarioTest extends MemberScenario {
   private static final String ORPHAN_KEY = "stock/saw";
   private static final Predicate<Envelope> WRITE =
       matchMessage(
@@ -54,6 +51,8 @@ class BreakMarkScenarioTest extends MemberScenario {
   /** Matches whatever would tell the record owners the outcome of the orphan. */
   private Predicate<Envelope> orphanOutcomes = envelope -> false;
 
+  private Predicate<Envelope> orphanWrites = WRITE;
+
   @CartesianTest
   void revivalAbandonsOrphanAfterRivals(
       @CartesianTest.Enum Rival rival, @CartesianTest.Values(ints = {1, 3}) int rivalCount) {
@@ -68,7 +67,7 @@ class BreakMarkScenarioTest extends MemberScenario {
 
   @ParameterizedTest
   @EnumSource
-  void revivalAbandonsOrphanAfterOutcomeOfRivalLock(Rival rival) {
+  void revivalAbandonsOrphanAfterRivalLock(Rival rival) {
     breakLock(Orphan.WRITE);
     dropCommitsAtSurvivor();
     assertCommitted(startRival(rival, /* version= */ 1));
@@ -92,24 +91,39 @@ class BreakMarkScenarioTest extends MemberScenario {
     assertRevivalKeepsRecord();
   }
 
-  /** The lost owners may have acknowledged the write, and refused the rival. */
+  /** A has accepted the proposal of each rival. */
   @ParameterizedTest
-  @EnumSource(names = {"PUT", "DELETE"})
-  void revivalTakesWriteAfterAbandonedRival(Rival rival) {
-    Call orphan = breakLock(Orphan.WRITE);
-    dropMessages(Messages.REGISTER_REQUEST.or(Messages.REGISTER_REPLY));
-    Call call = startRival(rival, /* version= */ 1);
-    awaitMessage(Messages.CHANGE.and(matchSenders(call.client())));
-    cluster.runFor(Duration.ofMillis(500));
-    call.client().crash();
+  @EnumSource
+  void survivorThatOnlyClientsReachAbandonsOrphan(Rival rival) {
+    breakLock(Orphan.WRITE);
+    dropCommitsAtSurvivor();
+    dropMessages(
+        Messages.FROM_NODE
+            .and(matchRecipients(nodeA))
+            .and(Messages.LOCK_REQUEST.or(Messages.BALLOT_ZERO).negate()));
+    assertCommitted(startRival(rival, /* version= */ 1));
+    runSeconds(1);
+
+    assertRevivalKeepsRecord();
+  }
+
+  /** The rival's outcome is lost. With the orphan's lock, A has not even stored the rival's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivalThatLosesRivalStillAbandonsOrphan(boolean locksSurvivor) {
+    breakLock(Orphan.WRITE, locksSurvivor);
+    dropCommitsAtSurvivor();
+    dropMessages(Messages.REGISTER_REQUEST.and(matchRecipients(nodeA)));
+    assertCommitted(startRival(Rival.ADD, /* version= */ 1));
+    runSeconds(1);
 
     reviveSurvivor();
 
-    assertThat(resolveOutcome(orphan.id())).isEqualTo(Outcome.COMMITTED);
-    assertThat(readValue(KEY)).isEqualTo("7");
+    assertThat(readValue(KEY)).isEqualTo("10");
+    assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
-  /** The rival follows the orphan's ABANDON, so it sets no mark. */
+  /** The rival follows the orphan's ABANDON, so it lists no break. */
   @Test
   void revivalAbandonsOrphanAgainIfRivalHasWrittenItsVersion() {
     breakLock(Orphan.WRITE);
@@ -120,66 +134,46 @@ class BreakMarkScenarioTest extends MemberScenario {
     runSeconds(10);
     assertCommitted(startRival(Rival.PUT, /* version= */ 1));
     waitUntil(() -> NodeState.getStoredRecord(nodeA, KEY).getVersion() == 2);
-    assertThat(NodeState.getStoredRecord(nodeA, KEY).hasBreakMark()).isFalse();
+    assertThat(NodeState.getStoredRecord(nodeA, KEY).getBrokenLocksList()).isEmpty();
 
     assertRevivalKeepsRecord();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void marksEndWithOutcomeOfOrphan(boolean replacesOwners) {
+  void listEndsWithOutcomeOfOrphan(boolean replacesOwners) {
     breakLock(Orphan.WRITE);
     removeNetworkFaults();
-    MessageRule writes = dropMessages(WRITE.or(orphanOutcomes));
+    MessageRule writes = dropMessages(orphanWrites.or(orphanOutcomes));
     if (replacesOwners) {
       replaceAllNodes();
     }
     assertCommitted(startRival(Rival.PUT, /* version= */ 1));
     runSeconds(2);
     assertThat(cluster.getOwners(KEY))
-        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBreakMark() == 1);
+        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 1);
 
     writes.remove();
     runSeconds(20);
-    List<Envelope> carriedWrites = watchMessages(WRITE);
     assertCommitted(startRival(Rival.PUT, /* version= */ 2));
-    assertThat(carriedWrites).isEmpty();
-    assertCommitted(startRival(Rival.PUT, /* version= */ 3));
+    runSeconds(2);
 
-    assertThat(carriedWrites).isNotEmpty();
+    assertThat(cluster.getOwners(KEY))
+        .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 0);
   }
 
-  /** That mark would make a revived shard refuse the committed write of version 1. */
-  @Test
-  void refusesVoteWithOutdatedMark() {
-    startCluster(3);
-    MessageRule requests = dropMessages(Messages.CHANGE.or(Messages.REGISTER_REQUEST));
-    SimulatedClient sender = addClient();
-    Call call = startCommit(createDecrement());
-    LockRequest.Builder request =
-        awaitMessage(Messages.CHANGE).message().getLockRequest().toBuilder();
-    call.client().crash();
-    runSeconds(1);
-    requests.remove();
-    Change.Builder change = request.getEntries(0).getChange().toBuilder().setBreakMark(0);
-    request.setEntries(0, request.getEntries(0).toBuilder().setChange(change));
-
-    List<Envelope> refusals = watchMessages(Messages.matchVote(Vote.Kind.WRONG_MARK));
-    sender
-        .getSession()
-        .getContext()
-        .send(nodeA.getHost().getPeer(), Message.newBuilder().setLockRequest(request));
-    runSeconds(1);
-
-    assertThat(refusals).hasSize(1);
+  private void breakLock(Orphan orphan) {
+    breakLock(orphan, /* locksSurvivor= */ false);
   }
 
-  private Call breakLock(Orphan orphan) {
+  private void breakLock(Orphan orphan, boolean locksSurvivor) {
     startCluster(3, createSettings().withoutInvariantChecks());
-    dropMessages(Messages.PROBE.or(WRITE));
+    dropMessages(Messages.PROBE.or(envelope -> orphanWrites.test(envelope)));
     hideBreaksFromSurvivor();
     // With the orphan's lock, A would keep the voted keys of rivals waiting.
-    MessageRule locks = dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA)));
+    MessageRule locks =
+        dropMessages(
+            Messages.LOCK_REQUEST.and(matchRecipients(nodeA)).and(envelope -> !locksSurvivor));
     TransactionRequest.Builder request = TransactionRequest.newBuilder().put(ORPHAN_KEY, "7");
     if (orphan != Orphan.READ) {
       request.put(KEY, "7");
@@ -191,12 +185,13 @@ class BreakMarkScenarioTest extends MemberScenario {
     Envelope write = awaitMessage(WRITE);
     assertThat(Messages.FROM_NODE.test(write)).isEqualTo(orphan == Orphan.DELEGATED);
     ByteString id = write.message().getLockRequest().getTransactionId();
+    orphanWrites =
+        WRITE.and(matchMessage(sent -> sent.getLockRequest().getTransactionId().equals(id)));
     orphanOutcomes = Messages.matchDecisions(TransactionId.fromByteArray(id.toByteArray()));
     cluster.runFor(Duration.ofMillis(100));
     call.client().crash();
     awaitLocks(KEY, 0, nodeB, nodeC);
     locks.remove();
-    return call;
   }
 
   private void hideBreaksFromSurvivor() {
