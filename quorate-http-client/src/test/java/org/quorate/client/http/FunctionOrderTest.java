@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +18,7 @@ import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
+import org.quorate.protocol.wire.StatusReply;
 
 /** Only an execution whose reads agree with real time decides what a function's call returns. */
 class FunctionOrderTest extends NetworkTest {
@@ -31,14 +33,30 @@ class FunctionOrderTest extends NetworkTest {
     GUARD_IN_READ
   }
 
-  private final CountDownLatch firstRead = new CountDownLatch(1);
-  private final CountDownLatch commits = new CountDownLatch(1);
+  private CountDownLatch firstRead = new CountDownLatch(1);
+  private CountDownLatch commits = new CountDownLatch(1);
 
   @ParameterizedTest
   @EnumSource
   void rerunsFunctionThatHasLostItsLocks(Ending ending) throws Exception {
     RecordClient member = network.addResource(QuorateClient.connect(network.createMember("ada")));
+
+    // On a stalled machine the delegate validates the read, and a refusal may then rest on it.
+    Optional<TransactionResult> result = Optional.empty();
+    for (int callCount = 0; callCount < 10 && result.isEmpty(); callCount++) {
+      result = runOvertakenFunction(member, ending);
+    }
+
+    assertThat(result).get().isInstanceOf(TransactionResult.Committed.class);
+  }
+
+  /** Returns the result, or nothing if the read was validated before the commits. */
+  private Optional<TransactionResult> runOvertakenFunction(RecordClient member, Ending ending)
+      throws Exception {
+    firstRead = new CountDownLatch(1);
+    commits = new CountDownLatch(1);
     putBothValues("0");
+    long validationCount = getFunctionValidationCount();
 
     CompletableFuture<TransactionResult> result =
         member.runTransactionAsync(
@@ -47,9 +65,23 @@ class FunctionOrderTest extends NetworkTest {
               awaitCommits();
               endIfFirstIsZero(transaction, ending);
             });
-    commitDuringFunction();
+    firstRead.await();
+    putBothValues("1");
+    boolean isReadValidated = getFunctionValidationCount() > validationCount;
+    commits.countDown();
 
-    assertThat(result.get().isCommitted()).isTrue();
+    if (isReadValidated) {
+      result.exceptionally(error -> null).get();
+      return Optional.empty();
+    }
+    return Optional.of(result.get());
+  }
+
+  private long getFunctionValidationCount() {
+    // After a failed validation, the next attempt confirms the same versions.
+    StatusReply status = network.node.getStatus();
+    return status.getCountersOrDefault("function_validations_passed", 0)
+        + status.getCountersOrDefault("function_validations_failed", 0);
   }
 
   @ParameterizedTest
