@@ -55,23 +55,6 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     await assert.rejects(client.listRecords("item/"), /must end at its first/);
   });
 
-  test("lists every page of a partition", async () => {
-    const client = network.createClient();
-    const keys = ["photo/~/a", "photo/~/b", "photo/~/c"];
-    await client.runTransaction((transaction) => {
-      for (const key of keys) {
-        transaction.put(key, "x".repeat(200_000));
-      }
-    });
-
-    const listedKeys: string[] = [];
-    for await (const [key] of client.listAllRecords("photo/~/")) {
-      listedKeys.push(key);
-    }
-
-    assert.deepEqual(listedKeys.sort(), keys);
-  });
-
   test("reads the change feed", async () => {
     const client = network.createClient();
     const prefix = "feed/é😀/";
@@ -96,6 +79,23 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     assert.ok((await Promise.all(first.changes.map(computeKeyDigest))).includes(expectedHash));
     assert.deepEqual([first.hasMore, second.changes], [false, []]);
     await assert.rejects(client.readChangePage({ cursor: first.cursor }), /does not cover/);
+  });
+
+  test("lists every page of a partition", async () => {
+    const client = network.createClient();
+    const keys = ["photo/~/a", "photo/~/b", "photo/~/c"];
+    await client.runTransaction((transaction) => {
+      for (const key of keys) {
+        transaction.put(key, "x".repeat(200_000));
+      }
+    });
+
+    const listedKeys: string[] = [];
+    for await (const [key] of client.listAllRecords("photo/~/")) {
+      listedKeys.push(key);
+    }
+
+    assert.deepEqual(listedKeys.sort(), keys);
   });
 
   test("round-trips unusual keys, bytes and 64-bit integers", async () => {
