@@ -82,7 +82,8 @@ Each file records one design decision: the problem, every option with its number
 - [Rights against a client that runs modified code](dishonest-clients.md)
 - [Export and import](export.md)
 - [The gateway and what it reports](gateway.md)
-- [The right `own`](owned-records.md), [app-acceptance](app-acceptance.md)
+- [The right `own`](owned-records.md)
+- [The lending app, built from the docs alone](app-acceptance.md)
 - [Watches without threads](gateway-watches.md)
 - [A stable client protocol](http-client.md)
 - [Listing a partition](listing.md)
