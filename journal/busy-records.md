@@ -62,8 +62,3 @@ and their barriers defer the writers for up to 4 s of every 8.
 The wrong guess was that the hot record's own validation alone causes the barriers. Probably the other 7 records change while the reader waits for the
 pending adds: at this scale they are four times as busy as at full scale. In the second and third rows the readers then took barriers of their own, which [overlap](bugs/hot-record-snapshots-fail.md).
 The first version of the rule for ledgers had that defect. A busy ledger now postpones the periodic barrier by one retry, and no more.
-
-## Not solved: a floor at a quorum
-
-[Floor rounds](append-floor.md) still need every owner. On paper, it no longer suffices that a locking read repeats below a floor. A function can get its grant before
-the floor, read a commit that began after it, and pass its [validation](validation.md) before the earlier append completes its quorum at an owner without the floor.

@@ -10,7 +10,7 @@ CONSTANTS
   Appends,       \* whether the guarded updates are appends, which wait for earlier ones, or adds
   RisingClocks,  \* whether t0 is fixed to Rank, the order that a cycle through all attempts needs
   Raisers,       \* the attempts that may confirm above the lowest timestamp that their grants permit
-  FloorAttempts, \* the attempts that may start a floor round
+  FloorAttempts, \* the attempts that may check and raise the floor
   MaxTimestamp,
   Weakening      \* "None", or the name of the one rule to break
 
@@ -26,17 +26,18 @@ VARIABLES
   locks,      \* by attempt and key
   ordered,    \* by attempt: the keys that confirmed timestamp with no unready append before it
   unblocked,  \* by attempt: the keys that confirmed timestamp with no append to wait for
-  floors,     \* by key: its read mark, as floor rounds have raised it
+  floor,      \* the floor register, whose quorum acts as one owner
+  floorStep,  \* by attempt: "none", "announced", or "checked" at its current timestamp
   realTime    \* <<a, b>> if a committed before b started
 
-vars == <<phase, t0, timestamp, locks, ordered, unblocked, floors, realTime>>
+vars == <<phase, t0, timestamp, locks, ordered, unblocked, floor, floorStep, realTime>>
 
 Max(numbers) == CHOOSE n \in numbers : \A m \in numbers : n >= m
 
 (* ordered and unblocked: what a vote of the first round has reported. *)
 (* unorderedKeys: those that the latest confirmation named. *)
 NoLock == [minTimestamp |-> 0, maxTimestamp |-> 0, grantTimestamp |-> 0, ordered |-> FALSE, unblocked |-> FALSE,
-           ready |-> FALSE, unorderedKeys |-> {}]
+           ready |-> FALSE, unorderedKeys |-> {}, checksFloor |-> FALSE]
 
 Committed == {a \in Attempts : phase[a] = "committed"}
 GetHolders(k) == {a \in Attempts : k \in KeysOf[a] /\ locks[a][k] # NoLock}
@@ -57,10 +58,12 @@ GetUnreadyAppends(a, k, t) ==
 FollowsUnreadyAppend(a, k, t) == GetUnreadyAppends(a, k, t) # {}
 
 (* An attempt passes an unready append if it checks all of that one's unordered keys itself. *)
-IsBlocked(a, k, t) ==
-  \E b \in GetUnreadyAppends(a, k, t) :
+GetBlockingAppends(a, k, t) ==
+  {b \in GetUnreadyAppends(a, k, t) :
     \/ locks[b][k].unorderedKeys = {}
-    \/ ~(locks[b][k].unorderedKeys \subseteq GetAppendKeys(a)) /\ Weakening # "PassIgnoresOtherKeys"
+    \/ ~(locks[b][k].unorderedKeys \subseteq GetAppendKeys(a)) /\ Weakening # "PassIgnoresOtherKeys"}
+
+IsBlocked(a, k, t) == GetBlockingAppends(a, k, t) # {}
 
 Init ==
   /\ phase = [a \in Attempts |-> "new"]
@@ -69,7 +72,8 @@ Init ==
   /\ locks = [a \in Attempts |-> [k \in KeysOf[a] |-> NoLock]]
   /\ ordered = [a \in Attempts |-> {}]
   /\ unblocked = ordered
-  /\ floors = [k \in UNION {KeysOf[a] : a \in Attempts} |-> 0]
+  /\ floor = 0
+  /\ floorStep = [a \in Attempts |-> "none"]
   /\ realTime = {}
 
 Start(a) ==
@@ -84,12 +88,12 @@ Grant(a, k) ==
   /\ phase[a] = "locking" /\ a \notin GetHolders(k)
   /\ k \in SharedKeys \/ GetHolders(k) \subseteq Committed
   /\ LET others == IF Weakening = "GrantIgnoresOtherTimestamps" THEN {} ELSE GetHolders(k)
-         grantTimestamp == Max({t0[a], floors[k] + 1} \cup {1 + locks[b][k].maxTimestamp : b \in others})
+         grantTimestamp == Max({t0[a]} \cup {1 + locks[b][k].maxTimestamp : b \in others})
      IN locks' = [locks EXCEPT ![a][k] =
           [minTimestamp |-> t0[a], maxTimestamp |-> t0[a], grantTimestamp |-> grantTimestamp,
            ordered |-> grantTimestamp = t0[a] /\ ~FollowsUnreadyAppend(a, k, t0[a]),
            unblocked |-> grantTimestamp = t0[a] /\ ~IsBlocked(a, k, t0[a]),
-           ready |-> FALSE, unorderedKeys |-> {}]]
+           ready |-> FALSE, unorderedKeys |-> {}, checksFloor |-> FALSE]]
   /\ UNCHANGED <<phase, t0, timestamp, ordered, unblocked, realTime>>
 
 (* Starts a confirmation round, or repeats it with a higher timestamp. *)
@@ -121,6 +125,7 @@ IsReady(a, k) ==
 Vote(a, k) ==
   /\ phase[a] = "confirming"
   /\ locks' = [locks EXCEPT ![a][k].maxTimestamp = timestamp[a], ![a][k].ready = @ \/ IsReady(a, k),
+                            ![a][k].checksFloor = floorStep[a] # "none",
                             ![a][k].minTimestamp = IF t0[a] = 0 THEN timestamp[a] ELSE @,
                             ![a][k].unorderedKeys = IF IsReady(a, k) \/ NeedsOtherGrants(a) THEN {}
                                                      ELSE GetAppendKeys(a) \ ordered[a]]
@@ -141,40 +146,60 @@ CommitAt(a, t) ==
   /\ unblocked' = [unblocked EXCEPT ![a] = {}]
   /\ UNCHANGED realTime
 
-CommitConfirmed(a) == phase[a] = "confirming" /\ unblocked[a] = KeysOf[a] /\ CommitAt(a, timestamp[a])
+CommitConfirmed(a) ==
+  /\ phase[a] = "confirming" /\ unblocked[a] = KeysOf[a]
+  /\ floorStep[a] # "announced" \/ Weakening = "CommitWithoutFloorCheck"
+  /\ CommitAt(a, timestamp[a])
 
 (* Backups commit at t0, even during a confirmation. Owners vote again when an append's wait ends. *)
 CommitFirstRound(a) ==
   /\ HasAllLocks(a)
+  /\ floorStep[a] = "none" \/ Weakening = "FloorWithBackups"
   /\ \A k \in KeysOf[a] :
        /\ locks[a][k].grantTimestamp = t0[a]
        /\ locks[a][k].unblocked \/ ~IsBlocked(a, k, t0[a])
   /\ CommitAt(a, t0[a])
 
-MayStartFloorRound(a) ==
-  /\ a \in FloorAttempts /\ phase[a] = "confirming" /\ ~NeedsOtherGrants(a)
-  /\ \A k \in KeysOf[a] : locks[a][k].maxTimestamp = timestamp[a]
+(* From now on the attempt commits only after a floor check, and its confirmations say so. *)
+AnnounceFloorCheck(a) ==
+  /\ a \in FloorAttempts /\ phase[a] = "confirming" /\ floorStep[a] = "none"
+  /\ floorStep' = [floorStep EXCEPT ![a] = "announced"]
+  /\ UNCHANGED <<phase, t0, timestamp, locks, ordered, unblocked, floor, realTime>>
 
-(* The requests of a floor round arrive in any order, between any other steps. *)
-RaiseFloor(a, k) ==
-  /\ MayStartFloorRound(a) /\ floors[k] < timestamp[a]
-  /\ floors' = [floors EXCEPT ![k] = timestamp[a]]
-  /\ UNCHANGED <<phase, t0, timestamp, locks, ordered, unblocked, realTime>>
+(* A later lock can make a key fail this condition again, but that lock is granted above the timestamp. *)
+FollowsOnlyCheckingAppends(a, k) ==
+  \A b \in GetBlockingAppends(a, k, timestamp[a]) :
+    locks[b][k].checksFloor \/ locks[b][k].grantTimestamp > timestamp[a]
 
-CompleteFloorRound(a) ==
-  /\ MayStartFloorRound(a)
-  /\ \A k \in IF Weakening = "FloorOnOwnKeys" THEN KeysOf[a] ELSE DOMAIN floors : floors[k] >= timestamp[a]
-  /\ ordered' = [ordered EXCEPT ![a] = @ \cup GetAppendKeys(a)]
-  /\ unblocked' = [unblocked EXCEPT ![a] = @ \cup GetAppendKeys(a)]
-  /\ UNCHANGED <<phase, t0, timestamp, locks, realTime>>
+CheckFloor(a) ==
+  /\ phase[a] = "confirming" /\ floorStep[a] = "announced" /\ floor < timestamp[a]
+  /\ \A k \in KeysOf[a] :
+       /\ locks[a][k].maxTimestamp = timestamp[a]
+       /\ k \in unblocked[a] \/ FollowsOnlyCheckingAppends(a, k) \/ Weakening = "FloorPassesEveryAppend"
+  /\ floorStep' = [floorStep EXCEPT ![a] = "checked"]
+  /\ UNCHANGED <<phase, t0, timestamp, locks, ordered, unblocked, floor, realTime>>
+
+RaiseFloor(a) ==
+  /\ phase[a] = "confirming" /\ floorStep[a] = "checked"
+  /\ floor' = IF Weakening = "PassWithoutRaisingFloor" THEN floor ELSE Max({floor, timestamp[a]})
+  /\ ordered' = [ordered EXCEPT ![a] = KeysOf[a]]
+  /\ unblocked' = [unblocked EXCEPT ![a] = KeysOf[a]]
+  /\ UNCHANGED <<phase, t0, timestamp, locks, floorStep, realTime>>
+
+(* A check holds for one timestamp. *)
+GetNextFloorStep(a) ==
+  IF phase'[a] = "committed" THEN "none"
+  ELSE IF floorStep[a] = "checked" /\ timestamp'[a] > timestamp[a] THEN "announced"
+  ELSE floorStep[a]
 
 Next ==
   \E a \in Attempts :
-    \/ \E k \in DOMAIN floors : RaiseFloor(a, k)
-    \/ /\ UNCHANGED floors
-       /\ \/ Start(a) \/ CommitConfirmed(a) \/ CommitFirstRound(a) \/ RuleOutFirstRound(a) \/ CompleteFloorRound(a)
+    \/ AnnounceFloorCheck(a) \/ CheckFloor(a) \/ RaiseFloor(a)
+    \/ /\ \/ Start(a) \/ CommitConfirmed(a) \/ CommitFirstRound(a) \/ RuleOutFirstRound(a)
           \/ \E t \in 1..MaxTimestamp : Confirm(a, t)
           \/ \E k \in KeysOf[a] : Grant(a, k) \/ Vote(a, k)
+       /\ floorStep' = [floorStep EXCEPT ![a] = GetNextFloorStep(a)]
+       /\ UNCHANGED floor
 
 VersionOrder ==
   {pair \in Committed \X Committed :
@@ -188,7 +213,8 @@ StrictlySerializable == IsAcyclic(VersionOrder \cup realTime)
 (* A read starts at the highest maxTimestamp of its key, and must include an attempt that a commit has passed. *)
 ReadsIncludePassedAttempts ==
   \A a \in Attempts \ Committed, b \in Committed :
-    (/\ phase[a] = "confirming" /\ GetAppendKeys(a) \cap KeysOf[b] # {}
+    (/\ floorStep[a] = "announced" => floor < timestamp[a]
+     /\ phase[a] = "confirming" /\ GetAppendKeys(a) \cap KeysOf[b] # {}
      /\ Precedes(a, timestamp[a], b, timestamp[b]))
     => \A k \in GetOtherKeys(a) : locks[a][k].maxTimestamp = timestamp[a]
 

@@ -1,7 +1,6 @@
 # Transactions that append to several shared records were refused
 
-Found by independent, model-run tests of histories and of the commit protocol. **Fixed, except for long chains of
-partly overlapping appends that get no floor round.**
+Found by independent, model-run tests of histories and of the commit protocol. **Fixed.**
 
 **Symptom.** At 4 transactions a second on the same two ledgers, half were refused after 19 s. At 15 a
 second on 2 to 8 of 100 ledgers, 178 of 300 were.
@@ -18,17 +17,14 @@ deadlock, and then rejoined it at its end.
   before it there. `Ordering.tla` has the rule.
 - An attempt that has all its locks gives way to a waiting append only if its timestamp is not the lower one.
 - A confirmation with news leaves at once.
-- A chain of partly overlapping appends still takes a round trip for each link, so a [floor round](../append-floor.md) cuts it.
+- A chain of partly overlapping appends still takes a round trip for each link, so a [floor](../append-floor.md) cuts it.
 - An attempt that may not raise its timestamp repeats a confirmation whose votes are split, up to three times. It had abandoned
   after one lost message: 83 times in 300 simulated calls on 8 of 100 ledgers, at 1% loss.
 
 **Cost.** Up to 16 bytes for each appended record in a lock request, and 8 in each of its locks. A cycle that mixes appends with a wait for an exclusive lock may last until that
-wait's limit of 3 slow round trips. A floor round costs one request to each owner of each shard, and a sync there.
+wait's limit of 3 slow round trips.
 
-**What is left.** There is no floor round while any owner is down and not yet replaced, or in a network with more shards
-than the transaction's keys times its confirmations. A member gets none while the timestamps are ahead of the network time. A chain that grows by more
-than a link for each round trip then reaches the timeout, and its calls are refused as `conflict`. Reads of those records
-can time out. With one of 3 nodes down, 286 of 540 simulated calls on 5 of 60 ledgers committed, at 12 a second. Nothing is lost or reordered.
+**What is left.** No chain is cut while the floor's shard has no quorum, or while the chain's timestamps are far ahead of the network time.
 
 | Rejected on paper | Why |
 |---|---|
@@ -36,6 +32,6 @@ can time out. With one of 3 nodes down, 286 of 540 simulated calls on 5 of 60 le
 | One implicit record that all such transactions share | Its shard would limit and stop all others. |
 | Probe the other records of the chain | Needs a new kind of request, at shards and keys outside the transaction and its rights. |
 
-**Tests.** `ConcurrentAppendScenarioTest`, in which `appendsToChainOfLedgersAllCommitWhileOneOwnerIsDown` is expected to fail,
+**Tests.** `ConcurrentAppendScenarioTest`,
 `AppendFloorScenarioTest`, and
 `AppendOrderScenarioTest#appendWaitsForChainThroughRecordThatItDoesNotTouch`.

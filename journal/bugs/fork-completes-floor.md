@@ -8,9 +8,7 @@ started after b had ended, and was ordered before a, which was ordered before b.
 
 **Cause.** `FloorRound` did not compare its replies with the cached routes, although the route of the first shard showed that the root's epoch had not been resumed.
 
-**Fix.** Each range has an origin, as a pin has. The round fails if a cached route contradicts one, and looks up that range. The append keeps waiting until a later round succeeds.
-
-Replies of several configurations of one chain need no check. An owner answers only in the request's epoch and branch while its role is active, and every owner has to answer.
+**Fix.** The round fails if a cached route contradicts the origin of its replies, and looks up that shard. The append keeps waiting until a later round succeeds.
 
 **Cost.** A round that resumed owners have answered fails if its client learns of their first handoff meanwhile. Not measured.
 

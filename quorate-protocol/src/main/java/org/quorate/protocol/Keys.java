@@ -24,6 +24,9 @@ public final class Keys {
   /** Precedes the hex digits of a hashed key in the API. */
   public static final String HASHED_KEY_PREFIX = "\uDCFE";
 
+  /** Has no record. Its read mark is the network's floor, which cuts chains of appends. */
+  public static final ByteString FLOOR_KEY = ByteString.copyFrom(new byte[] {(byte) 0xfd});
+
   private static final BaseEncoding HEX = BaseEncoding.base16().lowerCase();
   private static final byte RECEIPT_MARKER = (byte) 0xff;
   private static final byte HASHED_KEY_MARKER = (byte) 0xfe;

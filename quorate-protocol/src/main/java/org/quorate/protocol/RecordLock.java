@@ -123,7 +123,8 @@ public final class RecordLock {
       next.setChange(entry.getChange())
           .setMaxTimestamp(Math.max(getMaxTimestamp(), Records.getOfferedTimestamp(request)))
           .setUnconditional(entry.getUnconditional())
-          .setReady(wire.getReady() || entry.getReady());
+          .setReady(wire.getReady() || entry.getReady())
+          .setChecksFloor(wire.getChecksFloor() || request.getChecksFloor());
       if (entry.getChange().hasAppend() && request.getUnorderedKeyHashesCount() > 0) {
         next.clearUnorderedKeyHashes()
             .addAllUnorderedKeyHashes(request.getUnorderedKeyHashesList());
@@ -299,6 +300,11 @@ public final class RecordLock {
   /** See {@code LockRequest.Entry.ready}. */
   public boolean isReady() {
     return wire.getReady();
+  }
+
+  /** See {@code LockRequest.checks_floor}. */
+  public boolean checksFloor() {
+    return wire.getChecksFloor();
   }
 
   /** See {@code LockRequest.unordered_key_hashes}. */

@@ -31,7 +31,6 @@ import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.OutcomeRequest;
-import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
 import org.quorate.protocol.wire.ReadRequest;
@@ -120,9 +119,13 @@ public final class AccessPolicy {
       throws DeniedException {
     boolean isClientRequest =
         switch (message.getBodyCase()) {
-          case SCAN_REQUEST, LIST_REQUEST, CHANGE_REQUEST, WATCH_REQUEST, COMMIT_LIST_REQUEST ->
+          case SCAN_REQUEST,
+              LIST_REQUEST,
+              CHANGE_REQUEST,
+              WATCH_REQUEST,
+              COMMIT_LIST_REQUEST,
+              PIN_REQUEST ->
               true;
-          case PIN_REQUEST -> message.getPinRequest().getStep() != PinRequest.Step.FLOOR;
           default -> false;
         };
     if (isClientRequest && sender.kind() == Principal.Kind.NODE) {
@@ -154,11 +157,6 @@ public final class AccessPolicy {
           checkReadable(member, key);
         }
       }
-      // ExportService limits its timestamp to the past.
-      case PIN_REQUEST ->
-          checkAllowed(
-              message.getPinRequest().getStep() == PinRequest.Step.FLOOR,
-              "a member may not send PIN_REQUEST for an export");
       case VALUE_OFFER -> {
         for (ValueOffer.Entry entry : message.getValueOffer().getEntriesList()) {
           checkLockable(member, entry.getKey());
@@ -193,6 +191,9 @@ public final class AccessPolicy {
   private void checkRead(Principal member, ReadRequest request) throws DeniedException {
     checkAllowed(request.getEntriesCount() <= Limits.MAX_RECORD_COUNT, "a read has too many keys");
     for (ReadRequest.Entry entry : request.getEntriesList()) {
+      if (entry.getKey().equals(Keys.FLOOR_KEY)) {
+        continue; // ReadService keeps the floor in the past.
+      }
       if (!Keys.isReceiptKey(entry.getKey())) {
         checkReadable(member, entry.getKey());
         continue;

@@ -36,9 +36,6 @@ final class ExportService {
   private static final int MAX_VALIDATION_COUNT = 64;
   private static final int MAX_PART_LOCK_BYTES = 192 * 1024;
 
-  /** A floor covers keys outside a member's rights, so it stays below the requests in flight. */
-  private static final long MIN_MEMBER_FLOOR_AGE_MICROS = 500_000;
-
   private final OwnerContext context;
   private final PinnedRows pins;
   private final WriteBarriers barriers;
@@ -140,14 +137,6 @@ final class ExportService {
       return;
     }
     long timestamp = request.getTimestamp();
-    if (request.getStep() == PinRequest.Step.FLOOR) {
-      // The member repeats an unanswered request.
-      if (!sender.principal().isMember() || permitsMemberFloor(timestamp)) {
-        context.readMarks().raiseFloor(timestamp);
-        context.store().sync(() -> sendPinReply(sender, message, 0));
-      }
-      return;
-    }
     long barrierId = request.getBarrierId();
     long latest;
     if (request.getStep() == PinRequest.Step.VALIDATE) {
@@ -191,11 +180,6 @@ final class ExportService {
       default -> {}
     }
     sendPinReply(sender, message, 0);
-  }
-
-  private boolean permitsMemberFloor(long timestamp) {
-    return timestamp <= context.peer().clock().getTimestamp() - MIN_MEMBER_FLOOR_AGE_MICROS
-        && !context.store().isBacklogged();
   }
 
   /** Returns the highest timestamp at which a commit of any record here may be acknowledged. */

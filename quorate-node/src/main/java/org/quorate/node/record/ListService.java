@@ -131,7 +131,7 @@ final class ListService {
     ListReply.Builder page =
         PartitionScan.readPage(
             context.store(), context.rows(), request, createRegion(replica, start));
-    // As in ReadService, no reader may stay below an export or a floor round.
+    // As in ReadService, no reader may stay below an export.
     long latest = Math.max(page.getLatestTimestamp(), context.readMarks().getRaisedFloor());
     page.clearLatestTimestamp();
     if (request.getDetail() == ListRequest.Detail.VALUES) {

@@ -337,7 +337,9 @@ final class LockService {
       if (answerIfDecided(replica, row)) {
         return true;
       }
-      if (vote.getFollowsUnreadyAppend() && !Claims.getBlockingAppends(row, request).isEmpty()) {
+      if (vote.getFollowsUnreadyAppend()
+          && Claims.getBlockingAppends(row, request)
+              .anyMatch(lock -> vote.getFollowsOnlyFloorChecks() || !lock.checksFloor())) {
         return false;
       }
       Vote previous = vote;

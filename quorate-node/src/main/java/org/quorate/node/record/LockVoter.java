@@ -388,10 +388,16 @@ final class LockVoter {
         .addAllClaims(
             request.getExactClaims()
                 ? claims
-                : Claims.compactClaims(base, Escrow.createClaim(change).build(), claims))
-        .setUnordered(change.hasAppend() && !Claims.getUnreadyAppends(row, request).isEmpty())
-        .setFollowsUnreadyAppend(
-            change.hasAppend() && !Claims.getBlockingAppends(row, request).isEmpty());
+                : Claims.compactClaims(base, Escrow.createClaim(change).build(), claims));
+    if (change.hasAppend()) {
+      List<RecordLock> blocking = Claims.getBlockingAppends(row, request).toList();
+      vote.setUnordered(!Claims.getUnreadyAppends(row, request).isEmpty())
+          .setFollowsUnreadyAppend(!blocking.isEmpty())
+          .setFollowsWaitingAppend(
+              Iterables.any(blocking, lock -> !lock.getUnorderedKeyHashes().isEmpty()))
+          .setFollowsOnlyFloorChecks(
+              !blocking.isEmpty() && Iterables.all(blocking, RecordLock::checksFloor));
+    }
   }
 
   private static @Nullable RecordLock findGrantedLock(

@@ -19,6 +19,7 @@ import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
+import org.quorate.protocol.transaction.commit.FloorCheck;
 import org.quorate.protocol.wire.Lock;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadReply;
@@ -72,6 +73,10 @@ final class ReadService {
       if (replica == null) {
         continue;
       }
+      if (entry.getKey().equals(Keys.FLOOR_KEY)) {
+        answerFloorRequest(sender, message, replica, position);
+        continue;
+      }
       LiveRow row = context.rows().getRow(entry.getKey());
       ReadReply.Entry answer = answerOrHold(sender, message, entry, replica, row);
       if (answer == null) {
@@ -92,6 +97,22 @@ final class ReadService {
     if (reply.getEntriesCount() > 0) {
       sendReply(sender, message.getRequestId(), reply, timestamp, request.getOmitValues());
     }
+  }
+
+  /** The floor lags behind the clock, so that no sender can fail the checks that are in time. */
+  private void answerFloorRequest(Peer sender, Message message, Replica replica, long position) {
+    long maxFloor = context.peer().clock().getTimestamp() - FloorCheck.LAG_MILLIS * 1_000;
+    context
+        .readMarks()
+        .raiseMark(position, Math.min(message.getReadRequest().getTimestamp(), maxFloor));
+    long floor = context.readMarks().getMark(position);
+    ReadReply.Entry.Builder answer =
+        ReadReply.Entry.newBuilder()
+            .setVoter(replica.getVoter())
+            .setRecord(Record.newBuilder().setKey(Keys.FLOOR_KEY))
+            .setLatestTimestamp(floor);
+    sendReply(
+        sender, message.getRequestId(), ReadReply.newBuilder().addEntries(answer), floor, false);
   }
 
   private ReadReply.@Nullable Entry answerOrHold(

@@ -1,76 +1,102 @@
 package org.quorate.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.AppendRequests.createAppend;
+import static org.quorate.testkit.scenario.Messages.FLOOR_REQUEST;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.quorate.api.TransactionId;
-import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.Epochs;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** The append b waits for a, whose clock is ahead and whose lock on another record is delayed. */
+/**
+ * A chain of three appends: c follows b on one record, and b follows a on another. The lock of a on
+ * a third record is delayed, so a later transaction could still precede a there.
+ */
 class AppendFloorScenarioTest extends ShardedScenario {
+  private static final Predicate<Envelope> FLOOR_RAISE =
+      FLOOR_REQUEST.and(matchMessage(message -> message.getReadRequest().getTimestamp() > 0));
+
   private SimulatedClient clientB;
   private SimulatedClient clientC;
   private MessageRule otherLocks;
   private Call callA;
+  private Call callB;
+  private Call callC;
 
   @BeforeEach
-  void startDelayedAppend() {
+  void startChain() {
     startShardedCluster(createSettings());
     SimulatedClient clientA = addClient();
     clientB = addClient();
     clientC = addClient();
-    TransactionId idA = createRemoteId(clientA);
-    advanceNetworkTime(clientA, 10_000);
     otherLocks =
         holdMessages(LOCK_REQUEST.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
-    callA = startCommit(clientA, idA, createAppend("a", KEY, otherKey));
+    callA = startCommit(clientA, createRemoteId(clientA), createAppend("a", KEY, otherKey));
     awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-  }
-
-  /** With its first timestamp, a would follow c and precede b, although c started after b ended. */
-  @Test
-  void passedAppendCommitsAboveFloor() {
-    assertCommitted(startCommit(clientB, createAppend("b", KEY)));
-    assertThat(cluster.sumCounters()).containsKey("floor_rounds");
-    otherLocks.release();
-    assertCommitted(callA);
-
-    verifyRecords(Map.of(KEY, createValue(3, "10ba"), otherKey, createValue(2, "10a")));
+    callB = startCommit(clientB, createAppend("b", KEY, "first"));
+    awaitLocks("first", 1, cluster.getOwners("first").toArray(SimulatedNode[]::new));
+    callC = startCommit(clientC, createAppend("c", "first", "second"));
   }
 
   @Test
-  void appendKeepsWaitingWhileOneOwnerLacksFloor() {
-    MessageRule floorRequests =
-        dropMessages(matchMessage(Message::hasPinRequest).and(matchRecipients(otherOwners.get(0))));
-    Call callB = startCommit(clientB, createAppend("b", KEY));
-    awaitMatches(floorRequests, 1);
-    runSeconds(1);
-
+  void passedAppendFailsItsCheckAndCommitsAboveFloor() {
+    assertCommitted(callC);
     assertThat(callB.result().isDone()).isFalse();
-    floorRequests.remove();
-    assertCommitted(callB);
-    assertCommitted(startCommit(clientC, createAppend("c", otherKey)));
-    otherLocks.release();
-    assertCommitted(callA);
-    verifyRecords(Map.of(KEY, createValue(3, "10ba"), otherKey, createValue(3, "10ca")));
+
+    finishChain("cb");
   }
 
-  private static TransactionRequest createAppend(String suffix, String... keys) {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    for (String key : keys) {
-      request.append(key, suffix.getBytes(UTF_8));
-    }
-    return request.build();
+  @Test
+  void passedAppendDoesNotCommitWithoutAnswerToItsCheck() {
+    assertCommitted(callC);
+    dropMessages(FLOOR_REQUEST.and(matchSenders(clientB)));
+
+    finishChain("cb");
+  }
+
+  @Test
+  void appendKeepsWaitingUntilQuorumHasRaisedFloor() {
+    MessageRule raises = dropMessages(FLOOR_RAISE);
+    awaitMatches(raises, 1);
+    runSeconds(3);
+    assertThat(callC.result().isDone()).isFalse();
+
+    finishChain("bc");
+  }
+
+  /** During the round, c learns that the owners of the floor are not the chosen chain. */
+  @Test
+  void floorRoundFailsIfCachedRouteReplacesItsOwners() {
+    MessageRule raises = holdMessages(FLOOR_RAISE);
+    awaitMatches(raises, 1);
+    Route route = getConfiguration(Keys.FLOOR_KEY).getRoute();
+    clientC
+        .getSession()
+        .getRouteCache()
+        .addRoute(route.toBuilder().setEpoch(Epochs.computeRevivalEpoch(route.getEpoch())).build());
+    raises.release();
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(callC.result().isDone()).isFalse();
+  }
+
+  private void finishChain(String expectedOrder) {
+    otherLocks.release();
+    List.of(callA, callB, callC).forEach(Scenario::assertCommitted);
+    verifyRecords(Map.of(KEY, createValue(3, "10ab"), "first", createValue(2, expectedOrder)));
   }
 }

@@ -1,7 +1,8 @@
 package org.quorate.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.AppendRequests.createAppend;
+import static org.quorate.testkit.scenario.AppendRequests.createAppendBuilder;
 import static org.quorate.testkit.scenario.Messages.CONFIRMATION;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.RECOVERY;
@@ -10,7 +11,6 @@ import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,15 +18,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -41,10 +38,9 @@ class AppendOrderScenarioTest extends ShardedScenario {
    * If b were acknowledged while a lacks its lock on the other record, c could precede a there. The
    * records would show the order c, a, b, although c started after b had ended.
    */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appendWaitsForEarlierAppendThatStillCollectsLocks(boolean hasFloorRounds) {
-    startAppendCluster(hasFloorRounds);
+  @Test
+  void appendWaitsForEarlierAppendThatStillCollectsLocks() {
+    startShardedCluster(createSettings());
     SimulatedClient clientA = addClient();
     SimulatedClient clientB = addClient();
     SimulatedClient clientC = addClient();
@@ -60,66 +56,30 @@ class AppendOrderScenarioTest extends ShardedScenario {
     assertCommitted(startCommit(clientC, createRemoteId(clientC), createAppend("c", otherKey)));
 
     assertCommitted(callA);
-    verifyRecords(
-        Map.of(
-            KEY,
-            createValue(3, hasFloorRounds ? "10ba" : "10ab"),
-            otherKey,
-            createValue(3, hasFloorRounds ? "10ca" : "10ac")));
-  }
-
-  /** During the round, b learns that the owners of the other record are not the chosen chain. */
-  @Test
-  void floorRoundFailsIfCachedRouteReplacesItsOwners() {
-    startAppendCluster(/* hasFloorRounds= */ true);
-    SimulatedClient clientA = addClient();
-    SimulatedClient clientB = addClient();
-    TransactionId idA = createRemoteId(clientA);
-    advanceNetworkTime(clientA, 10_000);
-    MessageRule otherLocks =
-        holdMessages(LOCK_REQUEST.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
-    Call callA = startCommit(clientA, idA, createAppend("a", KEY, otherKey));
-    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-    MessageRule replies = holdMessages(matchMessage(Message::hasPinReply));
-    Call callB = startCommit(clientB, createRemoteId(clientB), createAppend("b", KEY));
-    awaitMatches(replies, 1);
-    Route route = getConfiguration(ByteString.copyFromUtf8(otherKey)).getRoute();
-
-    clientB
-        .getSession()
-        .getRouteCache()
-        .addRoute(route.toBuilder().setEpoch(Epochs.computeRevivalEpoch(route.getEpoch())).build());
-    replies.release();
-    cluster.runFor(Duration.ofMillis(300));
-
-    assertThat(callB.result().isDone()).isFalse();
-    otherLocks.release();
-    assertCommitted(callA);
-    assertCommitted(callB);
+    verifyRecords(Map.of(KEY, createValue(3, "10ab"), otherKey, createValue(3, "10ac")));
   }
 
   /** Like the first test, but c follows a only through b, which has all its locks. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appendWaitsForChainThroughRecordThatItDoesNotTouch(boolean hasFloorRounds) {
-    startAppendCluster(hasFloorRounds);
+  @Test
+  void appendWaitsForChainThroughRecordThatItDoesNotTouch() {
+    startShardedCluster(createSettings());
 
     runChain(KEY, "second");
 
     verifyRecords(
         Map.of(
             KEY,
-            createValue(3, hasFloorRounds ? "10ba" : "10ab"),
+            createValue(3, "10ab"),
             "first",
             createValue(2, "bc"),
             otherKey,
-            createValue(3, hasFloorRounds ? "10da" : "10ad")));
+            createValue(3, "10ad")));
   }
 
   /** As above, and c appends to a key that has the position of the one on which b follows a. */
   @Test
   void appendWaitsForChainThroughRecordWithSamePosition() {
-    startAppendCluster(/* hasFloorRounds= */ false);
+    startShardedCluster(createSettings());
     String sharedKey = PositionCollisionScenarioTest.FIRST_KEY;
 
     runChain(sharedKey, PositionCollisionScenarioTest.SECOND_KEY);
@@ -159,25 +119,10 @@ class AppendOrderScenarioTest extends ShardedScenario {
   @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
   void readAfterAppendIncludesOtherWriteOfEarlierAppend(
       String operation, int pendingAddCount, int appendCount) {
-    startAppendCluster(/* hasFloorRounds= */ false);
+    startShardedCluster(createSettings());
 
     assertThat(readAfterAppends(operation, pendingAddCount, appendCount))
         .isEqualTo(new AppendResult("10-ab", 13));
-  }
-
-  /** The read may omit a only if a floor round has put it after b. */
-  @ParameterizedTest
-  @CsvSource({"add,0,1", "add,16,1", "add,16,2", "put,0,1", "put,0,2"})
-  void readAfterAppendMatchesOrderOfFloorRound(
-      String operation, int pendingAddCount, int appendCount) {
-    startAppendCluster(/* hasFloorRounds= */ true);
-
-    assertThat(readAfterAppends(operation, pendingAddCount, appendCount))
-        .isIn(
-            new AppendResult("10-ab", 13),
-            new AppendResult("10-ba", 10),
-            new AppendResult("10-ba", 13));
-    auditRecords(List.of(KEY, "second", otherKey));
   }
 
   private AppendResult readAfterAppends(String operation, int pendingAddCount, int appendCount) {
@@ -265,27 +210,7 @@ class AppendOrderScenarioTest extends ShardedScenario {
         .containsOnly(readyRequest.getCommitTimestamp());
   }
 
-  /** A floor round ends the wait, and moves the earlier append behind the later one. */
-  private void startAppendCluster(boolean hasFloorRounds) {
-    startShardedCluster(createSettings());
-    if (!hasFloorRounds) {
-      dropMessages(matchMessage(Message::hasPinRequest));
-    }
-  }
-
   private static boolean hasReadyEntry(Message message) {
     return message.getLockRequest().getEntriesList().stream().anyMatch(LockRequest.Entry::getReady);
-  }
-
-  private static TransactionRequest createAppend(String suffix, String... keys) {
-    return createAppendBuilder(suffix, keys).build();
-  }
-
-  private static TransactionRequest.Builder createAppendBuilder(String suffix, String... keys) {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    for (String key : keys) {
-      request.append(key, suffix.getBytes(UTF_8));
-    }
-    return request;
   }
 }

@@ -18,11 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
-import org.quorate.protocol.wire.Message;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
@@ -44,7 +42,7 @@ class ConcurrentAppendScenarioTest extends Scenario {
     verifyAllCommit(
         () -> {
           if (!hasFloorRounds) {
-            dropMessages(Messages.matchMessage(Message::hasPinRequest));
+            dropMessages(Messages.FLOOR_REQUEST);
           }
           return cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*"));
         },
@@ -74,9 +72,8 @@ class ConcurrentAppendScenarioTest extends Scenario {
         () -> cluster.addClient(MemberScenario.createMember("ada", "read,write:ledger/*")));
   }
 
-  /** A floor round needs every owner, and a network of 3 nodes has no replacement. */
+  /** A network of 3 nodes has no replacement for that owner. */
   @Test
-  @ExpectedToFail(value = "concurrent-appends-refused", withExceptions = AssertionError.class)
   void appendsToChainOfLedgersAllCommitWhileOneOwnerIsDown() {
     verifyChainCommits(
         () -> {

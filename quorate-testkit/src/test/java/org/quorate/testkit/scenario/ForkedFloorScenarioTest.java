@@ -1,11 +1,10 @@
 package org.quorate.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.AppendRequests.createAppend;
 import static org.quorate.testkit.scenario.Messages.FROM_NODE;
 import static org.quorate.testkit.scenario.Messages.LOCK_REQUEST;
 import static org.quorate.testkit.scenario.Messages.TO_NODE;
-import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
 
@@ -16,8 +15,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Route;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -25,15 +23,15 @@ import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
 
-/** A floor round reaches the real owners of one shard, and a fork of the root shard (R7). */
+/** A client knows the real owners of its records, and finds the floor at a fork (R7). */
 class ForkedFloorScenarioTest extends Scenario {
-  /** If the fork's floor counted, c would precede a and a precede b, although c started after b. */
+  /** If the fork's floor let c pass b, then b would not notice that at the real floor. */
   @Test
   void repliesOfForkDoNotCompleteFloor() {
     startCluster(3, createSettings().withoutInvariantChecks());
     List<SimulatedNode> forkOwners = List.of(nodeA, nodeB, nodeC);
     Map<SimulatedNode, DiskImage> images = Maps.toMap(forkOwners, SimulatedNode::captureDisk);
-    SimulatedClient clientB = addClient();
+    SimulatedClient clientC = addClient();
     List<SimulatedNode> addedNodes = cluster.addNodes(30);
     cluster.waitUntilSettled();
     cluster.setBootstrapNodes(addedNodes.subList(0, 3));
@@ -45,32 +43,37 @@ class ForkedFloorScenarioTest extends Scenario {
     writeRecords(Map.of(otherKey, "10"));
     Route keyRoute = getRoute();
     SimulatedClient clientA = addClient();
-    SimulatedClient clientC = addClient();
+    SimulatedClient clientB = addClient();
     Predicate<Envelope> fromFork = matchSenders(nodeA, nodeB, nodeC);
     Predicate<Envelope> toFork = matchRecipients(forkOwners);
     dropMessages(FROM_NODE.and(TO_NODE).and(sent -> fromFork.test(sent) != toFork.test(sent)));
     images.forEach(SimulatedNode::rollBackDisk);
     forkOwners.forEach(SimulatedNode::start);
     runSeconds(20);
-    clientB.getSession().getRouteCache().addRoute(keyRoute);
+    clientC.getSession().getRouteCache().addRoute(keyRoute);
+    List<String> keys =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "ledger/" + index)
+            .filter(key -> ShardedScenario.isInShard(Keys.encodeKey(key), keyRoute.getShard()))
+            .toList();
     var idA = ShardedScenario.createIdInShard(clientA, keyRoute.getShard());
-    var idB = ShardedScenario.createIdInShard(clientB, keyRoute.getShard());
-    advanceNetworkTime(clientA, 10_000);
+    var idC = ShardedScenario.createIdInShard(clientC, keyRoute.getShard());
     MessageRule otherLocks =
         holdMessages(LOCK_REQUEST.and(matchSenders(clientA)).and(matchRecipients(otherOwners)));
     Call callA = startCommit(clientA, idA, createAppend("a", KEY, otherKey));
     awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-    List<Envelope> forkRequests = watchMessages(matchMessage(Message::hasPinRequest).and(toFork));
+    Call callB = startCommit(clientB, createAppend("b", KEY, keys.get(0)));
+    awaitLocks(keys.get(0), 1, keyOwners.toArray(SimulatedNode[]::new));
 
-    Call callB = startCommit(clientB, idB, createAppend("b", KEY));
-    assertCommitted(callB);
-    assertCommitted(startCommit(clientC, createAppend("c", otherKey)));
+    List<Envelope> forkRequests = watchMessages(Messages.FLOOR_REQUEST.and(toFork));
+    assertCommitted(startCommit(clientC, idC, createAppend("c", keys.get(0), keys.get(1))));
     otherLocks.release();
     assertCommitted(callA);
+    assertCommitted(callB);
 
     assertThat(forkRequests).isNotEmpty();
-    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
-        .isEqualTo(Map.of(KEY, "10ba", otherKey, "10ca"));
+    assertThat(cluster.readRecords(List.of(KEY, keys.get(0))))
+        .isEqualTo(Map.of(KEY, "10ab", keys.get(0), "cb"));
   }
 
   private String findKeyWithoutOwners(List<SimulatedNode> owners) {
@@ -79,13 +82,5 @@ class ForkedFloorScenarioTest extends Scenario {
         .filter(key -> Collections.disjoint(cluster.getOwners(key), owners))
         .findFirst()
         .orElseThrow();
-  }
-
-  private static TransactionRequest createAppend(String suffix, String... keys) {
-    TransactionRequest.Builder request = TransactionRequest.newBuilder();
-    for (String key : keys) {
-      request.append(key, suffix.getBytes(UTF_8));
-    }
-    return request.build();
   }
 }

@@ -3,34 +3,38 @@ package org.quorate.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.protocol.Shards;
+import org.junit.jupiter.api.Test;
+import org.quorate.protocol.Keys;
+import org.quorate.protocol.transaction.commit.FloorCheck;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.PinRequest;
+import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.network.Envelope;
 
-/** A member's floor covers keys outside its rights, so owners accept only a past timestamp. */
+/** The floor concerns keys outside a member's rights, so its owners keep it in the past. */
 class MemberFloorScenarioTest extends MemberScenario {
-  @ParameterizedTest
-  @CsvSource({"FLOOR,1000,3", "FLOOR,100,0", "FLOOR,-1000,0", "MARK,1000,0"})
-  void ownersAcceptOnlyFloorInThePast(PinRequest.Step step, long ageMillis, int replyCount) {
+  @Test
+  void ownersKeepFloorBehindNetworkTime() {
     startCluster(3);
     DishonestClient eve =
         new DishonestClient(cluster, createMember("eve", "read:" + KEY), List.of());
-    List<Envelope> replies = watchMessages(Messages.matchMessage(Message::hasPinReply));
+    List<Envelope> replies = watchMessages(Messages.READ_REPLY.and(Messages.TO_NODE.negate()));
 
     eve.sendMessage(
         Message.newBuilder()
-            .setPinRequest(
-                PinRequest.newBuilder()
-                    .setStep(step)
-                    .setRange(Shards.ROOT)
-                    .setEpoch(getRoute().getEpoch())
-                    .setTimestamp(eve.getTimestamp() - ageMillis * 1_000)));
-    runSeconds(2);
+            .setReadRequest(
+                ReadRequest.newBuilder()
+                    .setTimestamp(eve.getTimestamp() + 10_000_000)
+                    .addEntries(
+                        ReadRequest.Entry.newBuilder()
+                            .setKey(Keys.FLOOR_KEY)
+                            .setEpoch(getRoute().getEpoch()))));
+    runSeconds(1);
 
-    assertThat(replies).hasSize(replyCount);
+    long maxFloor = eve.getTimestamp() - FloorCheck.LAG_MILLIS * 1_000;
+    assertThat(replies)
+        .hasSize(3)
+        .allMatch(
+            reply -> reply.message().getReadReply().getEntries(0).getLatestTimestamp() < maxFloor);
   }
 }

@@ -63,6 +63,12 @@ final class Messages {
   static final Predicate<Envelope> CONFIRMATION =
       matchMessage(message -> message.getLockRequest().hasCommitTimestamp());
 
+  static final Predicate<Envelope> FLOOR_REQUEST =
+      matchMessage(
+          message ->
+              message.getReadRequest().getEntriesList().stream()
+                  .anyMatch(entry -> entry.getKey().equals(Keys.FLOOR_KEY)));
+
   /** The promise that a decision owner sends unasked once the coordinator is silent. */
   static final Predicate<Envelope> UNASKED_PROMISE =
       matchMessage(

@@ -3,7 +3,6 @@ package org.quorate.protocol.transaction.commit;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Vote;
 
@@ -24,31 +24,50 @@ final class AppendOrder {
   /** The unordered keys on which this attempt has an earlier append to wait for. */
   private final Set<ByteString> blockedKeys;
 
+  /** The blocked keys on which such an append has not announced a {@link FloorCheck}. */
+  private final Set<ByteString> uncheckedKeys;
+
   /** Whether the attempt has both an append and a change of another kind. */
   private final boolean hasOtherChanges;
 
   /** Whether a quorum of every key's owners has permitted the current timestamp. */
   private boolean isTimestampGranted;
 
+  private boolean followsWaitingAppend;
+
   AppendOrder(Map<ByteString, Change> changes) {
     appendedKeys = ImmutableSet.copyOf(Maps.filterValues(changes, Change::hasAppend).keySet());
     unorderedKeys = new HashSet<>(appendedKeys);
     blockedKeys = new HashSet<>(appendedKeys);
+    uncheckedKeys = new HashSet<>(appendedKeys);
     hasOtherChanges = !appendedKeys.isEmpty() && changes.size() > appendedKeys.size();
   }
 
-  /**
-   * Notes what a quorum of {@code grants} reports of the earlier appends on {@code key}. Their
-   * round must have a quorum that permits its timestamp on every key of the attempt.
-   */
-  void addGrants(ByteString key, List<Vote> grants) {
+  /** Notes that a quorum of every key of the attempt permits the current timestamp. */
+  void markTimestampGranted() {
     isTimestampGranted = true;
-    if (!Iterables.any(grants, Vote::getUnordered)) {
+  }
+
+  /**
+   * Then notes what the {@code votes} that permit it report of the earlier appends on {@code key}.
+   */
+  void addVotes(ByteString key, QuorumTally<Vote> votes) {
+    if (votes.hasQuorum(vote -> !vote.getUnordered())) {
       unorderedKeys.remove(key);
     }
-    if (!Iterables.any(grants, Vote::getFollowsUnreadyAppend)) {
+    if (votes.hasQuorum(vote -> !vote.getFollowsUnreadyAppend())) {
       blockedKeys.remove(key);
     }
+    if (votes.hasQuorum(
+        vote -> !vote.getFollowsUnreadyAppend() || vote.getFollowsOnlyFloorChecks())) {
+      uncheckedKeys.remove(key);
+    }
+    followsWaitingAppend |= votes.countReplies(Vote::getFollowsWaitingAppend) > 0;
+  }
+
+  /** Returns whether the attempt waits, and has met an append that was waiting itself. */
+  boolean followsChain() {
+    return followsWaitingAppend && !isComplete();
   }
 
   /**
@@ -59,7 +78,17 @@ final class AppendOrder {
     return hasOtherChanges && !isTimestampGranted;
   }
 
-  /** Notes that a {@link FloorRound} has succeeded at the current timestamp. */
+  /** Returns whether later appends may have to wait for the earlier ones of this attempt. */
+  boolean canExtendChain() {
+    return appendedKeys.size() > 1;
+  }
+
+  /** Returns whether each append to wait for has announced a {@link FloorCheck}. */
+  boolean followsOnlyFloorChecks() {
+    return uncheckedKeys.isEmpty();
+  }
+
+  /** Notes that the floor has reached the current timestamp after this attempt's check. */
   void completeOrder() {
     unorderedKeys.clear();
     blockedKeys.clear();
@@ -111,5 +140,6 @@ final class AppendOrder {
     isTimestampGranted = false;
     unorderedKeys.addAll(appendedKeys);
     blockedKeys.addAll(appendedKeys);
+    uncheckedKeys.addAll(appendedKeys);
   }
 }

@@ -1,139 +1,85 @@
 package org.quorate.protocol.transaction.commit;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import com.google.common.collect.ImmutableList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
-import org.quorate.protocol.runtime.Timer;
+import org.quorate.protocol.rpc.QuorumCall;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.PinRequest;
-import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.ReadReply;
+import org.quorate.protocol.wire.ReadRequest;
 
-/**
- * Raises the read marks of all keys to one timestamp. Every lock that is granted afterwards, and
- * every snapshot that starts afterwards, follows it, so an append at that timestamp need not wait
- * for earlier ones. See journal/append-floor.md.
- *
- * <p>It needs every owner: after a mere quorum, an earlier append could still complete its locks
- * behind a read lock that was taken later. The owners of a fork do not count (R7).
- */
-final class FloorRound {
-  private static final int TIMEOUT_ROUND_TRIP_COUNT = 4;
+/** Asks a quorum for the floor. A reply is true if its owner's floor is as expected. */
+final class FloorRound extends QuorumCall<Boolean> {
+  private static final int MAX_SEND_COUNT = 3;
 
-  private final PeerContext context;
-  private final long timestamp;
+  private final long requestedFloor;
+  private final LongPredicate isExpected;
   private final Consumer<Boolean> callback;
-  private final List<Timer> calls = new ArrayList<>();
 
-  /** The configuration of each range's replies. */
-  private final Map<Long, QuorumOrigin> originsByRange = new LinkedHashMap<>();
-
-  private int replyCount;
-
-  /** Creates a round whose {@code callback} gets whether every owner has raised its marks. */
-  FloorRound(PeerContext context, long timestamp, Consumer<Boolean> callback) {
-    this.context = context;
-    this.timestamp = timestamp;
+  private FloorRound(
+      PeerContext context,
+      long requestedFloor,
+      LongPredicate isExpected,
+      Consumer<Boolean> callback) {
+    super(context, ImmutableList.of(Keys.FLOOR_KEY), reply -> reply);
+    this.requestedFloor = requestedFloor;
+    this.isExpected = isExpected;
     this.callback = callback;
   }
 
-  /** Returns an upper bound of the number of shards, as far as the cached routes show it. */
-  static long estimateShardCount(PeerContext context) {
-    return 1L << context.routes().getMaxDepth();
+  /** Creates a round that passes whether a quorum has a floor below {@code timestamp}. */
+  static FloorRound createCheck(PeerContext context, long timestamp, Consumer<Boolean> callback) {
+    return new FloorRound(context, /* requestedFloor= */ 0, floor -> floor < timestamp, callback);
   }
 
-  /** Sends the requests. If routes are missing, it looks them up and fails at once. */
-  void start() {
-    Map<Long, ShardRoute> routesByRange = new LinkedHashMap<>();
-    boolean hasAllRoutes = true;
-    long position = 0;
-    while (position < Shards.POSITION_LIMIT) {
-      ShardRoute route = context.routes().findRoute(position);
-      if (route == null) {
-        hasAllRoutes = false;
-        context.resolver().resolveRoute(position, /* knownEpoch= */ 0, () -> {});
-        position = Shards.getEnd(Shards.getShardAt(position, context.routes().getMaxDepth()));
-      } else {
-        // The route of a shard that has split stands only for the rest of its positions.
-        int alignedDepth = Math.max(Shards.POSITION_BITS - Long.numberOfTrailingZeros(position), 0);
-        long range =
-            Shards.getShardAt(position, Math.max(Shards.getDepth(route.getShard()), alignedDepth));
-        routesByRange.put(range, route);
-        position = Shards.getEnd(range);
+  /** Creates a round that passes whether a quorum has raised the floor to {@code timestamp}. */
+  static FloorRound createRaise(PeerContext context, long timestamp, Consumer<Boolean> callback) {
+    return new FloorRound(context, timestamp, floor -> floor >= timestamp, callback);
+  }
+
+  @Override
+  protected Message.Builder buildRequest(List<Target<Boolean>> owned) {
+    ReadRequest.Entry.Builder entry =
+        ReadRequest.Entry.newBuilder().setKey(Keys.FLOOR_KEY).setEpoch(owned.get(0).getEpoch());
+    return Message.newBuilder()
+        .setReadRequest(ReadRequest.newBuilder().setTimestamp(requestedFloor).addEntries(entry));
+  }
+
+  @Override
+  protected void handleReply(Peer sender, Message message) {
+    Target<Boolean> target = getTarget(Keys.FLOOR_KEY);
+    for (ReadReply.Entry entry : message.getReadReply().getEntriesList()) {
+      addReply(target, entry.getVoter(), isExpected.test(entry.getLatestTimestamp()));
+    }
+    if (isComplete()) {
+      // R7: a fork has its own floor.
+      boolean isReplaced = context.routes().isReplaced(target.getTally().getOrigin());
+      if (isReplaced) {
+        context
+            .resolver()
+            .resolveRoute(
+                Keys.computePosition(Keys.FLOOR_KEY), target.getTally().getEpoch(), () -> {});
       }
-    }
-    if (hasAllRoutes) {
-      context.countEvent("floor_rounds");
-      routesByRange.forEach(this::sendRequests);
-    } else {
-      callback.accept(false);
+      finishRound(!isReplaced);
+    } else if (requestedFloor == 0 && target.getTally().hasQuorum(reply -> !reply)) {
+      finishRound(false);
     }
   }
 
-  /** Ends the round without a callback. */
-  void cancel() {
-    calls.forEach(Timer::cancel);
-  }
-
-  private void sendRequests(long range, ShardRoute route) {
-    PinRequest request =
-        PinRequest.newBuilder()
-            .setStep(PinRequest.Step.FLOOR)
-            .setRange(range)
-            .setEpoch(route.getEpoch())
-            .setTimestamp(timestamp)
-            .build();
-    originsByRange.put(range, route.getId().toOrigin());
-    for (Peer owner : route.owners()) {
-      calls.add(
-          context
-              .requester()
-              .call(
-                  owner,
-                  route.getId().addressRequest(Message.newBuilder().setPinRequest(request)),
-                  TIMEOUT_ROUND_TRIP_COUNT * context.getSlowRoundTripMillis(),
-                  reply -> handleReply(request, reply)));
+  @Override
+  protected void handleTimeout() {
+    if (getSendCount() >= MAX_SEND_COUNT) {
+      lookUpUnansweredRoutes();
+      finishRound(false);
     }
   }
 
-  private void handleReply(PinRequest request, @Nullable Message reply) {
-    if (reply != null && reply.hasPinReply()) {
-      if (++replyCount == calls.size()) {
-        finishRound();
-      }
-      return;
-    }
-    cancel();
-    if (reply == null
-        || !Iterables.any(reply.getRouteUpdate().getRoutesList(), context.routes()::addRoute)) {
-      // The owner may have been replaced, or have named the route of a fork.
-      lookUpRanges(origin -> origin.equals(originsByRange.get(request.getRange())));
-    }
-    callback.accept(false);
-  }
-
-  /** Fails if a cached route contradicts the origin of some range, and looks up that range. */
-  private void finishRound() {
-    boolean isReplaced = Iterables.any(originsByRange.values(), context.routes()::isReplaced);
-    lookUpRanges(context.routes()::isReplaced);
-    callback.accept(!isReplaced);
-  }
-
-  private void lookUpRanges(Predicate<QuorumOrigin> isStale) {
-    Maps.filterValues(originsByRange, isStale::test)
-        .forEach(
-            (range, origin) ->
-                context
-                    .resolver()
-                    .resolveRoute(Shards.getStart(range), origin.getEpoch(), () -> {}));
+  private void finishRound(boolean hasSucceeded) {
+    close();
+    callback.accept(hasSucceeded);
   }
 }

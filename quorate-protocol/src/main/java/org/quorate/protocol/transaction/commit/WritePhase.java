@@ -9,9 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
@@ -27,18 +27,12 @@ import org.quorate.protocol.wire.Vote;
  * Round 2 at the record owners: brings each change to a quorum. If the votes on a key that is not
  * read-locked need a higher timestamp, or depend on other updates, confirmation rounds follow.
  */
-final class WritePhase {
+final class WritePhase implements FloorCheck.Listener {
   /**
    * The owners' wait notices are out of date until a confirmation has told them how far this
    * attempt is ordered. The second one covers a lost request and a late notice.
    */
   private static final int MIN_ORDER_REPORT_COUNT = 2;
-
-  /**
-   * A shorter wait for an earlier append involves no other shard. A reader needs the locks to end
-   * well within the 4 s for which its barrier defers new ones.
-   */
-  private static final long FLOOR_DELAY_MILLIS = 1_000;
 
   private static final int MAX_SPLIT_ROUND_COUNT = 4;
 
@@ -48,6 +42,7 @@ final class WritePhase {
   private final Set<ByteString> keys;
 
   private final AppendOrder appends;
+  private final FloorCheck floor;
 
   /** The version that each guarded update directly follows at the latest round's timestamp. */
   private final Map<ByteString, Long> baseVersions = new HashMap<>();
@@ -59,15 +54,11 @@ final class WritePhase {
   private boolean hasRepeatedRound;
   private boolean needsRecovery;
 
-  /** The completed confirmations that have reported the order, since a floor round last failed. */
+  /** The completed confirmations that have reported the order. */
   private int orderReportCount;
 
   /** The consecutive rounds in which some key had no quorum for or against the timestamp. */
   private int splitRoundCount;
-
-  private final long startMillis;
-  private @Nullable FloorRound floorRound;
-  private boolean hasFloorRoundFailed;
 
   /**
    * Creates the phase.
@@ -80,11 +71,16 @@ final class WritePhase {
     this.attempt = attempt;
     this.writeSet = writeSet;
     this.keys = keys;
-    this.startMillis = context.getMonotonicMillis();
 
     this.appends = new AppendOrder(writeSet.getChanges());
-    this.round =
-        new Round(request.toBuilder().addAllAppendKeyHashes(appends.listAppendKeyHashes()).build());
+    this.floor = new FloorCheck(context, this);
+    LockRequest.Builder header =
+        request.toBuilder().addAllAppendKeyHashes(appends.listAppendKeyHashes());
+    if (appends.canExtendChain()) {
+      // Backups could commit it without a floor check.
+      header.clearBackups();
+    }
+    this.round = new Round(header.build());
   }
 
   WriteSet getWriteSet() {
@@ -137,7 +133,7 @@ final class WritePhase {
 
   void close() {
     closeRound();
-    cancelFloorRound();
+    floor.cancelRounds();
   }
 
   private void closeRound() {
@@ -145,44 +141,20 @@ final class WritePhase {
     round.close();
   }
 
-  private void cancelFloorRound() {
-    if (floorRound != null) {
-      floorRound.cancel();
-      floorRound = null;
-    }
+  @Override
+  public void handleFailedCheck() {
+    attempt.abandon(new AttemptFailure(Kind.CONFLICT));
   }
 
-  /**
-   * Returns the time until a floor round is due, or {@code Long.MAX_VALUE} while the confirmations
-   * have cost fewer messages than one (R11).
-   */
-  private long computeFloorDelayMillis() {
-    return (long) orderReportCount * keys.size() < FloorRound.estimateShardCount(context)
-        ? Long.MAX_VALUE
-        : startMillis + FLOOR_DELAY_MILLIS - context.getMonotonicMillis();
+  @Override
+  public void handleRaisedFloor() {
+    appends.completeOrder();
+    round.evaluateOrder();
   }
 
-  /**
-   * A chain of appends can grow faster than its order passes along it, and a floor round cuts it.
-   * Returns whether one is expected to end the wait soon, so that the attempt need not give way.
-   */
-  private boolean startFloorRoundIfDue() {
-    long delayMillis = computeFloorDelayMillis();
-    if (delayMillis <= 0 && floorRound == null) {
-      floorRound = new FloorRound(context, round.timestamp, this::handleFloorResult);
-      floorRound.start();
-    }
-    return delayMillis < attempt.getMaxWaitMillis() && !hasFloorRoundFailed;
-  }
-
-  private void handleFloorResult(boolean isRaised) {
-    floorRound = null;
-    if (isRaised) {
-      appends.completeOrder();
-    } else {
-      hasFloorRoundFailed = true;
-      orderReportCount = 0;
-    }
+  @Override
+  public void handleProgress() {
+    round.evaluateOrder();
   }
 
   private void startConfirmation(long commitTimestamp, boolean exactClaims) {
@@ -194,6 +166,7 @@ final class WritePhase {
         round.header.toBuilder()
             .setCommitTimestamp(commitTimestamp)
             .setExactClaims(exactClaims)
+            .setChecksFloor(floor.isAnnounced())
             .clearUnorderedKeyHashes()
             .addAllUnorderedKeyHashes(appends.listUnorderedKeyHashes());
     boolean hasProposed = attempt.getState() != AttemptState.WRITING;
@@ -228,6 +201,15 @@ final class WritePhase {
   private final class Round extends LockRound {
     private final LockRequest header;
     private final long timestamp;
+    private final boolean reportsOrder;
+
+    /** Each owner's latest vote that permits the timestamp, for each appended key. */
+    private final Map<ByteString, QuorumTally<Vote>> appendVotes = new HashMap<>();
+
+    /** Whether quorums permit the timestamp, and no guard has failed. */
+    private boolean hasAllVotes;
+
+    private boolean waitsForYounger;
     private boolean mayFail;
     private boolean isGuardInDoubt;
     private boolean isWaitingForMoreVotes;
@@ -236,6 +218,7 @@ final class WritePhase {
       super(WritePhase.this.attempt, keys, /* hasChanges= */ true);
       this.header = header;
       this.timestamp = Records.getOfferedTimestamp(header);
+      this.reportsOrder = isConfirmation() && !appends.needsOtherGrants();
     }
 
     @Override
@@ -260,12 +243,19 @@ final class WritePhase {
       mayFail |= !isUsable(vote);
       isGuardInDoubt |= isRefusal(vote);
       needsRecovery |= vote.getMayLackBreak() || vote.getKind() == Vote.Kind.BROKEN;
+      if (isUsable(vote) && writeSet.getEntry(vote.getKey()).getChange().hasAppend()) {
+        appendVotes
+            .computeIfAbsent(vote.getKey(), key -> new QuorumTally<>(isFinal -> false))
+            .addReply(vote.getVoter(), vote);
+      }
     }
 
     @Override
     protected void evaluateVotes() {
       ByteString receiptKey = attempt.getReceiptKey();
-      if (isComplete()) {
+      if (hasAllVotes) {
+        evaluateOrder();
+      } else if (isComplete()) {
         evaluateTimestamps();
       } else if (!mayFail
           && !isConfirmation()
@@ -322,7 +312,7 @@ final class WritePhase {
         attempt.abandon(new AttemptFailure(Kind.CONFLICT));
         return;
       }
-      cancelFloorRound();
+      floor.cancelRounds();
       appends.resetOrder();
       long nextTimestamp = Math.max(timestamp, attempt.getRequests().computeVoteTimestamp());
       for (Target<Vote> target : getTargets()) {
@@ -334,13 +324,10 @@ final class WritePhase {
     }
 
     private void evaluateGuards() {
-      boolean hasReportedOrder = isConfirmation() && !appends.needsOtherGrants();
       splitRoundCount = 0;
-      orderReportCount += hasReportedOrder ? 1 : 0;
-      boolean waitsForYounger = false;
+      orderReportCount += reportsOrder ? 1 : 0;
       for (ByteString key : getUpdatedKeys()) {
         List<Vote> grants = getTarget(key).getTally().getReplies(this::isUsable);
-        appends.addGrants(key, grants);
         Claim own = Escrow.createClaim(requireNonNull(writeSet.getChanges().get(key))).build();
         if (Escrow.permitsGrants(grants, own, claim -> true)) {
           Long baseVersion = Escrow.findBaseVersion(grants);
@@ -361,23 +348,39 @@ final class WritePhase {
           return;
         }
       }
-      closeRound();
+      roundTimer.cancel();
+      hasAllVotes = true;
+      appends.markTimestampGranted();
+      // Owners send a vote again when its wait for an append changes, so this only covers a loss.
+      roundTimer =
+          context.schedule(
+              context.getSlowRoundTripMillis() / (waitsForYounger ? 4 : 1),
+              () -> startConfirmation(timestamp, header.getExactClaims()));
+      evaluateOrder();
+    }
+
+    /** Commits, reports how far the appends are ordered, or keeps waiting. */
+    private void evaluateOrder() {
+      if (!hasAllVotes || isClosed()) {
+        return;
+      }
+      appendVotes.forEach(appends::addVotes);
       boolean waitsForAppend = orderReportCount >= MIN_ORDER_REPORT_COUNT && !appends.isComplete();
-      boolean expectsFloor = waitsForAppend && startFloorRoundIfDue();
-      mayBeDeadlocked = waitsForYounger || (waitsForAppend && !expectsFloor);
+      if (appends.canExtendChain() && (waitsForAppend || appends.followsChain())) {
+        floor.startProbe(timestamp);
+      }
+      if (appends.followsOnlyFloorChecks()) {
+        floor.startCheck(timestamp);
+      }
+      mayBeDeadlocked = waitsForYounger || (waitsForAppend && !floor.expectsFloor());
       waitsForSharedLock = waitsForYounger || !appends.isComplete();
-      if (waitsForSharedLock) {
-        // A confirmation tells later appends how far this one is ordered, so news does not wait.
-        boolean isRepetition =
-            hasReportedOrder
-                && appends.listUnorderedKeyHashes().equals(header.getUnorderedKeyHashesList());
-        roundTimer =
-            context.schedule(
-                isRepetition ? context.getSlowRoundTripMillis() / 4 : 0,
-                () -> startConfirmation(timestamp, header.getExactClaims()));
-      } else {
-        cancelFloorRound();
+      if (!waitsForSharedLock && floor.permitsCommit()) {
+        WritePhase.this.close();
         attempt.proposeAfterVotes(timestamp, hasRepeatedRound);
+      } else if (!reportsOrder
+          || header.getChecksFloor() != floor.isAnnounced()
+          || !appends.listUnorderedKeyHashes().equals(header.getUnorderedKeyHashesList())) {
+        startConfirmation(timestamp, header.getExactClaims());
       }
     }
   }
