@@ -1,9 +1,19 @@
-# A function through a gateway starves on a busy key (open)
+# A function through a gateway starved on a busy key
 
 A model-run tester's function read a deposit with 3 additions a second, at 60 ms of delay. Through `QuorateHttpClient`, 0 of 5 calls committed, each after 13 or 14 executions. Over UDP all 5 did.
 
-A gateway's read takes no lock, and a stale read requests no barrier, so nothing pauses the writers between the read and the commit.
-A fix has to keep the barrier of the function's ID at the gateway across two requests. It has not been tried.
+**Cause.** A gateway's read took no lock, so nothing paused the writers between the read and the commit.
 
-A watch through a gateway also delivered nothing for 40 s while its own client appended to the key 4 times a second, at 100 ms of delay. At 2 a second its longest gap was 8.4 s.
-Commits wait at most 3 s for the watch's read, which probably takes longer on so busy a key. No test covers that.
+**Fix.** After a conflict, the client's reads name its ID and a hold time. The gateway starts an ordinary function call, and continues it with the commit's request.
+That request still names its versions, so a lost lock or another gateway costs only a rerun. A function that declines or throws on several such reads reruns on a snapshot.
+
+| Rejected on paper | Why |
+|---|---|
+| A barrier that the function's ID passes | A member's quota permits one in about 30 s. |
+| Keep the locks after a stale commit, and let the client read a snapshot | A snapshot passes several queued read locks only after 2 s, so rivals would slow each other down. |
+
+A watch through a gateway also delivered nothing for 40 s while its own client appended to the key 4 times a second, at 100 ms of delay.
+Each commit waited 3 s for the watch. After one slow read those waits expired in a steady stream, which overtook every further read.
+A waiting commit now returns when the next read starts, which includes it. That cause comes from the code, and no test reproduces it.
+
+**Tests.** `GatewayFaultTest#functionCommitsOnKeyThatChangesDuringEachRoundTrip` and `FunctionOrderTest#rerunsFunctionThatDeclinesUnderLocksOfGateway`.

@@ -12,13 +12,14 @@ record, so the function reruns. The delay doubled after a recovery, but not afte
 and the rerun did not wait for its start. The barriers that were too short or too late used up the member's quota. Beyond it,
 `MemberBarriers` covered only a key that had a pending lock when the request arrived, which is rare on a LAN.
 
-**Fix.** All three parts affect progress only, since the commit validates its reads.
+**Fix.** All parts affect progress only, since the commit validates its reads.
 
 - `RecoveryDelay` also doubles after such a release, until a function has at least 4.5 s.
+- A rerun keeps its locks for twice the time that the function has taken, up to 10 s. A delegate keeps its limit of 5 s.
 - After its second conflict, a member's slow function gets a barrier that is sized from its measured time, and reruns when that starts.
 - Beyond the quota, a key with a commit in the last 4 s counts as busy.
 
-**Cost.** A slow function delays the other writers of its keys for its own time: for 4.8 s at most on a LAN, and under 9 s on any network that had a lower limit.
+**Cost.** A slow function delays the other writers of its keys for its own time: for at most 10 s for each read.
 If its client vanishes, the recovery starts up to 2.3 s later. Both figures are from the constants.
 
 **What is left.** A function that outlasts those limits still starves, because its rivals must commit too. [Early delegation](../early-delegation.md) has since replaced the member's barrier,
@@ -26,4 +27,4 @@ under which its first read of the busy key took 8 to 13 s on a wide-area network
 A member with only the right `read` has 1 s, because its longer locks [made writers fail](delegated-function-starves.md).
 
 **Tests.** In `SlowFunctionScenarioTest`, `functionCommitsAmongCredits` and `memberFunctionCommitsAmongCredits` failed without the fix, and the member's
-case of 3 s fails without its third part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` failed until early delegation.
+case of 3 s fails without its last part. `slowMemberFunctionCommitsAmongCreditsOnWideAreaNetwork` failed until early delegation.

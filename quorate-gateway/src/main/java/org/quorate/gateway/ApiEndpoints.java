@@ -21,8 +21,10 @@ import org.quorate.api.RecordPage;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.RemoteFunctions;
 import org.quorate.client.TimingRecorder;
 import org.quorate.gateway.http.Exchange;
 import org.quorate.gateway.http.HttpError;
@@ -42,9 +44,12 @@ final class ApiEndpoints {
   private static final String FUNCTION = "function";
   private static final String ALLOW_EMPTY = "allow_empty";
   private static final String CALL_TAG = "call_tag";
+  private static final String TRANSACTION = "transaction";
+  private static final String HOLD = "hold_ms";
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final SnapshotReader snapshots;
+  private final RemoteFunctions functions = new RemoteFunctions();
   private final Consumer<TransactionResult> onResult;
 
   ApiEndpoints(SnapshotReader snapshots, Consumer<TransactionResult> onResult) {
@@ -66,13 +71,46 @@ final class ApiEndpoints {
   }
 
   void readSnapshot(Exchange exchange, QuorateClient client) throws IOException {
-    List<String> keys = readKeys(exchange, TIMEOUT);
-    snapshots.readSnapshot(
-        applyTimeout(exchange, client),
-        keys,
+    List<String> keys = readKeys(exchange, TIMEOUT, TRANSACTION, CALL_TAG, HOLD);
+    QuorateClient timedClient = applyTimeout(exchange, client);
+    SnapshotReader.SnapshotConsumer sender =
         records ->
             exchange.sendResponse(
-                200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records)));
+                200, Exchange.JSON_TYPE, output -> JsonForms.writeRecords(output, records));
+    if (!sendLockedRecords(exchange, timedClient, keys, sender)) {
+      snapshots.readSnapshot(timedClient, keys, sender);
+    }
+  }
+
+  /** Returns false unless the request asks for read locks and gets them. */
+  private boolean sendLockedRecords(
+      Exchange exchange,
+      QuorateClient client,
+      List<String> keys,
+      SnapshotReader.SnapshotConsumer sender)
+      throws IOException {
+    String id = exchange.findParameter(TRANSACTION);
+    int callTag = parseCallTag(exchange);
+    Long holdMillis = findNumber(exchange, HOLD, MAX_TIMEOUT_MILLIS);
+    if (id == null) {
+      checkArgument(
+          callTag == 0 && holdMillis == null, "%s and %s need %s", CALL_TAG, HOLD, TRANSACTION);
+      return false;
+    }
+    try (MemoryBudget.Reservation reservation = snapshots.createReservation()) {
+      if (holdMillis != null) {
+        reservation.setSize(
+            (long) Math.min(keys.size(), Limits.MAX_RECORD_COUNT) * Limits.MAX_VALUE_BYTES,
+            client.getTimeout().dividedBy(2));
+      }
+      Map<String, VersionedValue> records =
+          functions.lockRecords(
+              client, TransactionId.parse(id), callTag, keys, holdMillis == null ? 0 : holdMillis);
+      if (records != null) {
+        sender.acceptSnapshot(records);
+      }
+      return records != null;
+    }
   }
 
   void listRecords(Exchange exchange, QuorateClient client) throws IOException {
@@ -157,8 +195,10 @@ final class ApiEndpoints {
       TimingRecorder timings)
       throws IOException {
     CallerClients.ExecutionResult execution =
-        CallerClients.commitExecution(
-            client, id, parseCallTag(exchange), request, exchange.getFlag(FUNCTION), timings);
+        exchange.getFlag(FUNCTION)
+            ? functions.commitExecution(client, id, parseCallTag(exchange), request, timings)
+            : CallerClients.commitExecution(
+                client, id, parseCallTag(exchange), request, /* isFromFunction= */ false, timings);
     exchange.setHeader("Server-Timing", TimingForms.formatHeader(timings.getTimings(id)));
     String staleKey = execution.staleKey();
     if (staleKey == null) {
@@ -193,13 +233,8 @@ final class ApiEndpoints {
       return;
     }
     CallerClients.ExecutionResult execution =
-        CallerClients.commitExecution(
-            timedClient,
-            id,
-            callTag,
-            /* request= */ null,
-            /* isFromFunction= */ true,
-            new TimingRecorder());
+        functions.commitExecution(
+            timedClient, id, callTag, /* request= */ null, new TimingRecorder());
     if (callTag != 0 && execution.result() instanceof TransactionResult.Committed committed) {
       exchange.sendJson(
           200,

@@ -40,6 +40,15 @@ final class HttpCommit {
     return hasUnansweredRequest;
   }
 
+  /** Returns the query of a read that is locked for {@code holdMillis}, or ends the locks if 0. */
+  String createReadQuery(long holdMillis) {
+    return "?transaction="
+        + id
+        + "&call_tag="
+        + callTag
+        + (holdMillis > 0 ? "&hold_ms=" + holdMillis : "");
+  }
+
   /** Returns the result, or null if {@code request} is a function's and has a stale read. */
   @Nullable TransactionResult sendRequest(
       TransactionRequest request, boolean isFromFunction, long timeoutMillis) {

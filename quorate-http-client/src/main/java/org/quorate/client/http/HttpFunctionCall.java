@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +26,20 @@ import org.quorate.client.RepeatedCalls;
 import org.quorate.client.UnavailableException;
 
 /**
- * Runs a function without locks: its reads are snapshots, and its commit expects their versions. A
- * gateway answers a stale read without ending the ID, so every execution has the same one.
+ * Runs a function whose commit expects the versions of its reads. Those are snapshots at first, and
+ * the gateway locks them after a conflict. It answers a stale read without ending the ID, so every
+ * execution has the same one.
  */
 final class HttpFunctionCall implements ClientTransport.FunctionCall {
   /** The end of the timeout is kept for turning a contended call into a definite refusal. */
   private static final long MAX_RESERVE_MILLIS = 4_000;
 
   private static final long MAX_BACKOFF_MILLIS = 1_000;
+
+  /** Covers the jitter of a short round trip. */
+  private static final long MIN_HOLD_MILLIS = 1_000;
+
+  private static final long MAX_HOLD_MILLIS = 10_000;
 
   private final HttpTransport transport;
   private final TransactionId id;
@@ -41,6 +48,12 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   private final CallDeadline executionDeadline;
   private Map<String, VersionedValue> reads = ImmutableMap.of();
   private int conflictCount;
+
+  /** For how long the gateway should lock this execution's reads, or 0 for snapshots. */
+  private long holdMillis;
+
+  private long readEndNanos;
+  private boolean hasValidatedReads = true;
   private @Nullable TransactionResult result;
 
   /**
@@ -69,6 +82,7 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       }
     }
     reads = ImmutableMap.of();
+    hasValidatedReads |= !hasEnded();
     return !hasEnded();
   }
 
@@ -89,7 +103,21 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
   }
 
   @Override
+  public boolean hasValidatedReads() {
+    return hasValidatedReads;
+  }
+
+  @Override
   public void cancelCall() {
+    if (!hasValidatedReads) {
+      // Only a commit proves that the locks were held, so the function reruns on a snapshot.
+      holdMillis = 0;
+      return;
+    }
+    abortCall();
+  }
+
+  private void abortCall() {
     runStep(
         () ->
             refuseCall(
@@ -113,7 +141,12 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
     List<String> allKeys = ImmutableList.copyOf(Iterables.concat(reads.keySet(), keys));
     try {
       Map<String, VersionedValue> snapshot =
-          transport.readSnapshot(allKeys, executionDeadline.getRemainingMillis());
+          transport.readSnapshot(
+              allKeys,
+              conflictCount == 0 ? "" : commit.createReadQuery(holdMillis),
+              executionDeadline.getRemainingMillis());
+      readEndNanos = System.nanoTime();
+      hasValidatedReads = holdMillis == 0 || snapshot.size() == 1;
       conflictCount += snapshot.entrySet().containsAll(reads.entrySet()) ? 0 : 1;
       reads = snapshot;
     } catch (UnavailableException exception) {
@@ -138,13 +171,18 @@ final class HttpFunctionCall implements ClientTransport.FunctionCall {
       return;
     }
     conflictCount++;
+    holdMillis =
+        Longs.constrainToRange(
+            2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readEndNanos),
+            MIN_HOLD_MILLIS,
+            MAX_HOLD_MILLIS);
     // A rerun would read the function's own writes if the unanswered request has committed.
     // The cancellation then reports that commit.
     if (commit.hasUnansweredRequest()
         && transport
             .readOutcome(id, deadline.getRemainingMillis())
             .equals(Optional.of(Outcome.COMMITTED))) {
-      cancelCall();
+      abortCall();
     }
   }
 

@@ -178,7 +178,7 @@ final class HttpSubscription implements ClientTransport.Subscription {
     Map<String, VersionedValue> records = requireNonNull(pendingRecords.getAndSet(null));
     try {
       for (int readCount = 0; !floor.permitsRecords(records); readCount++) {
-        if (readCount == 1) {
+        if (readCount > 0) {
           floor.delayCommits();
         }
         floor.resetVersions();

@@ -81,7 +81,12 @@ final class HttpTransport implements ClientTransport {
   }
 
   Map<String, VersionedValue> readSnapshot(List<String> keys, long timeoutMillis) {
-    GatewayRequest request = new GatewayRequest("POST", "snapshot", ApiJson.encodeKeys(keys));
+    return readSnapshot(keys, /* query= */ "", timeoutMillis);
+  }
+
+  Map<String, VersionedValue> readSnapshot(List<String> keys, String query, long timeoutMillis) {
+    GatewayRequest request =
+        new GatewayRequest("POST", "snapshot" + query, ApiJson.encodeKeys(keys));
     Map<String, VersionedValue> records =
         new GatewayCall<>(gateways, request, answer -> ApiJson.decodeRecords(answer, keys))
             .fetchAnswer(timeoutMillis);

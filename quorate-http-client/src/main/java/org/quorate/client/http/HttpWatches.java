@@ -1,8 +1,10 @@
 package org.quorate.client.http;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,10 +28,15 @@ final class HttpWatches {
     private volatile CountDownLatch readEnd = new CountDownLatch(0);
     private volatile CountDownLatch deliveryEnd = new CountDownLatch(0);
 
-    /** Makes the client report its commits after the next delivery, which they would starve. */
+    /**
+     * Precedes a read, and makes the client report later commits after its delivery, which they
+     * would starve. The read includes the commits that are waiting already.
+     */
     void delayCommits() {
+      List<CountDownLatch> previous = ImmutableList.of(readEnd, deliveryEnd);
       deliveryEnd = new CountDownLatch(1);
       readEnd = new CountDownLatch(1);
+      previous.forEach(CountDownLatch::countDown);
     }
 
     void finishRead() {
@@ -41,12 +48,31 @@ final class HttpWatches {
       deliveryEnd.countDown();
     }
 
-    private void awaitDelivery(CallDeadline deadline) {
+    /** Returns whether the watch will deliver only reads that start after this call began. */
+    private boolean awaitDelivery(CallDeadline deadline) {
+      CountDownLatch awaitedRead = readEnd;
+      CountDownLatch awaitedDelivery = deliveryEnd;
       var unused =
           Uninterruptibles.awaitUninterruptibly(
-                  readEnd, deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
+                  awaitedRead, deadline.getRemainingMillis(), TimeUnit.MILLISECONDS)
               && Uninterruptibles.awaitUninterruptibly(
-                  deliveryEnd, MAX_LISTENER_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                  awaitedDelivery, MAX_LISTENER_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      return !awaitedRead.equals(readEnd);
+    }
+
+    private void requireVersion(String key, long version) {
+      minVersions.computeIfPresent(key, (unused, minVersion) -> Math.max(minVersion, version));
+    }
+
+    private void requireCommit(@Nullable TransactionRequest request) {
+      if (request == null) {
+        requireRead();
+        return;
+      }
+      Map<String, Long> expectedVersions = request.getExpectedVersions();
+      expectedVersions.forEach((key, version) -> requireVersion(key, version + 1));
+      Sets.difference(request.getWrites().keySet(), expectedVersions.keySet())
+          .forEach(key -> requireVersion(key, UNKNOWN_VERSION));
     }
 
     /**
@@ -79,7 +105,7 @@ final class HttpWatches {
    */
   private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
-  private static final long MAX_READ_WAIT_MILLIS = 3_000;
+  private static final long MAX_READ_WAIT_MILLIS = 5_000;
 
   /** Lets the listener start. It may itself wait for a commit. */
   private static final long MAX_LISTENER_WAIT_MILLIS = 100;
@@ -96,32 +122,22 @@ final class HttpWatches {
 
   /** Notes that a call or a watch is about to return {@code records}. */
   void observeRecords(Map<String, VersionedValue> records) {
-    records.forEach((key, record) -> requireVersion(key, record.getVersion()));
+    for (Floor floor : floors) {
+      records.forEach((key, record) -> floor.requireVersion(key, record.getVersion()));
+    }
   }
 
   /** Notes a commit that the client is about to report; {@code request} is null if not known. */
   void observeCommit(@Nullable TransactionRequest request) {
     CallDeadline deadline = new CallDeadline(MAX_READ_WAIT_MILLIS);
+    Set<Floor> currentFloors = new HashSet<>();
     for (Floor floor : floors) {
-      if (request == null
-          || Iterables.any(request.getWrites().keySet(), floor.minVersions::containsKey)) {
-        floor.awaitDelivery(deadline);
+      if ((request == null
+              || Iterables.any(request.getWrites().keySet(), floor.minVersions::containsKey))
+          && floor.awaitDelivery(deadline)) {
+        currentFloors.add(floor);
       }
     }
-    if (request == null) {
-      floors.forEach(Floor::requireRead);
-      return;
-    }
-    Map<String, Long> expectedVersions = request.getExpectedVersions();
-    expectedVersions.forEach((key, version) -> requireVersion(key, version + 1));
-    Sets.difference(request.getWrites().keySet(), expectedVersions.keySet())
-        .forEach(key -> requireVersion(key, UNKNOWN_VERSION));
-  }
-
-  private void requireVersion(String key, long version) {
-    floors.forEach(
-        floor ->
-            floor.minVersions.computeIfPresent(
-                key, (unused, minVersion) -> Math.max(minVersion, version)));
+    Sets.difference(floors, currentFloors).forEach(floor -> floor.requireCommit(request));
   }
 }

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.api.RefusalReason;
@@ -101,6 +103,29 @@ class FunctionOrderTest extends NetworkTest {
     commitDuringFunction();
 
     assertThat(result.get().isCommitted()).isTrue();
+  }
+
+  /** The second execution reads under the gateway's locks, whose loss it would not notice. */
+  @Test
+  void rerunsFunctionThatDeclinesUnderLocksOfGateway() throws Exception {
+    RecordClient member = network.connectHttp(network.createMember("ada"), network.gateway);
+    putBothValues("0");
+    AtomicInteger executionCount = new AtomicInteger();
+
+    CompletableFuture<TransactionResult> result =
+        member.runTransactionAsync(
+            transaction -> {
+              transaction.get(FIRST_KEY);
+              transaction.get(SECOND_KEY);
+              awaitCommits();
+              if (executionCount.incrementAndGet() == 2) {
+                transaction.decline("second execution");
+              }
+            });
+    commitDuringFunction();
+
+    assertThat(result.get()).isInstanceOf(TransactionResult.Committed.class);
+    assertThat(executionCount).hasValue(3);
   }
 
   @ParameterizedTest

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
@@ -196,7 +195,6 @@ class GatewayFaultTest extends NetworkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "http-function-starves", withExceptions = AssertionError.class)
   void functionCommitsOnKeyThatChangesDuringEachRoundTrip() throws Exception {
     TcpRelay relay = network.addResource(new TcpRelay(network.gateway));
     relay.setDelay(Duration.ofSeconds(2));

@@ -59,6 +59,7 @@ final class BodyExecution implements TransactionContext {
     this.attempts = attempts;
     this.delegation = delegation;
     this.principal = context.environment().network().getLocalPrincipal();
+    delegation.setHoldMillis(call.getFunctionTimer().getHoldMillis());
     Attempt attempt = attempts.getOpenAttempt();
     if (attempt != null) {
       validator = attempt.getValidator();
@@ -85,6 +86,7 @@ final class BodyExecution implements TransactionContext {
       onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
       return;
     }
+    call.getFunctionTimer().endInterval();
     this.onDiscarded = onDiscarded;
     if (refuseIfForbidden(MemberRights.findUnreadableKey(principal, keys))) {
       return;
@@ -100,6 +102,7 @@ final class BodyExecution implements TransactionContext {
           this.onDiscarded = () -> {};
           allKeys.forEach(key -> readRecords.put(key, requireNonNull(records.get(key))));
           call.getBody().observeReadOrder(findValidator(allKeys) == null);
+          call.getFunctionTimer().startInterval();
           onRecords.accept(Coordinator.decodeRecords(keys, readRecords));
         };
     call.runAdmittedStep(CallState.READING, allKeys, () -> readKeys(allKeys, deliverRecords));
@@ -110,6 +113,7 @@ final class BodyExecution implements TransactionContext {
     if (!acceptsRequests()) {
       return;
     }
+    call.getFunctionTimer().endInterval();
     commit = new RequestCommit(call, context, attempts, this, request);
 
     declaredKeys.retainAll(RequestPlanner.findGuardedKeys(request));
@@ -124,7 +128,15 @@ final class BodyExecution implements TransactionContext {
   @Override
   public void cancel() {
     if (acceptsRequests()) {
+      call.getFunctionTimer().endInterval();
       call.cancelCall();
+    }
+  }
+
+  @Override
+  public void releaseLocks() {
+    if (acceptsRequests()) {
+      call.releaseAndFinish();
     }
   }
 
@@ -200,7 +212,8 @@ final class BodyExecution implements TransactionContext {
                     valueKeys,
                     declaredKeys,
                     attempts.getKnownRecords(),
-                    /* isForFunction= */ commit == null),
+                    /* isForFunction= */ commit == null,
+                    call.getFunctionTimer().getHoldMillis()),
                 records -> {
                   validator = attempt.getValidator();
                   compareReads(records, valueKeys, next);

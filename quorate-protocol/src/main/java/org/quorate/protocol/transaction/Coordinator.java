@@ -152,14 +152,13 @@ public final class Coordinator {
             records -> {
               deadline.timer.cancel();
               admission.close();
-              Map<String, VersionedValue> values =
-                  records == null
-                      ? null
-                      : decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
-              if (values != null) {
-                watches.observeRecords(values);
+              if (records == null) {
+                callback.accept(null);
+                return;
               }
-              callback.accept(values);
+              Map<String, VersionedValue> values =
+                  decodeRecords(records.isEmpty() ? ImmutableList.of() : keys, records);
+              reportRecords(values, deadline, () -> callback.accept(values));
             });
     read.limitValueBytes(maxValueBytes);
     deadline.startWhenConnected(
@@ -191,12 +190,23 @@ public final class Coordinator {
             page -> {
               deadline.timer.cancel();
 
-              if (page != null) {
-                watches.observeRecords(page.records());
-              }
-              callback.accept(page);
+              reportRecords(
+                  page == null ? ImmutableMap.of() : page.records(),
+                  deadline,
+                  () -> callback.accept(page));
             });
     deadline.startWhenConnected(ImmutableList.of(request.partition()), read::start, read::cancel);
+  }
+
+  private void reportRecords(
+      Map<String, VersionedValue> records, Deadline deadline, Runnable report) {
+    watches.runAfterDelivery(
+        records.keySet(),
+        deadline.getRemainingMillis(),
+        () -> {
+          watches.observeRecords(records);
+          report.run();
+        });
   }
 
   /**
@@ -371,14 +381,20 @@ public final class Coordinator {
       Consumer<TransactionResult> callback) {
     ObservedBody observedBody = new ObservedBody(body, watches);
     boolean isFirstUse = ids.markUsed(id);
+    long deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     Consumer<TransactionResult> onResult =
         result -> {
           firstCalls.remove(id);
-          observedBody.observeResult(result);
           if (!(result instanceof TransactionResult.Unknown)) {
             ids.closeId(id);
           }
-          callback.accept(result);
+          watches.runAfterDelivery(
+              result.isCommitted() ? observedBody.getSubmittedKeys() : ImmutableSet.of(),
+              deadlineMillis - context.getMonotonicMillis(),
+              () -> {
+                observedBody.observeResult(result);
+                callback.accept(result);
+              });
         };
     TransactionCall call =
         new TransactionCall(context, id, isFirstUse, timeoutMillis, observedBody, onResult);

@@ -254,7 +254,8 @@ public final class DelegatedCall implements TransactionBody {
       holdStartMillis = context.getMonotonicMillis();
     }
     // A writer's rerun gets the full limit, or its slow function would starve on a busy key.
-    boolean isShort = step.hasReadOnlyKey() && (executionNumber == 1 || step.hasReadOnlyMember());
+    boolean isRerun = executionNumber > 1 || step.getHoldMillis() > 0;
+    boolean isShort = step.hasReadOnlyKey() && (!isRerun || step.hasReadOnlyMember());
     long endMillis = holdStartMillis + (isShort ? READ_ONLY_HOLD_MILLIS : MAX_HOLD_MILLIS);
     holdTimer.cancel();
     holdTimer =
@@ -334,6 +335,11 @@ public final class DelegatedCall implements TransactionBody {
   @Override
   public Map<ByteString, Long> getValueHashes() {
     return step.getValueHashes();
+  }
+
+  @Override
+  public long getHoldMillis() {
+    return step.getHoldMillis();
   }
 
   @Override

@@ -68,6 +68,8 @@ final class Delegation {
   private @Nullable Step step;
   private Timer receiptRead = Timer.NONE;
   private Timer noticeTimer = Timer.NONE;
+  private int holdMillis;
+
   private int executionNumber;
   private int unansweredCount;
   private boolean hasValidatedReads;
@@ -182,6 +184,11 @@ final class Delegation {
         callback);
   }
 
+  /** Sets {@code DelegationRequest.hold_millis} in all further steps. */
+  void setHoldMillis(long holdMillis) {
+    this.holdMillis = (int) holdMillis;
+  }
+
   /** Drops the step of an execution that has ended. The delegate keeps its locks for the next. */
   void discardExecution() {
     cancelStep();
@@ -218,7 +225,7 @@ final class Delegation {
       Consumer<TransactionResult> onResult) {
     cancelStep();
     hasValidatedReads = false;
-    request.setExecutionNumber(executionNumber);
+    request.setExecutionNumber(executionNumber).setHoldMillis(holdMillis);
     step = new Step(request, admission, context.getMonotonicMillis(), onRecords, onResult);
     Peer nearest = request.getKind() == Kind.READ ? findNearestNode() : null;
     if (nearest != null) {

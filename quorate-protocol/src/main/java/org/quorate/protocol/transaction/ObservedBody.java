@@ -24,6 +24,10 @@ final class ObservedBody implements TransactionBody {
     this.watches = watches;
   }
 
+  Set<String> getSubmittedKeys() {
+    return submittedKeys;
+  }
+
   /** Notes that the call is about to return {@code result}. */
   void observeResult(TransactionResult result) {
     if (result instanceof TransactionResult.Committed) {
@@ -56,6 +60,11 @@ final class ObservedBody implements TransactionBody {
   @Override
   public PhaseObserver getPhaseObserver() {
     return body.getPhaseObserver();
+  }
+
+  @Override
+  public long getHoldMillis() {
+    return body.getHoldMillis();
   }
 
   @Override

@@ -33,4 +33,9 @@ public record ObservedContext(
   public void cancel() {
     context.cancel();
   }
+
+  @Override
+  public void releaseLocks() {
+    context.releaseLocks();
+  }
 }

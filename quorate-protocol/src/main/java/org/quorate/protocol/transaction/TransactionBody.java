@@ -87,4 +87,9 @@ public interface TransactionBody {
   default Principal getDelegator() {
     return Principal.ADMINISTRATOR;
   }
+
+  /** Returns how long the body expects to take between a read and its next request, or 0. */
+  default long getHoldMillis() {
+    return 0;
+  }
 }

@@ -53,6 +53,7 @@ final class TransactionCall implements Attempt.Listener {
   private final PhaseTracker phases;
   private final Delegation delegation;
   private final CallAttempts attempts;
+  private final FunctionTimer functionTimer;
   private final Consumer<TransactionResult> callback;
 
   private CallState state = CallState.NEW;
@@ -104,6 +105,7 @@ final class TransactionCall implements Attempt.Listener {
             .withEpochObserver(new EpochSpanObserver(body)::observeEpoch)
             .withLookupObserver(phases::observeLookup);
     this.delegation = new Delegation(context, id, body, deadlineMillis);
+    this.functionTimer = new FunctionTimer(context, body);
     this.attempts = new CallAttempts(this.context, id, body, timeoutMillis, this, this::renewId);
   }
 
@@ -128,6 +130,10 @@ final class TransactionCall implements Attempt.Listener {
 
   TransactionBody getBody() {
     return body;
+  }
+
+  FunctionTimer getFunctionTimer() {
+    return functionTimer;
   }
 
   boolean isCurrentExecution(BodyExecution candidate) {
@@ -557,6 +563,12 @@ final class TransactionCall implements Attempt.Listener {
   void releaseAndRefuse(boolean isDeclined) {
     attempts.releaseAttempt(isDeclined);
     refuseCall(RefusalReason.ABORTED, "the member has sent no request");
+  }
+
+  /** See {@link TransactionContext#releaseLocks}. */
+  void releaseAndFinish() {
+    attempts.releaseAttempt(/* isDeclined= */ false);
+    finishCall(new TransactionResult.Unknown(id));
   }
 
   void refuseUnread() {

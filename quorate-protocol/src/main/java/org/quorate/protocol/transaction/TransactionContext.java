@@ -31,4 +31,7 @@ public interface TransactionContext {
 
   /** Ends the transaction without a write. The result is refused, unless the ID has committed. */
   void cancel();
+
+  /** Ends the call as unknown and without a write, and leaves its ID open for another call. */
+  void releaseLocks();
 }

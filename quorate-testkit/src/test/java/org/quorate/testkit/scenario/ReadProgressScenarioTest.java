@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -87,7 +86,6 @@ class ReadProgressScenarioTest extends Scenario {
 
   /** The watch must discard each result that a call of its client has overtaken. */
   @Test
-  @ExpectedToFail(value = "own-calls-stall-watch", withExceptions = AssertionError.class)
   void watchAdvancesWhileItsClientAppendsAndReads() {
     startCluster(7);
     List<String> keys = List.of("ledger/ada");

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -31,7 +30,6 @@ class SlowFunctionScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
   void verySlowFunctionCommitsAmongCredits() {
     startLendingCluster(3);
 

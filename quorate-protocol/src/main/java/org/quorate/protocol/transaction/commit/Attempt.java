@@ -293,7 +293,9 @@ public final class Attempt implements RegisterCall.Listener {
     }
     setState(AttemptState.LOCKED);
     stateOperation =
-        context.schedule(getMaxWaitMillis(), () -> abandon(new AttemptFailure(Kind.IDLE)));
+        context.schedule(
+            Math.max(getMaxWaitMillis(), read.holdMillis()),
+            () -> abandon(new AttemptFailure(Kind.IDLE)));
     callback.accept(getRecords());
   }
 

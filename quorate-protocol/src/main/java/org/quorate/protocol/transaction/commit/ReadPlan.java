@@ -14,13 +14,15 @@ import org.quorate.protocol.wire.Record;
  * @param declaredKeys further keys, which are locked with their values unless an owner skips them
  * @param knownRecords the versions that the call has read before, which need no download
  * @param isForFunction whether the function sees the records, which must then form a snapshot
+ * @param holdMillis the minimum time for which the attempt then keeps its locks without a request
  */
 public record ReadPlan(
     Set<ByteString> keys,
     Set<ByteString> valueKeys,
     Set<ByteString> declaredKeys,
     Map<ByteString, Record> knownRecords,
-    boolean isForFunction) {
+    boolean isForFunction,
+    long holdMillis) {
   /** Locks the receipt alone. */
   public static final ReadPlan RECEIPT =
       new ReadPlan(
@@ -28,7 +30,8 @@ public record ReadPlan(
           ImmutableSet.of(),
           ImmutableSet.of(),
           ImmutableMap.of(),
-          /* isForFunction= */ false);
+          /* isForFunction= */ false,
+          /* holdMillis= */ 0);
 
   boolean isSkippable(ByteString key) {
     return declaredKeys.contains(key) && !keys.contains(key);

@@ -61,6 +61,7 @@ public final class OrderedRead {
 
   private @Nullable Validation validation;
   private Timer retryTimer = Timer.NONE;
+  private Runnable onOvertaken = () -> {};
 
   private int retryCount;
   private boolean skipsValidation;
@@ -130,6 +131,11 @@ public final class OrderedRead {
   /** Repeats the read in progress unless it has the commits up to {@code timestamp}. */
   public void requireTimestamp(long timestamp) {
     requiredTimestamp = Math.max(requiredTimestamp, timestamp);
+  }
+
+  /** Makes {@code listener} run before each repetition that the two methods above cause. */
+  public void setOvertakenListener(Runnable listener) {
+    onOvertaken = listener;
   }
 
   /** Returns the timestamp up to which the latest result has every commit. */
@@ -233,8 +239,15 @@ public final class OrderedRead {
   }
 
   private void finishIfCurrent(Map<ByteString, Record> records) {
-    if (read.discardReplacedResult() || isOvertaken(records)) {
+    if (read.discardReplacedResult()) {
       retryRead(read.getTimestamp());
+    } else if (isOvertaken(records)) {
+      context.countEvent("reads_overtaken");
+      retryTimer = context.schedule(0, () -> startRead(read.getTimestamp()));
+      if (++retryCount > MAX_RETRIES_WITHOUT_BARRIER) {
+        requestBarrier();
+      }
+      onOvertaken.run();
     } else {
       finish(records);
     }

@@ -69,6 +69,7 @@ public final class KeyWatch {
   private final Listener listener;
   private final OrderedRead read;
   private final OwnerRotation rotation;
+  private final DeferredResults deferredResults;
   private final long watchId;
 
   /** For each key, the highest commit timestamp that an owner has reported. */
@@ -122,6 +123,8 @@ public final class KeyWatch {
     this.listener = listener;
     this.read = new OrderedRead(context, encodedKeys, this::handleSnapshot);
     this.rotation = new OwnerRotation(context.routes());
+    this.deferredResults = new DeferredResults(context);
+    read.setOvertakenListener(deferredResults::restartDeferral);
     registry.addWatch(this);
     this.watchId = context.requester().registerHandler(this::handleNotice);
   }
@@ -135,6 +138,7 @@ public final class KeyWatch {
     closeSubscriptionCall();
     registry.removeWatch(this);
     context.requester().unregisterHandler(watchId);
+    deferredResults.stopDeferral();
   }
 
   public void start() {
@@ -148,6 +152,10 @@ public final class KeyWatch {
    */
   public void limitValueBytes(int byteCount) {
     read.limitValueBytes(byteCount);
+  }
+
+  DeferredResults getDeferredResults() {
+    return deferredResults;
   }
 
   List<String> getKeys() {
@@ -278,6 +286,7 @@ public final class KeyWatch {
 
   private void handleSnapshot(@Nullable Map<ByteString, Record> snapshot) {
     isReading = false;
+    deferredResults.scheduleStop();
     closeSubscriptionCall();
     if (snapshot == null) {
       handleUnavailable();
@@ -333,6 +342,7 @@ public final class KeyWatch {
   private void finishDelivery() {
     isDelivering = false;
     consumedRecords = ImmutableMap.of();
+    deferredResults.stopDeferral();
     startNextCall();
   }
 

@@ -3,6 +3,8 @@ package org.quorate.protocol.transaction.watch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,21 @@ public final class WatchRegistry {
 
   public WatchRegistry(KeyLayout layout) {
     this.layout = layout;
+  }
+
+  /**
+   * Runs {@code report}, which returns a call's result on {@code keys}. It first waits for a watch
+   * of those keys that other results have overtaken, within the call's {@code remainingMillis}.
+   */
+  public void runAfterDelivery(Collection<String> keys, long remainingMillis, Runnable report) {
+    for (KeyWatch watch : watches) {
+      if (watch.getDeferredResults().isDeferring()
+          && !Collections.disjoint(keys, watch.getKeys())) {
+        watch.getDeferredResults().addResult(report, remainingMillis);
+        return;
+      }
+    }
+    report.run();
   }
 
   /** Notes that a call of this client is about to return {@code records}. */

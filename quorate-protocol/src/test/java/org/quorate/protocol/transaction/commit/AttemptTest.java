@@ -185,7 +185,13 @@ class AttemptTest {
           attempt.waitForKey(READ_ENTRY, /* waitsForPredecessors= */ true, onGranted);
       case READ ->
           attempt.readRecords(
-              new ReadPlan(Set.of(KEY), Set.of(KEY), Set.of(), Map.of(), /* isForFunction= */ true),
+              new ReadPlan(
+                  Set.of(KEY),
+                  Set.of(KEY),
+                  Set.of(),
+                  Map.of(),
+                  /* isForFunction= */ true,
+                  /* holdMillis= */ 0),
               records -> callbacks.add("onRecords"));
       case COMMIT -> {
         Change deletion =
