@@ -15,7 +15,7 @@ The last two were built. The others are reasoned only.
 | A closed shard refuses a write unless its record names that attempt | It abandons a reported commit. U can learn T's `COMMIT` by counting, and commit before any decision owner has that outcome. |
 | Tell the decision shard before the barrier passes | Nobody is left who knows the break. Telling it earlier needs the quorum whose absence has caused the break. |
 | A break waits for every owner, or for a handoff | A regional failure also takes owners of the record. Their replacement takes up to 11 s, or 2 minutes without a substitute. |
-| One version number for all breaks of an outage, and no write in a proposal after it | Built, modelled and removed ("Carry a lock break in the changes that follow it"). Its size is constant, and its scenarios passed. But each rival's proposal became conditional, so a survivor that only clients reached did not accept it. On 16 real nodes the revival lost every such rival, and T committed. |
+| One version number for all breaks of an outage, and no write in a proposal after it | Built, modelled and removed (3f58b551). Its size is constant, and its scenarios passed. But each rival's proposal became conditional, so a survivor that only clients reached did not accept it. On 16 real nodes the revival lost every such rival, and T committed. |
 | Each change and version lists the unsettled breaks | Chosen. An entry is true whatever becomes of its rival, so a closed shard waits for nothing. |
 
 The list was first rejected because it grows with every orphan of an outage. It does not if a key with 4 unsettled breaks goes back to the
@@ -24,7 +24,8 @@ The list was first rejected because it grows with every orphan of an outage. It 
 A rival's version ends T's write lock at an owner that has no register. That owner and one whose grant precedes the break are a quorum that reports
 nothing, so an entry is removed only on grants that have it (`EarlyGrantRemovesBreak` in the model).
 
-On real nodes the lists still missed every voted rival: a survivor that holds T's read lock keeps it waiting, and stores nothing. It now notes the entry in T's lock.
+On real nodes the lists still missed every voted rival: a survivor that holds T's read lock keeps it waiting, and stores nothing. It now notes the entry in T's lock,
+also if it lacks the rival's large value.
 
 Only a closed shard relies on a list, because one may come from a fork, or a member may forge it. That member could make a revival abandon an undelivered commit on a key that it may overwrite, as it could with a forged version.
 
@@ -41,7 +42,7 @@ T still commits in three histories. Each has a twin without any break, which is 
 
 | History | Twin |
 |---|---|
-| The survivors of the key have received no change or version of any rival. | The lost owners have acknowledged T's write, T is reported as committed, and U has not touched the key. The survivors and T's decision owners store the same bytes, so T must commit. U's write is one that only lost owners had, and any later transaction commits on the version that U has read. |
+| The survivors of the key have no lock or version of any rival, and none that holds T's lock has received a rival's change. | The lost owners have acknowledged T's write, T is reported as committed, and U has not touched the key. The survivors and T's decision owners store the same bytes, so T must commit. U's write is one that only lost owners had, and any later transaction commits on the version that U has read. |
 | T's decision shard is revived too, and only lost owners had its `ABANDON`. Two commits have followed that outcome. | A minority has accepted T's `COMMIT`, and the majority has abandoned T because its coordinator was silent. The survivors store the same bytes. |
 | `--open` skips the barrier, and T's decision shard returns later. | T is undelivered, and U commits after the opening. T commits without its write in both. |
 

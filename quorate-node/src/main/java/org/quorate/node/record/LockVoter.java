@@ -118,7 +118,6 @@ final class LockVoter {
       LockRequest request,
       LockRequest.Entry entry,
       QueueState queue) {
-    locks.addReportedBreaks(row, entry.getChange());
     breaks.restoreLostBreaks(replica, row);
     RecordLock stored = row.getLock(request.getAttemptId());
     if (stored != null && !stored.hasChange() && entry.getMode() == LockRequest.Mode.VOTE) {

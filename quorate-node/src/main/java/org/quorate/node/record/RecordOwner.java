@@ -152,6 +152,13 @@ public final class RecordOwner {
     LockRequest request = message.getLockRequest();
     LockService.checkRequest(request);
     holders.observeRequest(request);
+    // An entry may get no vote, as when its large value never arrives.
+    for (LockRequest.Entry entry : request.getEntriesList()) {
+      if (entry.getChange().getBrokenLocksCount() > 0
+          && context.gate().admitRepair(entry.getKey(), message)) {
+        locks.addReportedBreaks(context.rows().getRow(entry.getKey()), entry.getChange());
+      }
+    }
     barriers.runAfterBarriers(
         message,
         Lists.transform(request.getEntriesList(), LockRequest.Entry::getKey),

@@ -123,6 +123,22 @@ class LostBreakScenarioTest extends MemberScenario {
     assertThat(readValue(ORPHAN_KEY)).isNull();
   }
 
+  @Test
+  void survivorThatLacksLargeValueOfRivalAbandonsOrphan() {
+    breakLock(Orphan.WRITE, /* locksSurvivor= */ true);
+    dropCommitsAtSurvivor();
+    dropMessages(
+        matchMessage(message -> message.hasValueOffer() || message.hasValueRequest())
+            .and(matchRecipients(nodeA).or(matchSenders(nodeA))));
+    assertCommitted(startCommit(createBlindPut("x".repeat(20_000))));
+    runSeconds(1);
+
+    reviveSurvivor();
+
+    assertThat(readValue(KEY)).isEqualTo("10");
+    assertThat(readValue(ORPHAN_KEY)).isNull();
+  }
+
   /** The rival follows the orphan's ABANDON, so it lists no break. */
   @Test
   void revivalAbandonsOrphanAgainIfRivalHasWrittenItsVersion() {
