@@ -28,6 +28,9 @@ timestamp is ahead of the clocks, a running client's next ID is expired too, unt
 nobody can lock the receipt of an earlier ID (`RevivedOutcomeScenarioTest#expiresIdWhoseCommitIsLost`). The import watermark could not serve: it also expires every UUID of a library, and IDs of other shards.
 The cost is that the calls of the outage are expired instead of aborted. The survivors cannot tell when a majority stopped, because it may only have been cut off.
 
+The first version trusted the new owner's clock. A model-run tester found that a fast one expired a library's new UUIDs for a day, and that a slow one expired nothing.
+The command now refuses if that time is more than 10 s from its own clock, which also protects the version floor.
+
 **Left open.** Only a revival loses outcomes within a generation. In one run the ID has committed and its receipt was lost; in the other it is unused, and a client
 dated it after the import. The owners have the same state, and must commit the second. So an unmarked ID still passes there if it is dated after the revival, the import and the export's timestamp: an earlier release dated
 it by a fast local clock, the ID floor dated it (by the code, a full restart lowers that floor to the last watermark), or nothing committed before the fast clocks were corrected. The import has no timestamp if the

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
 import org.quorate.api.Principal;
 import org.quorate.client.QuorateClient;
+import org.quorate.client.revival.Revival;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
 import org.quorate.client.revival.RevivalSettlement;
@@ -106,6 +107,9 @@ record ShardRevival(
   /** Finishes every pending revival, also of an earlier run, and returns the failures. */
   private List<String> settleShards(
       QuorateClient client, List<Long> mergedShards, boolean skipsBarrier) {
+    errors.println(
+        (skipsBarrier ? "Raising" : "Waiting for the transactions in flight, and then raising")
+            + " the versions of the closed shards");
     RevivalReport report =
         client
             .getOperatorCalls()
@@ -273,6 +277,14 @@ record ShardRevival(
       case NETWORK_UNKNOWN ->
           "the nodes that answered know no shard, so they may not have found the network; use an invite that names another node."
               + " If every store is lost, create a network with 'quorate init' and import a backup";
+      case CLOCKS_DIFFER ->
+          "the network time of its new owner differs from this machine's clock by more than "
+              + Revival.MAX_CLOCK_DIFFERENCE_MILLIS / 1_000
+              + " s; correct the wrong clocks, and run this command again";
+      case STALLED ->
+          "its new owner has not set its earlier rows aside within "
+              + Revival.STALL_TIMEOUT_MILLIS / 1_000
+              + " s; check 'quorate status', and run this command again";
       case SUPERSEDED -> "another revival has started; check 'quorate status'";
       default -> "a surviving node stopped answering or restarted; run this command again";
     };

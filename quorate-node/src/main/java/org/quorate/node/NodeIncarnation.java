@@ -260,6 +260,7 @@ final class NodeIncarnation {
     }
     recentMessageCount++;
     if (!sender.principal().isMember()
+        && message.getStatusRequest().getKnownRolesCount() == 0
         && (message.hasStatusRequest()
             || (message.hasLeaveRequest()
                 && leaveHandler.test(message.getLeaveRequest().getSecret())))) {

@@ -56,6 +56,7 @@ import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Genesis;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Revocation;
+import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
@@ -323,13 +324,18 @@ public final class NodeStateMachine implements MessageHandler {
       dht.observeCoOwner(sender);
     }
     if (message.hasStatusRequest()) {
+      List<RoleId> known = message.getStatusRequest().getKnownRolesList();
+      StatusReply status =
+          known.isEmpty()
+              ? getStatus()
+              : StatusReply.newBuilder().addAllLaterRoutes(routes.listLaterRoutes(known)).build();
       environment
           .network()
           .send(
               sender,
               Message.newBuilder()
                   .setRequestId(message.getRequestId())
-                  .setStatusReply(getStatus())
+                  .setStatusReply(status)
                   .build());
     } else if (isStarted) {
       dispatcher.handleMessage(sender, message);

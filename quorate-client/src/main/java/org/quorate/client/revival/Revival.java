@@ -11,6 +11,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveReply.Result;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.protocol.wire.ReviveRequest.Step;
@@ -22,8 +23,13 @@ import org.quorate.protocol.wire.Route;
  * RevivalSettlement}.
  */
 public final class Revival {
-  private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final long POLL_INTERVAL_MILLIS = 250;
+  /**
+   * The new owner's time decides which IDs expire, and the version floor. This is less than the
+   * time between a loss and its revival.
+   */
+  public static final long MAX_CLOCK_DIFFERENCE_MILLIS = 10_000;
+
+  public static final long STALL_TIMEOUT_MILLIS = 60_000;
 
   private final PeerContext context;
   private final RevivalPlan plan;
@@ -74,30 +80,24 @@ public final class Revival {
     if (lostRoute != null) {
       request.setLostRoute(lostRoute.wire());
     }
-    pollStep(context, recipient, request, result -> handleResult(step, result));
+    new StepPoll(
+            context,
+            recipient,
+            request,
+            reply ->
+                handleResult(
+                    step,
+                    step == Step.CHECK && isOwnerClockWrong(recipient, reply)
+                        ? Result.CLOCKS_DIFFER
+                        : reply.getResult()))
+        .sendRequest();
   }
 
-  /** Repeats {@code request} while it is PENDING. No answer counts as FAILED. */
-  static void pollStep(
-      PeerContext context,
-      Peer recipient,
-      ReviveRequest.Builder request,
-      Consumer<Result> callback) {
-    context
-        .requester()
-        .call(
-            recipient,
-            Message.newBuilder().setReviveRequest(request),
-            REQUEST_TIMEOUT_MILLIS,
-            reply -> {
-              Result result = reply == null ? Result.FAILED : reply.getReviveReply().getResult();
-              if (result == Result.PENDING) {
-                context.schedule(
-                    POLL_INTERVAL_MILLIS, () -> pollStep(context, recipient, request, callback));
-              } else {
-                callback.accept(result);
-              }
-            });
+  private boolean isOwnerClockWrong(Peer sender, ReviveReply reply) {
+    return reply.getResult() == Result.DONE
+        && ShardRoute.decode(configuration.getRoute()).owners().contains(sender)
+        && Math.abs(reply.getClockMillis() - context.environment().scheduler().getWallClockMillis())
+            > MAX_CLOCK_DIFFERENCE_MILLIS;
   }
 
   private void handleResult(Step step, Result result) {

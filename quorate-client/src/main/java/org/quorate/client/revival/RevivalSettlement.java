@@ -135,22 +135,28 @@ public final class RevivalSettlement {
             "a majority of its lost owners has returned, and may have later commits. Keep one branch once \"quorate status\" shows two, or stop those owners to discard their commits");
         continue;
       }
-      Revival.pollStep(
-          context,
-          Peer.decode(configuration.getRoute().getOwners(0)),
-          ReviveRequest.newBuilder()
-              .setStep(ReviveRequest.Step.FINISH)
-              .setConfiguration(configuration),
-          result -> {
-            if (result == ReviveReply.Result.DONE) {
-              openedShards.add(configuration.getRoute().getShard());
-              reportIfFinished();
-            } else {
-              addFailure(
-                  configuration,
-                  "its owner stopped answering or restarted. That node may still open the shard, so start it, or erase its directory, before you start any lost owner");
-            }
-          });
+      new StepPoll(
+              context,
+              Peer.decode(configuration.getRoute().getOwners(0)),
+              ReviveRequest.newBuilder()
+                  .setStep(ReviveRequest.Step.FINISH)
+                  .setConfiguration(configuration),
+              reply -> {
+                if (reply.getResult() == ReviveReply.Result.DONE) {
+                  openedShards.add(configuration.getRoute().getShard());
+                  reportIfFinished();
+                } else {
+                  addFailure(
+                      configuration,
+                      (reply.getResult() == ReviveReply.Result.STALLED
+                              ? "its owner has made no progress for "
+                                  + Revival.STALL_TIMEOUT_MILLIS / 1_000
+                                  + " s; see its log"
+                              : "its owner stopped answering or restarted")
+                          + ". That node may still open the shard, so start it, or erase its directory, before you start any lost owner");
+                }
+              })
+          .sendRequest();
     }
   }
 

@@ -18,12 +18,16 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.routing.Branches;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ClientSession;
+import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.protocol.wire.StatusRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class StatusCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusCollector.class);
   private static final int MAX_PARALLEL_REQUEST_COUNT = 64;
+  private static final int MAX_KNOWN_ROLE_COUNT = 256;
   private static final long REQUEST_TIMEOUT_MILLIS = 3_000;
 
   private final ClientSession session;
@@ -47,7 +52,11 @@ public final class StatusCollector {
   private final List<NodeStatus> unreachableNodes = new ArrayList<>();
   private final Set<ShardRoute> recheckedRoutes = new HashSet<>();
   private int pendingRequestCount;
+  private boolean hasRequestedLaterRoutes;
   private boolean isFinished;
+
+  /** The request of the current round. */
+  private StatusRequest request = StatusRequest.getDefaultInstance();
 
   private StatusCollector(
       ClientSession session,
@@ -80,6 +89,7 @@ public final class StatusCollector {
     if (isFinished) {
       return;
     }
+    request = StatusRequest.getDefaultInstance();
     ShardMap shardMap = new ShardMap(session.getRouteCache().getRoutes());
     for (ShardRoute route : shardMap.getLeafRoutes()) {
       route.owners().forEach(this::enqueuePeer);
@@ -90,9 +100,37 @@ public final class StatusCollector {
       shardMap.computeStatus(reachableNodes, unreachableNodes).shards().forEach(this::recheckShard);
     }
     sendRequests();
+    if (pendingRequestCount == 0 && !hasRequestedLaterRoutes) {
+      requestLaterRoutes(shardMap.computeStatus(reachableNodes, unreachableNodes));
+    }
     if (pendingRequestCount == 0) {
       reportStatus();
     }
+  }
+
+  /**
+   * The owners of a shard without a quorum may have told only a few nodes of their last handoff.
+   */
+  private void requestLaterRoutes(NetworkStatus status) {
+    hasRequestedLaterRoutes = true;
+    List<RoleId> known = new ArrayList<>();
+    status
+        .unroutedShards()
+        .forEach(shard -> known.add(RoleId.newBuilder().setShard(shard).build()));
+    for (ShardStatus shard : status.shards()) {
+      if (!shard.hasActiveMajority() && !status.isPausedForHandoff(shard)) {
+        known.add(Branches.getRoleId(shard.route().wire()));
+      }
+    }
+    if (known.isEmpty()) {
+      return;
+    }
+    request =
+        StatusRequest.newBuilder()
+            .addAllKnownRoles(Iterables.limit(known, MAX_KNOWN_ROLE_COUNT))
+            .build();
+    reachableNodes.values().forEach(node -> queuedPeers.add(node.peer()));
+    sendRequests();
   }
 
   private void reportStatus() {
@@ -152,7 +190,16 @@ public final class StatusCollector {
     while (pendingRequestCount < MAX_PARALLEL_REQUEST_COUNT && !queuedPeers.isEmpty()) {
       pendingRequestCount++;
       Peer peer = queuedPeers.remove();
-      session.fetchStatus(peer, REQUEST_TIMEOUT_MILLIS, reply -> handleReply(peer, reply));
+      session
+          .getRequester()
+          .call(
+              peer,
+              Message.newBuilder().setStatusRequest(request),
+              REQUEST_TIMEOUT_MILLIS,
+              reply ->
+                  handleReply(
+                      peer,
+                      reply == null || !reply.hasStatusReply() ? null : reply.getStatusReply()));
     }
   }
 
@@ -173,6 +220,10 @@ public final class StatusCollector {
 
   private void addReply(StatusReply reply) {
     try {
+      if (request.getKnownRolesCount() > 0) {
+        reply.getLaterRoutesList().forEach(session.getRouteCache()::addRoute);
+        return;
+      }
       Peer peer = Peer.decode(reply.getNode().getPeer());
       for (StatusReply.Role role : reply.getRolesList()) {
         session.getRouteCache().addRoute(role.getConfiguration().getRoute());

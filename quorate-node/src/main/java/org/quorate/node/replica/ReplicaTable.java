@@ -504,7 +504,8 @@ public final class ReplicaTable {
             && (predecessor == null || !fences.isContestingRevival(predecessor)))
         || !lineage.contains(configuration.getIncarnations(index))
         // A resumption of the replica would pass the rows of the fork to its co-owners.
-        || forks.hasFork(id.getShard())
+        // The rows with which this node has served the predecessor are those of the chosen chain.
+        || (forks.hasFork(id.getShard()) && (predecessor == null || !predecessor.holdsState()))
         // A replica of a fork may occupy the storage key.
         || store
             .getMessage(createKey(NodeStore.Table.ROLES, id), RoleState.parser())

@@ -35,6 +35,8 @@ public final class RevivalCompletion {
   /** The active replicas that have started to raise their versions, and whether that has ended. */
   private final Map<Replica, Boolean> isRaisedByReplica = new HashMap<>();
 
+  private long raisedRecordCount;
+
   RevivalCompletion(ShardContext context) {
     this.context = context;
     context.replicas().addListener(this::handleReplicaChange);
@@ -57,6 +59,10 @@ public final class RevivalCompletion {
       configuration.clearPendingRevival();
       route.clearLostEpoch();
     }
+  }
+
+  long getRaisedRecordCount() {
+    return raisedRecordCount;
   }
 
   /** Answers a FINISH request for the {@code revived} route. */
@@ -114,6 +120,7 @@ public final class RevivalCompletion {
 
   private void raiseRecord(Replica replica, Record record) {
     if (replica.isActive()) {
+      raisedRecordCount++;
       long version = VersionFloors.raiseVersion(record.getVersion(), replica.getRoute().wire());
       context.rows().mergeRecord(record.toBuilder().setVersion(version).build());
     }

@@ -25,6 +25,8 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.routing.Branches;
+import org.quorate.protocol.routing.RevivalIds;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Fence;
 import org.quorate.protocol.wire.Message;
@@ -92,7 +94,12 @@ public final class RevivalService {
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown revival step");
         };
     Message.Builder reply =
-        Message.newBuilder().setReviveReply(ReviveReply.newBuilder().setResult(result));
+        Message.newBuilder()
+            .setReviveReply(
+                ReviveReply.newBuilder()
+                    .setResult(result)
+                    .setClockMillis(context.peer().clock().getMillis())
+                    .setRaisedRecordCount(completion.getRaisedRecordCount()));
     context.store().sync(() -> context.peer().sendReply(sender, message, reply));
   }
 
@@ -179,7 +186,12 @@ public final class RevivalService {
         }
       }
     }
-    return replicas.getFences().isOvertaken(route) ? Result.OWNER_RUNNING : Result.DONE;
+    // A node that caches such a route would ignore the handoffs of the revived one.
+    ShardRoute rival = context.peer().routes().findConflictingRoute(route);
+    return replicas.getFences().isOvertaken(route)
+            || (rival != null && RevivalIds.hasOvertaken(rival.wire(), route))
+        ? Result.OWNER_RUNNING
+        : Result.DONE;
   }
 
   private Result fenceReplicas(ReviveRequest request) {

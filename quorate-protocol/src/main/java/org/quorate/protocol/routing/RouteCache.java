@@ -3,6 +3,7 @@ package org.quorate.protocol.routing;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
+import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 
 /** The newest known route of each shard. No reply of an earlier configuration counts (R3). */
@@ -154,6 +156,21 @@ public final class RouteCache {
     }
     storeRoute(decoded);
     return true;
+  }
+
+  /** Returns the routes that overlap one of {@code known}, and have a later epoch. */
+  public List<Route> listLaterRoutes(List<RoleId> known) {
+    List<Route> later = new ArrayList<>();
+    for (ShardRoute route : getRoutes()) {
+      if (Iterables.any(
+          known,
+          id ->
+              Shards.overlaps(id.getShard(), route.getShard())
+                  && id.getEpoch() < route.getEpoch())) {
+        later.add(route.wire());
+      }
+    }
+    return later;
   }
 
   /** Returns whether a cached route shows that {@code route} is outside the chosen chain. */

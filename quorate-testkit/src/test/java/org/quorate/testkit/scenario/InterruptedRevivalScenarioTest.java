@@ -18,6 +18,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
+import org.quorate.testkit.simulation.network.MessageRule;
 
 /** The operator's command, and perhaps the new owner, are killed at each step of a revival. */
 class InterruptedRevivalScenarioTest extends Scenario {
@@ -76,6 +77,23 @@ class InterruptedRevivalScenarioTest extends Scenario {
     assertThat(keys)
         .extracting(key -> getStoredRecord(owner, key).getVersion())
         .containsOnly(getFloor() + 3);
+  }
+
+  @Test
+  void commandFailsIfOwnerMakesNoProgress() {
+    SimulatedClient operator = startRecovery(List.of());
+    MessageRule elections = dropMessages(Messages.ELECTION);
+    awaitMatches(elections, 1);
+    operator.crash();
+
+    assertThat(cluster.addClient().startRecovery().awaitResult().failures())
+        .singleElement()
+        .asString()
+        .contains("no progress for 60 s");
+
+    elections.remove();
+    repeatRecovery();
+    verifyRecord(getFloor() + 1, "10");
   }
 
   @Test

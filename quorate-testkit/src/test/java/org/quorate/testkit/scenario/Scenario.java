@@ -417,7 +417,13 @@ abstract class Scenario {
 
   /** Revives and opens every shard that has no quorum. */
   final RevivalReport recoverShards() {
-    RevivalReport report = cluster.addClient().startRecovery().awaitResult();
+    return recoverShards(Duration.ZERO);
+  }
+
+  final RevivalReport recoverShards(Duration operatorClockOffset) {
+    SimulatedClient operator = cluster.addClient();
+    operator.setClockOffset(operatorClockOffset);
+    RevivalReport report = operator.startRecovery().awaitResult();
     assertThat(report.failures()).isEmpty();
     assertThat(report.openedShards()).isNotEmpty();
     return report;

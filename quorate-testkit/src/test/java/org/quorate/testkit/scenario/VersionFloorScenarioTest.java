@@ -249,14 +249,35 @@ class VersionFloorScenarioTest extends MemberScenario {
     startWithTwoSurvivors();
     long lostFloor = reviveAndLoseOwner();
 
-    cluster.getRunningNodes().get(0).setClockOffset(Duration.ofDays(-30));
-    cluster.getRunningNodes().get(0).restart();
+    SimulatedNode survivor = cluster.getRunningNodes().get(0);
+    survivor.setClockOffset(Duration.ofDays(-30));
+    survivor.restart();
     runSeconds(15);
-    recoverShards();
+    recoverShards(Duration.ofDays(-30));
 
     assertThat(addClient().readSnapshot(List.of(KEY)))
         .containsEntry(KEY, createValue(getFloor() + 1, "10"));
     assertThat(getFloor()).isGreaterThan(lostFloor + VersionFloors.MIN_GAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-300, 86_400})
+  void refusesRevivalUntilClockOfOwnerIsCorrected(int offsetSeconds) {
+    startWithoutNodeA();
+    nodeB.crash();
+    nodeC.crash();
+    nodeA.setClockOffset(Duration.ofSeconds(offsetSeconds));
+    nodeA.start();
+    runSeconds(15);
+
+    assertThat(cluster.addClient().startRecovery().awaitResult().failures())
+        .singleElement()
+        .asString()
+        .contains("CLOCKS_DIFFER");
+
+    nodeA.setClockOffset(Duration.ZERO);
+    runSeconds(15);
+    recoverShards();
   }
 
   @Test
@@ -325,9 +346,8 @@ class VersionFloorScenarioTest extends MemberScenario {
     runSeconds(600);
     assertCommitted(startCommit(createRevivedPut("new")));
     long version = getFloor() + 2;
-    nodeA.setClockOffset(Duration.ofMinutes(-5));
 
-    assertThat(reviveFromBackup(nodeA.captureDisk()))
+    assertThat(reviveFromBackup(nodeA.captureDisk(), Duration.ofMinutes(-5)))
         .isGreaterThan(version + VersionFloors.MIN_GAP);
   }
 
@@ -340,9 +360,8 @@ class VersionFloorScenarioTest extends MemberScenario {
     DiskImage backup = nodeA.captureDisk();
     runSeconds(600);
     long version = reviveFromBackup(backup);
-    nodeA.setClockOffset(Duration.ofMinutes(-5));
 
-    assertThat(reviveFromBackup(backup)).isGreaterThan(version);
+    assertThat(reviveFromBackup(backup, Duration.ofMinutes(-5))).isGreaterThan(version);
   }
 
   private void startWithTwoSurvivors() {
@@ -371,13 +390,18 @@ class VersionFloorScenarioTest extends MemberScenario {
 
   /** Returns the version of {@link #KEY} after a revival from {@code backup} alone. */
   private long reviveFromBackup(DiskImage backup) {
+    return reviveFromBackup(backup, Duration.ZERO);
+  }
+
+  private long reviveFromBackup(DiskImage backup, Duration clockOffset) {
+    nodeA.setClockOffset(clockOffset);
     cluster.stopAgreementChecks();
     cluster.getClients().forEach(SimulatedClient::crash);
     cluster.setBootstrapNodes(List.of(nodeA));
     nodeA.restoreFiles(backup);
     nodeA.start();
     runSeconds(15);
-    recoverShards();
+    recoverShards(clockOffset);
     return addClient().readSnapshot(List.of(KEY)).get(KEY).getVersion();
   }
 

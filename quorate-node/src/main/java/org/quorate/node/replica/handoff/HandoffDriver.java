@@ -136,7 +136,7 @@ public final class HandoffDriver implements StagingRound.Listener {
   public void handleTick(boolean mayRepair, boolean mayMove) {
     long nowMillis = context.getMonotonicMillis();
     isAtTarget &= planner.hasFinalOwners();
-    if (replica.awaitsElection() || isContestingRevival()) {
+    if (replica.awaitsElection() || handoff.isRevivalStepRequested() || isContestingRevival()) {
       renameOwnersIfDue();
       return;
     }
@@ -301,6 +301,7 @@ public final class HandoffDriver implements StagingRound.Listener {
     boolean isPostponed =
         !draft.isRepair()
             && !replica.isImportMarkRequested()
+            && !handoff.isOpenRequested()
             && Iterables.any(replica.getViews(), view -> view.health.isOverloaded());
     boolean isOtherStaging =
         context.getMonotonicMillis() - handoff.getOtherStagingMillis() < RANK_DELAY_MILLIS;
