@@ -108,6 +108,7 @@ public final class NodeStateMachine implements MessageHandler {
     dht =
         new Dht(
             environment,
+            requester,
             storage,
             settings.self(),
             lineage.getIncarnation(),
@@ -157,9 +158,13 @@ public final class NodeStateMachine implements MessageHandler {
     if (damage.hasLostVotes()) {
       shards.markOrphanedRows();
     }
+    RequestGate gate = new RequestGate(peer, replicas, this);
     OwnerContext ownerContext =
         new OwnerContext(
-            peer, store, rows, readMarks, replicas, new RequestGate(peer, replicas, this));
+            peer, store, rows, readMarks, replicas, gate);
+    OwnerContext delegateContext =
+        new OwnerContext(
+            new PeerContext(forwarding, requester, routes, dht::resolveDelegatedRoute, clock), store, rows, readMarks, replicas, gate);
     owner = new RecordOwner(ownerContext, budget);
     access =
         new AccessPolicy(peer, rows, settings.idScope(), settings.genesis().getRetentionMillis());
@@ -169,7 +174,7 @@ public final class NodeStateMachine implements MessageHandler {
     dispatcher.addHandlers(
         ImmutableMap.of(
             Message.BodyCase.DELEGATION_REQUEST,
-            new DelegationService(ownerContext, settings.idScope(), dht::recordDelegation)
+            new DelegationService(delegateContext, settings.idScope(), dht::recordDelegation)
                 ::handleRequest,
             Message.BodyCase.IMPORT_REQUEST,
             new ImportService(ownerContext, settings.idScope())::handleRequest));

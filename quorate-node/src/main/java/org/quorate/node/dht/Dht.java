@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import org.quorate.protocol.rpc.Requester;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -64,6 +65,8 @@ public final class Dht implements PeerDirectory {
   private final Bootstrap bootstrap;
   private final RouteMap routes;
   private final SharedRouteLookups routeLookups;
+  private final RemoteRouteMaps remoteMaps;
+  private final RouteWarmer routeWarmer;
   private final RouteService routeService;
   private final Uptime uptime;
   private final NetworkSizeEstimator sizeEstimator;
@@ -85,6 +88,7 @@ public final class Dht implements PeerDirectory {
    */
   public Dht(
       Environment environment,
+      Requester requester,
       Storage storage,
       Peer self,
       long incarnation,
@@ -134,6 +138,8 @@ public final class Dht implements PeerDirectory {
             environment.scheduler(),
             HORIZON_REFRESH_DELAY_MILLIS,
             () -> routeLookups.lookUpRoute(this.self.position(), /* knownEpoch= */ 0, () -> {}));
+    remoteMaps = new RemoteRouteMaps(environment, requester, routeCache, bootstrapPeers);
+    routeWarmer = new RouteWarmer(environment, table, routes, routeLookups, sizeEstimator, remoteMaps);
     routeService =
         new RouteService(
             environment,
@@ -142,7 +148,7 @@ public final class Dht implements PeerDirectory {
             table,
             routes,
             routeLookups,
-            sizeEstimator);
+            routeWarmer);
   }
 
   /** Joins the network and starts the periodic upkeep. Call it once. */
@@ -358,7 +364,26 @@ public final class Dht implements PeerDirectory {
 
   /** Notes that this node is a member's delegate, and so may need the route of any key. */
   public void recordDelegation() {
-    routeService.recordDelegation();
+    routeWarmer.recordDemand();
+  }
+
+  /**
+   * Like {@link #resolveRoute}, for a delegate. In a large network a lookup takes several round
+   * trips, so it also requests a missing route from the nodes that hold the map for clients.
+   */
+  public void resolveDelegatedRoute(long position, long knownEpoch, Runnable callback) {
+    boolean[] hasResult = {false};
+    Runnable onFirstResult =
+        () -> {
+          if (!hasResult[0]) {
+hasResult[0] = true;
+            callback.run();
+          }
+        };
+    resolveRoute(position, knownEpoch, onFirstResult);
+    if (knownEpoch == 0 && !routeWarmer.isNetworkSmall()) {
+      remoteMaps.requestRoute(position, onFirstResult);
+    }
   }
 
   @Override

@@ -46,14 +46,14 @@ final class RouteService {
       RoutingTable table,
       RouteMap routes,
       SharedRouteLookups routeLookups,
-      NetworkSizeEstimator sizeEstimator) {
+      RouteWarmer warmer) {
     this.environment = environment;
     this.clock = clock;
     this.hasTimeAgreement = hasTimeAgreement;
     this.table = table;
     this.routes = routes;
     this.routeLookups = routeLookups;
-    warmer = new RouteWarmer(environment, table, routes, routeLookups, sizeEstimator);
+    this.warmer = warmer;
   }
 
   /**
@@ -87,9 +87,8 @@ final class RouteService {
       responder.sendRoutes(ImmutableList.of());
       return;
     }
-    if (request.hasListFrom()
-        || Iterables.any(request.getTargetsList(), target -> target.getKnownEpoch() == 0)) {
-      warmer.recordRequest(request.hasListFrom());
+    if (Iterables.any(request.getTargetsList(), target -> target.getKnownEpoch() == 0)) {
+      warmer.recordDemand();
     }
     Set<Route> knownRoutes = new LinkedHashSet<>();
     for (RouteRequest.Target target : request.getTargetsList()) {
@@ -97,7 +96,10 @@ final class RouteService {
       ShardRoute route = routes.findRoute(position);
       boolean current =
           routes.isOwner(position) && routes.getEpoch(position) >= target.getKnownEpoch();
-      if (route == null || !(current || routes.hasNewerRoute(position, target.getKnownEpoch()))) {
+      if (route == null || !(current || (routes.hasNewerRoute(position, target.getKnownEpoch()) && !isFormerAncestor(route, position)))) {
+        if (target.getKnownEpoch() == 0) {
+          warmer.recordMiss();
+        }
         routeLookups.lookUpRoute(
             position, target.getKnownEpoch(), () -> responder.sendRouteOnce(position));
         continue;
@@ -111,16 +113,13 @@ final class RouteService {
     if (request.hasListFrom()) {
       long start = request.getListFrom();
       long end = request.hasListTo() ? request.getListTo() + 1 : Shards.POSITION_LIMIT;
+      warmer.recordListing(start, end);
       if (isListable(start)) {
         responder.sendRoutes(listRoutes(start, end));
       } else {
         routeLookups.lookUpRoute(start, 0, () -> responder.sendRoutes(listRoutes(start, end)));
       }
     }
-  }
-
-  void recordDelegation() {
-    warmer.recordDelegation();
   }
 
   /** Returns consecutive routes from {@code start}, up to the first that needs a lookup. */
@@ -160,6 +159,11 @@ final class RouteService {
   private boolean hasProbablySplit(ShardRoute route) {
     int neighborDepth = table.estimateDepth(RoutingTable.NEIGHBOR_COUNT);
     return neighborDepth > 0 && Shards.getDepth(route.getShard()) <= neighborDepth;
+  }
+
+  /** In a large network, such a route would cost a client a redirect for each level of splits. */
+  private boolean isFormerAncestor(ShardRoute route, long position) {
+    return !warmer.isNetworkSmall() && hasProbablySplit(route) && !isListable(position);
   }
 
   private boolean isDueForRefresh(long position) {

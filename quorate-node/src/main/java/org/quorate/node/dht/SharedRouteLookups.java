@@ -65,6 +65,11 @@ final class SharedRouteLookups {
     return Shards.getShardAt(position, Math.min(depth, Shards.MAX_DEPTH));
   }
 
+  /** Returns whether the lookup of {@code prefix}, or the pause after it, has yet to end. */
+  boolean hasLookup(long prefix) {
+    return waitersByPrefix.containsKey(prefix);
+  }
+
   /** Starts or joins a lookup. {@code callback} runs when it ends, or never under overload. */
   void lookUpRoute(long position, long knownEpoch, Runnable callback) {
     long prefix = estimateShard(position);

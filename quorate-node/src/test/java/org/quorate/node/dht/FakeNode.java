@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import org.quorate.protocol.rpc.Requester;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +55,7 @@ final class FakeNode implements Scheduler, Network, Storage {
   private final FakeOverlay overlay;
   private final NetworkClock clock;
   private @Nullable Dht dht;
+  private @Nullable Requester requester;
 
   FakeNode(FakeOverlay overlay, Peer peer) {
     this.overlay = overlay;
@@ -71,9 +73,11 @@ final class FakeNode implements Scheduler, Network, Storage {
   }
 
   void startDht(List<Peer> bootstrapPeers) {
+    Environment environment = new Environment(this, this, new Random(overlay.random.nextLong()), counters);
+    requester = new Requester(environment);
     dht =
         new Dht(
-            new Environment(this, this, new Random(overlay.random.nextLong()), counters),
+            environment, requester,
             this,
             peer,
             overlay.random.nextLong(),
@@ -99,6 +103,7 @@ final class FakeNode implements Scheduler, Network, Storage {
       handler.handleMessage(sender, message);
     } else {
       unconsumedMessages.add(message);
+      requireNonNull(requester).dispatchReply(sender, message);
     }
   }
 

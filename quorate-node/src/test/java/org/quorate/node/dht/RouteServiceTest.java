@@ -1,5 +1,6 @@
 package org.quorate.node.dht;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -101,17 +102,7 @@ class RouteServiceTest {
     FakeOverlay large = FakeOverlay.createLocal(/* seed= */ 4);
     large.startNetwork(1_200, 2_000);
     large.runFor(10_000);
-    // A node estimates the network's size from the density of its neighbors.
-    FakeNode crowded =
-        Multimaps.index(large.liveNodes, node -> Shards.getShardAt(node.position, 9))
-            .asMap()
-            .values()
-            .stream()
-            .filter(nodes -> nodes.size() > Shards.OWNER_COUNT)
-            .findFirst()
-            .orElseThrow()
-            .iterator()
-            .next();
+    FakeNode crowded = findCrowdedNode(large);
 
     crowded.receiveMessage(
         large.liveNodes.get(0).peer,
@@ -119,6 +110,47 @@ class RouteServiceTest {
     large.runFor(3_000);
 
     assertThat(large.sumCounter("dht_route_lookups")).isBetween(1L, 2L);
+  }
+
+  @Test
+  void delegateInLargeNetworkGetsRouteFromInviteNodeInOneRoundTrip() {
+    FakeOverlay large = FakeOverlay.createLocal(/* seed= */ 4);
+    FakeNode inviteNode = large.startNetwork(1_200, 2_000);
+    large.runFor(10_000);
+    FakeNode delegate = findCrowdedNode(large);
+    Route route = large.assignShard(Shards.getShardAt(delegate.position, 10) ^ 512, 11);
+    inviteNode.routeCache.addRoute(route);
+    long startMillis = large.getNowMillis();
+    List<Long> delaysMillis = new ArrayList<>();
+
+    delegate.getDht().resolveDelegatedRoute(Shards.getStart(route.getShard()), 0, () -> delaysMillis.add(large.getNowMillis() - startMillis));
+    large.runFor(1_000);
+
+    assertThat(delaysMillis).containsExactly(2L);
+  }
+
+  @Test
+  void downloadsLargeMapFromOwnersAfterManyMisses() {
+    FakeOverlay large = FakeOverlay.createLocal(/* seed= */ 4);
+    FakeNode inviteNode = large.startNetwork(1_200, 2_000);
+    large.runFor(10_000);
+    List<Route> routes = large.assignShards(10, 11);
+    FakeNode crowded = findCrowdedNode(large);
+    RouteRequest.Builder request = createRequest(Collections.nCopies(512, routes.get(300)));
+
+    crowded.receiveMessage(inviteNode.peer, Message.newBuilder().setRouteRequest(request).build());
+    large.runFor(3_000);
+
+    assertThat(crowded.routeCache.countRoutes()).isEqualTo(routes.size());
+    assertThat(inviteNode.routeCache.countRoutes()).isLessThan(routes.size() / 4);
+  }
+
+  /** A node estimates the network's size from the density of its neighbors. */
+  private static FakeNode findCrowdedNode(FakeOverlay large) {
+    return Multimaps.index(large.liveNodes, node -> Shards.getShardAt(node.position, 9))
+        .asMap().values().stream()
+        .filter(nodes -> nodes.size() > Shards.OWNER_COUNT)
+        .findFirst().orElseThrow().iterator().next();
   }
 
   @Test

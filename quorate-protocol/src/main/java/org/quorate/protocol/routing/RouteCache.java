@@ -30,6 +30,7 @@ public final class RouteCache {
   public static final long STALL_MILLIS = 8_000;
 
   private static final int MAX_ROUTE_COUNT = 65_536;
+  private static final int DISTANT_ANCESTOR_LEVEL_COUNT = 7;
   private static final int MAX_BARRIER_HASH_COUNT = 256;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
 
@@ -98,6 +99,12 @@ public final class RouteCache {
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code route} has split, and is far shallower than the deepest cached route. */
+  public boolean isDistantAncestor(ShardRoute route) {
+    return maxDepth - Shards.getDepth(route.getShard()) >= DISTANT_ANCESTOR_LEVEL_COUNT
+        && splitShards.contains(route.getShard());
   }
 
   /** Returns the owners of {@code key}, or none if its route is not known. */

@@ -251,7 +251,7 @@ public final class BootstrapResolver implements RouteResolver {
     return target.setPosition(position).setKnownEpoch(knownEpoch);
   }
 
-  private static @Nullable Route findCoveringRoute(RouteUpdate update, long position) {
+  static @Nullable Route findCoveringRoute(RouteUpdate update, long position) {
     return Iterables.find(
         update.getRoutesList(), route -> Shards.containsPosition(route.getShard(), position), null);
   }

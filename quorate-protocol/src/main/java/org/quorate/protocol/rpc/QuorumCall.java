@@ -494,6 +494,10 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
         continue;
       }
       ShardRoute route = context.routes().findRoute(target.position);
+      if (route != null && getSendCount() == 1 && context.routes().isDistantAncestor(route)) {
+        // Each level of splits would cost a redirect from every former owner.
+        route = null;
+      }
       if (!onlyRerouted && (route == null || isRouteInDoubt(target, route))) {
         lookUpRoute(target, route);
       }

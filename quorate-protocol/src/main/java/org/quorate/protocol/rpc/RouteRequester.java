@@ -1,5 +1,6 @@
 package org.quorate.protocol.rpc;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -36,6 +37,9 @@ public final class RouteRequester {
   /** How often a listing goes to the invite's nodes, which hold the map, before it tries others. */
   private static final int INVITE_LISTING_SEND_COUNT = 4;
 
+  /** A listing at owners goes twice to each of three, before it tries other nodes. */
+  private static final int OWNER_LISTING_SEND_COUNT = 6;
+
   private static final int EXPECTED_ROUTE_BYTES = 320;
 
   /** The routes of a deeper map do not fit the first flight of a transfer. */
@@ -50,6 +54,9 @@ public final class RouteRequester {
 
   /** The node that completed the latest lookup first: it is near, and has the routes at hand. */
   private @Nullable Peer fastestPeer;
+
+  /** Whether that node had the routes of a large map in its cache, as few nodes do. */
+  private boolean hasFastestPeerLargeMap;
 
   /** The nodes that answered last, newest first. Under churn they outlive the invite's. */
   private final Deque<Peer> recentPeers = new ArrayDeque<>();
@@ -77,6 +84,22 @@ public final class RouteRequester {
       Consumer<Boolean> callback) {
     new Request(request, timeoutMillis, (update, hasTime) -> isAnswered.test(update), callback)
         .start();
+  }
+
+  /**
+   * Like {@link #sendRequest}, for a listing that goes to {@code owners} first. Moves the owner that
+   * answers to index 0, because it has started the lookups for the following pages.
+   */
+  void requestPage(
+      RouteRequest.Builder request,
+      List<Peer> owners,
+      long timeoutMillis,
+      Predicate<RouteUpdate> isAnswered,
+      Consumer<Boolean> callback) {
+    Request page =
+        new Request(request, timeoutMillis, (update, hasTime) -> isAnswered.test(update), callback);
+    page.owners = owners;
+    page.start();
   }
 
   /** Like {@link #sendRequest}, for the first reply that tells the network time. */
@@ -133,6 +156,7 @@ public final class RouteRequester {
 
     private final Consumer<Boolean> callback;
     private ByteString padding = ByteString.EMPTY;
+    private List<Peer> owners = ImmutableList.of();
 
     Request(
         RouteRequest.Builder request,
@@ -150,9 +174,18 @@ public final class RouteRequester {
               .build();
     }
 
-    @Override
-    protected void sendRequests() {
+    private boolean isSentToOwner() {
+      return !owners.isEmpty() && getSendCount() <= OWNER_LISTING_SEND_COUNT;
+    }
+
+    private Set<Peer> selectPeers() {
       int retryCount = getSendCount() - 1;
+      if (Iterables.any(owners, environment.network()::isReceivingFrom)) {
+        return ImmutableSet.of();
+      }
+      if (isSentToOwner()) {
+        return ImmutableSet.of(owners.get(retryCount / 2 % owners.size()));
+      }
       Set<Peer> peers = new LinkedHashSet<>();
       boolean isLarge = message.getRouteRequest().hasListFrom();
       int peerCount = isLarge ? 1 + retryCount / 2 : PEERS_PER_REQUEST + retryCount;
@@ -160,10 +193,13 @@ public final class RouteRequester {
         if (fastestPeer != null) {
           peers.add(fastestPeer);
         }
+        // Any other recent peer would run a lookup for each target, and answer too late.
+        if (!hasFastestPeerLargeMap) {
         peers.addAll(
             requester
                 .getShardLatencies()
                 .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
+        }
         peerCount = peers.isEmpty() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
       } else if (!recentPeers.isEmpty() && (retryCount == 0 || !isLarge)) {
         peers.add(Iterables.get(recentPeers, retryCount % recentPeers.size()));
@@ -183,9 +219,14 @@ public final class RouteRequester {
           peers.add(peer);
         }
       }
+      return peers;
+    }
+
+    @Override
+    protected void sendRequests() {
       // Without padding, a listing waits a round trip for the validation of this address.
       int routeCount =
-          isLarge
+          message.getRouteRequest().hasListFrom()
               ? 1 << Math.min(routes.getMaxDepth() + 1, MAX_PADDED_DEPTH)
               : message.getRouteRequest().getTargetsCount();
       int replyBytes = routeCount * EXPECTED_ROUTE_BYTES;
@@ -195,12 +236,12 @@ public final class RouteRequester {
               .setRouteRequest(
                   message.getRouteRequest().toBuilder().setElapsedMillis((int) getElapsedMillis()))
               .build();
-      peers.forEach(peer -> environment.network().send(peer, dated, replyBytes));
+      selectPeers().forEach(peer -> environment.network().send(peer, dated, replyBytes));
     }
 
     @Override
     protected long computeRetransmitMillis() {
-      return super.computeRetransmitMillis() * (message.getRouteRequest().hasListFrom() ? 3 : 1);
+      return super.computeRetransmitMillis() * (message.getRouteRequest().hasListFrom() && !isSentToOwner() ? 3 : 1);
     }
 
     @Override
@@ -228,6 +269,10 @@ public final class RouteRequester {
       if (isAnswered.test(update, hasTime)) {
         if (!message.getRouteRequest().hasListFrom()) {
           fastestPeer = sender;
+          hasFastestPeerLargeMap =
+              update.getElapsedMillis() == 0 && Iterables.any(update.getRoutesList(), RouteListing::isOfLargeMap);
+        } else if (owners.contains(sender)) {
+          Collections.swap(owners, 0, owners.indexOf(sender));
         }
         close();
         callback.accept(true);
