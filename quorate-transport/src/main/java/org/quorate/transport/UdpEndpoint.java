@@ -150,6 +150,11 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
+  public void prioritizeCaller(Peer peer) {
+ inbound.prioritizeCaller(peer.address());
+  }
+
+  @Override
   public void prioritizeSender(Peer peer) {
     inbound.prioritizeSource(peer.address());
   }

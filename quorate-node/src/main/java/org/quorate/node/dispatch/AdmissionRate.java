@@ -28,6 +28,9 @@ final class AdmissionRate {
   /** The time constant of the averages behind the capacity. */
   private static final double CAPACITY_MILLIS = 4_000;
 
+  /** Most of a call's work follows its admission within this time, over wide-area links. */
+  private static final double WORK_LAG_MILLIS = 1_000;
+
   /** A longer time with nothing admitted says no more about the capacity. */
   private static final long MAX_COUNTED_CLOSURE_MILLIS = 1_000;
 
@@ -52,11 +55,16 @@ final class AdmissionRate {
   private static final int MEAN_INTERVAL_COUNT = 60;
 
   private final OfferedRanks offers = new OfferedRanks();
+  private final CallBacklog backlog = new CallBacklog();
 
   /** How many ranks each of the latest intervals has rejected. */
   private final Queue<Integer> rejectedRankCounts = EvictingQueue.create(MEAN_INTERVAL_COUNT);
 
   private double admittedPerMilli;
+
+  /** Keeps the capacity from rising with admissions whose work has yet to come. */
+  private double laggedAdmittedPerMilli;
+
   private double meanUtilization;
 
   /** The keys admitted beyond the limit. The offers are a sample, and lag behind the demand. */
@@ -76,6 +84,11 @@ final class AdmissionRate {
     offers.addOffer(rank, keyCount);
   }
 
+  /** Counts {@code keyCount} keys of a call that has not asked before. */
+  void addFirstOffer(int keyCount) {
+ backlog.addCall(keyCount);
+}
+
   void addAdmission(int keyCount) {
     admittedPerMilli += keyCount / CAPACITY_MILLIS;
     excessKeyCount += keyCount;
@@ -88,7 +101,7 @@ final class AdmissionRate {
 
   double computeCapacityPerMilli() {
     return Math.max(
-        admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
+        Math.min(admittedPerMilli, laggedAdmittedPerMilli) / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
   }
 
   /** Recomputes the limit, if its interval has ended. */
@@ -137,6 +150,7 @@ final class AdmissionRate {
     limit =
         AdmissionLimit.newBuilder()
             .setMaxRank(maxRank)
+.setMaxFirstRank(backlog.computeMaxFirstRank(computeCapacityPerMilli()))
             .setMeanMaxRank(SheddingRanks.MAX_RANK - rejectedRankSum / MEAN_INTERVAL_COUNT)
             .build();
   }
@@ -146,6 +160,7 @@ final class AdmissionRate {
     long elapsedMillis = nowMillis - intervalStartMillis;
     intervalStartMillis = nowMillis;
     offers.decayOffers(elapsedMillis);
+    backlog.advanceTime(elapsedMillis, computeCapacityPerMilli());
     int intervalCount = (int) Math.min(elapsedMillis / INTERVAL_MILLIS, MEAN_INTERVAL_COUNT);
     rejectedRankCounts.addAll(Collections.nCopies(intervalCount, SheddingRanks.MAX_RANK - maxRank));
     if (utilization < SURGE_UTILIZATION) {
@@ -157,6 +172,7 @@ final class AdmissionRate {
     if (nowMillis - lastOpenMillis <= MAX_COUNTED_CLOSURE_MILLIS) {
       double decay = StrictMath.exp(-elapsedMillis / CAPACITY_MILLIS);
       admittedPerMilli *= decay;
+ laggedAdmittedPerMilli = admittedPerMilli + (laggedAdmittedPerMilli - admittedPerMilli) * StrictMath.exp(-elapsedMillis / WORK_LAG_MILLIS);
       meanUtilization = utilization + (meanUtilization - utilization) * decay;
     }
   }

@@ -59,9 +59,10 @@ public final class LoadShedder {
     }
     int keyCount = countKeys(message);
     // An admitted call was counted when it asked.
-    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount);
+    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount, /* isFirst= */ true);
     AdmissionLimit limit = selectStricter(findNodeLimit(), findSenderLimit(sender));
     if (limit == null || rank <= limit.getMaxRank()) {
+      environment.network().prioritizeCaller(sender);
       nodeRate.addAdmission(keyCount);
       senderRate.addAdmission(keyCount);
       environment.load().setCapacity(nodeRate.computeCapacityPerMilli());
@@ -81,8 +82,9 @@ public final class LoadShedder {
     limitListener = listener;
   }
 
-  /** See {@link AdmissionRate#addOffer}. */
-  void addOffer(int rank, int keyCount) {
+  /** See {@link AdmissionRate#addOffer}. {@code isFirst} is false if the call is known to have waited. */
+  void addOffer(int rank, int keyCount, boolean isFirst) {
+    if (isFirst) {nodeRate.addFirstOffer(keyCount);}
     if (findNodeLimit() != null) {
       limitListener.run();
     }

@@ -32,8 +32,10 @@ final class AdmissionQuery extends RetransmittedCall {
   private static final long LOOKUP_DELAY_MILLIS = 7_000;
 
   private final PeerContext context;
-  private final int rank;
-  private final int pageLimit;
+
+  /** The request without its positions. */
+  private final AdmissionRequest header;
+
   private final Map<Long, Long> lookupTimesByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
@@ -48,8 +50,7 @@ final class AdmissionQuery extends RetransmittedCall {
   AdmissionQuery(
       PeerContext context,
       Collection<Long> positions,
-      int rank,
-      int pageLimit,
+      AdmissionRequest header,
       Consumer<@Nullable AdmissionLimit> callback) {
     super(
         context.environment().scheduler(),
@@ -58,8 +59,7 @@ final class AdmissionQuery extends RetransmittedCall {
                 sendCount * RetryPolicy.BACKOFF_MILLIS,
                 context.requester().getPolicy().computeDelayMillis(sendCount)));
     this.context = context;
-    this.rank = rank;
-    this.pageLimit = pageLimit;
+    this.header = header;
     this.lookupTimesByShard = context.requester().getLookupTimesByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
@@ -84,7 +84,7 @@ final class AdmissionQuery extends RetransmittedCall {
         requestsByOwner
             .computeIfAbsent(
                 owner,
-                unused -> AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit))
+                unused -> header.toBuilder())
             .addPositions(position);
       }
     }
@@ -155,7 +155,7 @@ final class AdmissionQuery extends RetransmittedCall {
         lookupTimesByShard.remove(route.getShard());
       }
     }
-    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {
+    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < header.getRank())) {
       context.requester().getPolicy().setOverloaded(lowestLimit != null);
       finishQuery();
     }
