@@ -28,9 +28,6 @@ final class AdmissionRate {
   /** The time constant of the averages behind the capacity. */
   private static final double CAPACITY_MILLIS = 4_000;
 
-  /** Most of a call's work follows its admission within this time, over wide-area links. */
-  private static final double WORK_LAG_MILLIS = 1_000;
-
   /** A longer time with nothing admitted says no more about the capacity. */
   private static final long MAX_COUNTED_CLOSURE_MILLIS = 1_000;
 
@@ -61,10 +58,7 @@ final class AdmissionRate {
   private final Queue<Integer> rejectedRankCounts = EvictingQueue.create(MEAN_INTERVAL_COUNT);
 
   private double admittedPerMilli;
-
-  /** Keeps the capacity from rising with admissions whose work has yet to come. */
-  private double laggedAdmittedPerMilli;
-
+  private double capacityPerMilli = MIN_CAPACITY_PER_MILLI;
   private double meanUtilization;
 
   /** The keys admitted beyond the limit. The offers are a sample, and lag behind the demand. */
@@ -99,10 +93,9 @@ final class AdmissionRate {
     return limit;
   }
 
-  double computeCapacityPerMilli() {
-    return Math.max(
-        Math.min(admittedPerMilli, laggedAdmittedPerMilli) / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
-  }
+  double getCapacityPerMilli() {
+ return capacityPerMilli;
+}
 
   /** Recomputes the limit, if its interval has ended. */
   void updateLimit(long nowMillis, long delayMillis, long totalBusyMillis) {
@@ -150,7 +143,7 @@ final class AdmissionRate {
     limit =
         AdmissionLimit.newBuilder()
             .setMaxRank(maxRank)
-.setMaxFirstRank(backlog.computeMaxFirstRank(computeCapacityPerMilli()))
+.setMaxFirstRank(backlog.computeMaxFirstRank(getCapacityPerMilli()))
             .setMeanMaxRank(SheddingRanks.MAX_RANK - rejectedRankSum / MEAN_INTERVAL_COUNT)
             .build();
   }
@@ -160,7 +153,7 @@ final class AdmissionRate {
     long elapsedMillis = nowMillis - intervalStartMillis;
     intervalStartMillis = nowMillis;
     offers.decayOffers(elapsedMillis);
-    backlog.advanceTime(elapsedMillis, computeCapacityPerMilli());
+    backlog.advanceTime(elapsedMillis, getCapacityPerMilli());
     int intervalCount = (int) Math.min(elapsedMillis / INTERVAL_MILLIS, MEAN_INTERVAL_COUNT);
     rejectedRankCounts.addAll(Collections.nCopies(intervalCount, SheddingRanks.MAX_RANK - maxRank));
     if (utilization < SURGE_UTILIZATION) {
@@ -172,8 +165,11 @@ final class AdmissionRate {
     if (nowMillis - lastOpenMillis <= MAX_COUNTED_CLOSURE_MILLIS) {
       double decay = StrictMath.exp(-elapsedMillis / CAPACITY_MILLIS);
       admittedPerMilli *= decay;
- laggedAdmittedPerMilli = admittedPerMilli + (laggedAdmittedPerMilli - admittedPerMilli) * StrictMath.exp(-elapsedMillis / WORK_LAG_MILLIS);
       meanUtilization = utilization + (meanUtilization - utilization) * decay;
+      double measuredPerMilli = Math.max(admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
+      // Admissions precede their work, so a limit that followed each rise would raise itself.
+      double risePerMilli = limit == null ? 0 : Math.max(measuredPerMilli - capacityPerMilli, 0);
+      capacityPerMilli = measuredPerMilli - risePerMilli * decay;
     }
   }
 
@@ -181,6 +177,6 @@ final class AdmissionRate {
   private double computeLimitPerMilli(long nowMillis, long delayMillis) {
     double delayRatio = (double) delayMillis / LoadMonitor.MAX_DELAY_MILLIS;
     double growthRatio = (nowMillis - lastLateMillis) / GROWTH_MILLIS;
-    return computeCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
+    return getCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
   }
 }

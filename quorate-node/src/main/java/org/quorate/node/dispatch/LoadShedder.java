@@ -65,7 +65,7 @@ public final class LoadShedder {
       environment.network().prioritizeCaller(sender);
       nodeRate.addAdmission(keyCount);
       senderRate.addAdmission(keyCount);
-      environment.load().setCapacity(nodeRate.computeCapacityPerMilli());
+      environment.load().setCapacity(nodeRate.getCapacityPerMilli());
       return false;
     }
     environment.counters().increment("requests_shed");
