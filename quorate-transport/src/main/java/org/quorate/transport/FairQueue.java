@@ -15,8 +15,7 @@ import org.quorate.protocol.runtime.Counters;
  * overflows its own queue instead of the socket buffer that all senders share.
  *
  * <p>Co-owners have priority. An abort or a recovery takes several hops between them, and would
- * miss the deadline of promise 4 if each hop waited behind thousands of clients. Clients with an admitted
- * call come next, because a late second round would start such a recovery.
+ * miss the deadline of promise 4 if each hop waited behind thousands of clients.
  */
 public final class FairQueue<T> {
   static final int MAX_TOTAL_BYTES = 4 * 1024 * 1024;
@@ -42,15 +41,6 @@ public final class FairQueue<T> {
   /** The rest of a batch is for the other sources, so that a shard copy cannot starve clients. */
   static final int MAX_PRIORITY_DATAGRAMS_PER_BATCH = 48;
 
-  /** Includes those of the co-owners. The rest of a batch is for new calls. */
-  static final int MAX_CALLER_DATAGRAMS_PER_BATCH = 56;
-
-  /** A caller with more datagrams is sending new calls too, and waits behind the other clients. */
-  static final int DATAGRAMS_PER_CALLER_TURN = 4;
-
-  /** Exceeds the duration of most calls. */
-  static final long CALLER_PRIORITY_MILLIS = 2_000;
-
   private static final int MAX_PRIORITY_SOURCE_COUNT = 1_024;
 
   private record Entry<T>(T datagram, int bytes, long arrivalMillis) {}
@@ -72,9 +62,6 @@ public final class FairQueue<T> {
   private final ArrayDeque<Source<T>> priorityOrder = new ArrayDeque<>();
   private final Set<InetSocketAddress> priorityAddresses =
       Collections.newSetFromMap(new BoundedMap<>(MAX_PRIORITY_SOURCE_COUNT));
-  private final ArrayDeque<Source<T>> callerOrder = new ArrayDeque<>();
-  private final Map<InetSocketAddress, Long> expiryMillisByCaller = new BoundedMap<>(MAX_PRIORITY_SOURCE_COUNT);
-  private long batchMillis;
   private int totalBytes;
   private long servedDelayMillis;
 
@@ -93,11 +80,6 @@ public final class FairQueue<T> {
     priorityAddresses.add(address);
   }
 
-  /** Serves {@code address} after the co-owners, for {@link #CALLER_PRIORITY_MILLIS} from the latest batch. */
-  public void prioritizeCaller(InetSocketAddress address) {
-    expiryMillisByCaller.put(address, batchMillis + CALLER_PRIORITY_MILLIS);
-  }
-
   /** Returns how long the datagram that is being served has waited; 0 if there is none. */
   public long getServedDelayMillis() {
     return servedDelayMillis;
@@ -114,7 +96,7 @@ public final class FairQueue<T> {
     if (source == null) {
       source = new Source<>(address);
       sources.put(address, source);
-      classifySource(address, nowMillis).add(source);
+      (priorityAddresses.contains(address) ? priorityOrder : serviceOrder).add(source);
     }
     source.datagrams.add(new Entry<>(datagram, bytes, nowMillis));
     source.bytes += bytes;
@@ -124,9 +106,11 @@ public final class FairQueue<T> {
 
   /** Passes a bounded number of datagrams to {@code consumer}, and drops those that are too old. */
   public void serveBatch(long nowMillis, BiConsumer<InetSocketAddress, T> consumer) {
-    batchMillis = nowMillis;
     for (int count = 0; count < MAX_DATAGRAMS_PER_BATCH && !isEmpty(); ) {
-      ArrayDeque<Source<T>> order = selectOrder(count);
+      boolean servesPriority =
+          serviceOrder.isEmpty()
+              || (count < MAX_PRIORITY_DATAGRAMS_PER_BATCH && !priorityOrder.isEmpty());
+      ArrayDeque<Source<T>> order = servesPriority ? priorityOrder : serviceOrder;
       Source<T> source = order.element();
       Entry<T> entry = removeEntry(order);
       if (nowMillis - entry.arrivalMillis() > MAX_WAIT_MILLIS) {
@@ -140,23 +124,6 @@ public final class FairQueue<T> {
     }
   }
 
-  private ArrayDeque<Source<T>> classifySource(InetSocketAddress address, long nowMillis) {
-    if (priorityAddresses.contains(address)) {
-      return priorityOrder;
-    }
-    return nowMillis < expiryMillisByCaller.getOrDefault(address, nowMillis) ? callerOrder : serviceOrder;
-  }
-
-  private ArrayDeque<Source<T>> selectOrder(int batchIndex) {
-    if (batchIndex < MAX_PRIORITY_DATAGRAMS_PER_BATCH && !priorityOrder.isEmpty()) {
-      return priorityOrder;
-    }
-    if (!callerOrder.isEmpty() && (batchIndex < MAX_CALLER_DATAGRAMS_PER_BATCH || serviceOrder.isEmpty())) {
-      return callerOrder;
-    }
-    return serviceOrder.isEmpty() ? priorityOrder : serviceOrder;
-  }
-
   private Entry<T> removeEntry(ArrayDeque<Source<T>> order) {
     Source<T> source = order.element();
     Entry<T> entry = source.datagrams.remove();
@@ -166,8 +133,6 @@ public final class FairQueue<T> {
       sources.remove(order.remove().address);
     } else if (++source.servedCount % DATAGRAMS_PER_TURN == 0) {
       order.add(order.remove());
-    } else if (order == callerOrder && source.servedCount == DATAGRAMS_PER_CALLER_TURN) {
-      serviceOrder.add(order.remove());
     }
     return entry;
   }

@@ -150,11 +150,6 @@ public final class UdpEndpoint implements Network, AutoCloseable {
   }
 
   @Override
-  public void prioritizeCaller(Peer peer) {
- inbound.prioritizeCaller(peer.address());
-  }
-
-  @Override
   public void prioritizeSender(Peer peer) {
     inbound.prioritizeSource(peer.address());
   }

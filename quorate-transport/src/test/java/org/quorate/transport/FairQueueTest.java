@@ -48,27 +48,6 @@ class FairQueueTest {
   }
 
   @Test
-  void servesOneTurnOfAdmittedCallerFirstUntilItsPriorityExpires() {
-    FairQueue<byte[]> queue = new FairQueue<>(new Counters());
-    InetSocketAddress client = new InetSocketAddress("127.0.0.1", 1);
-    InetSocketAddress caller = new InetSocketAddress("127.0.0.1", 2);
-    queue.prioritizeCaller(caller);
-    List<Integer> clientIndexes = new ArrayList<>();
-
-    for (long nowMillis : List.of(0L, FairQueue.CALLER_PRIORITY_MILLIS)) {
-      queue.addDatagram(client, new byte[1], 1, nowMillis);
-      for (int index = 0; index < 20; index++) {
-        queue.addDatagram(caller, new byte[1], 1, nowMillis);
-      }
-      List<InetSocketAddress> served = new ArrayList<>();
-      queue.serveBatch(nowMillis, (source, datagram) -> served.add(source));
-      clientIndexes.add(served.indexOf(client));
-    }
-
-    assertThat(clientIndexes).containsExactly(FairQueue.DATAGRAMS_PER_CALLER_TURN, 0);
-  }
-
-  @Test
   void reportsDelayOfDatagramOnlyWhileItIsServed() {
     FairQueue<byte[]> queue = new FairQueue<>(new Counters());
     queue.addDatagram(new InetSocketAddress("127.0.0.1", 1), new byte[1], 1, 100);

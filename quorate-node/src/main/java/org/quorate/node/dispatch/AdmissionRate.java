@@ -52,13 +52,11 @@ final class AdmissionRate {
   private static final int MEAN_INTERVAL_COUNT = 60;
 
   private final OfferedRanks offers = new OfferedRanks();
-  private final CallBacklog backlog = new CallBacklog();
 
   /** How many ranks each of the latest intervals has rejected. */
   private final Queue<Integer> rejectedRankCounts = EvictingQueue.create(MEAN_INTERVAL_COUNT);
 
   private double admittedPerMilli;
-  private double capacityPerMilli = MIN_CAPACITY_PER_MILLI;
   private double meanUtilization;
 
   /** The keys admitted beyond the limit. The offers are a sample, and lag behind the demand. */
@@ -78,11 +76,6 @@ final class AdmissionRate {
     offers.addOffer(rank, keyCount);
   }
 
-  /** Counts {@code keyCount} keys of a call that has not asked before. */
-  void addFirstOffer(int keyCount) {
- backlog.addCall(keyCount);
-}
-
   void addAdmission(int keyCount) {
     admittedPerMilli += keyCount / CAPACITY_MILLIS;
     excessKeyCount += keyCount;
@@ -93,9 +86,10 @@ final class AdmissionRate {
     return limit;
   }
 
-  double getCapacityPerMilli() {
- return capacityPerMilli;
-}
+  double computeCapacityPerMilli() {
+    return Math.max(
+        admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
+  }
 
   /** Recomputes the limit, if its interval has ended. */
   void updateLimit(long nowMillis, long delayMillis, long totalBusyMillis) {
@@ -143,7 +137,6 @@ final class AdmissionRate {
     limit =
         AdmissionLimit.newBuilder()
             .setMaxRank(maxRank)
-.setMaxFirstRank(backlog.computeMaxFirstRank(getCapacityPerMilli()))
             .setMeanMaxRank(SheddingRanks.MAX_RANK - rejectedRankSum / MEAN_INTERVAL_COUNT)
             .build();
   }
@@ -153,7 +146,6 @@ final class AdmissionRate {
     long elapsedMillis = nowMillis - intervalStartMillis;
     intervalStartMillis = nowMillis;
     offers.decayOffers(elapsedMillis);
-    backlog.advanceTime(elapsedMillis, getCapacityPerMilli());
     int intervalCount = (int) Math.min(elapsedMillis / INTERVAL_MILLIS, MEAN_INTERVAL_COUNT);
     rejectedRankCounts.addAll(Collections.nCopies(intervalCount, SheddingRanks.MAX_RANK - maxRank));
     if (utilization < SURGE_UTILIZATION) {
@@ -166,10 +158,6 @@ final class AdmissionRate {
       double decay = StrictMath.exp(-elapsedMillis / CAPACITY_MILLIS);
       admittedPerMilli *= decay;
       meanUtilization = utilization + (meanUtilization - utilization) * decay;
-      double measuredPerMilli = Math.max(admittedPerMilli / Math.max(meanUtilization, MIN_UTILIZATION), MIN_CAPACITY_PER_MILLI);
-      // Admissions precede their work, so a limit that followed each rise would raise itself.
-      double risePerMilli = limit == null ? 0 : Math.max(measuredPerMilli - capacityPerMilli, 0);
-      capacityPerMilli = measuredPerMilli - risePerMilli * decay;
     }
   }
 
@@ -177,6 +165,6 @@ final class AdmissionRate {
   private double computeLimitPerMilli(long nowMillis, long delayMillis) {
     double delayRatio = (double) delayMillis / LoadMonitor.MAX_DELAY_MILLIS;
     double growthRatio = (nowMillis - lastLateMillis) / GROWTH_MILLIS;
-    return getCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
+    return computeCapacityPerMilli() * Math.max(1 - delayRatio * delayRatio + growthRatio, 0);
   }
 }

@@ -88,7 +88,7 @@ public final class AdmissionService {
               replica == null ? shedder.findNodeLimit() : findQuorumLimit(replica.getOwners()));
     }
     shedder.addOffer(
-        request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()), !request.getIsRepeated());
+        request.getRank(), keyCount * PageRequest.computeWeight(request.getPageLimit()));
     limit = LoadShedder.selectStricter(limit, shedder.findSenderLimit(sender));
     AdmissionReply.Builder reply = AdmissionReply.newBuilder();
     if (limit != null) {

@@ -59,13 +59,12 @@ public final class LoadShedder {
     }
     int keyCount = countKeys(message);
     // An admitted call was counted when it asked.
-    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount, /* isFirst= */ true);
+    addOffer(rank, rank == SheddingRanks.ADMITTED ? 0 : keyCount);
     AdmissionLimit limit = selectStricter(findNodeLimit(), findSenderLimit(sender));
     if (limit == null || rank <= limit.getMaxRank()) {
-      environment.network().prioritizeCaller(sender);
       nodeRate.addAdmission(keyCount);
       senderRate.addAdmission(keyCount);
-      environment.load().setCapacity(nodeRate.getCapacityPerMilli());
+      environment.load().setCapacity(nodeRate.computeCapacityPerMilli());
       return false;
     }
     environment.counters().increment("requests_shed");
@@ -82,9 +81,8 @@ public final class LoadShedder {
     limitListener = listener;
   }
 
-  /** See {@link AdmissionRate#addOffer}. {@code isFirst} is false if the call is known to have waited. */
-  void addOffer(int rank, int keyCount, boolean isFirst) {
-    if (isFirst) {nodeRate.addFirstOffer(keyCount);}
+  /** See {@link AdmissionRate#addOffer}. */
+  void addOffer(int rank, int keyCount) {
     if (findNodeLimit() != null) {
       limitListener.run();
     }

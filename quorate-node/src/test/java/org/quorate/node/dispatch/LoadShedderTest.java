@@ -71,17 +71,6 @@ class LoadShedderTest {
   }
 
   @Test
-  void refusesHighFirstRanksBeforeTheMeanLimitFalls() {
-    node.reportsBusyTime = true;
-    runLoad(0.8, 5);
-
-    runLoad(10, 2);
-
-    assertThat(node.meanMaxRank).isGreaterThan(SheddingRanks.MAX_RANK / 40);
-    assertThat(node.maxFirstRank).isBetween(1, SheddingRanks.MAX_RANK / 4);
-  }
-
-  @Test
   void rejectsOnlyTheSenderThatFloodsAlone() {
     for (; node.nowMillis < 10_000; node.nowMillis++) {
       offerRequest(0, 1_000, SheddingRanks.MAX_RANK);
@@ -144,7 +133,6 @@ class LoadShedderTest {
         workStartMillis.remove();
         backlogMillis += 1_000 / CAPACITY_PER_SECOND;
       }
-      node.busyMillis += Math.min(backlogMillis, 1);
       backlogMillis = Math.max(backlogMillis - 1, 0);
     }
     return admittedCount;
@@ -165,12 +153,6 @@ class LoadShedderTest {
     int rejectionCount;
     int sustainedCount;
     int meanMaxRank;
-    int maxFirstRank;
- long busyMillis;
- boolean reportsBusyTime;
-
- @Override
- public long getBusyMillis() { return reportsBusyTime ? busyMillis : 0; }
 
     @Override
     public long getMonotonicMillis() {
@@ -196,10 +178,9 @@ class LoadShedderTest {
     public void send(Peer peer, Message message, int expectedReplyBytes) {
       rejectionCount++;
       meanMaxRank = message.getOverloaded().getMeanMaxRank();
-      maxFirstRank = message.getOverloaded().getMaxFirstRank();
-      // A client refuses a call only by that rank, or if ageing cannot bring its rank down to the mean limit.
+      // A client refuses a call only if ageing cannot bring its rank down to the mean limit.
       sustainedCount +=
-          maxFirstRank > 0 || meanMaxRank < SheddingRanks.MAX_RANK / 40 ? 1 : 0;
+          message.getOverloaded().getMeanMaxRank() < SheddingRanks.MAX_RANK / 40 ? 1 : 0;
     }
 
     @Override

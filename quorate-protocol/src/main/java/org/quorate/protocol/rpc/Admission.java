@@ -1,6 +1,5 @@
 package org.quorate.protocol.rpc;
 
-import org.quorate.protocol.wire.AdmissionRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -59,7 +58,6 @@ public final class Admission {
   private int pageLimit;
   private long startMillis;
   private boolean wasDeferred;
-  private boolean hasWaited;
   private boolean isDelegated;
   private @Nullable AdmissionLimit rejection;
   private Collection<ByteString> keys = ImmutableList.of();
@@ -177,9 +175,7 @@ public final class Admission {
 
   /** Makes the next step wait, because owners with {@code limit} have rejected a round. */
   public void recordRejection(AdmissionLimit limit) {
-    // The snapshot that a member reads beside its delegate has a delegated admission too.
-    boolean isClient = !isDelegated || context.environment().network().getLocalPrincipal().isMember();
-    if (firstRank != SheddingRanks.EXEMPT && isClient) {
+    if (firstRank != SheddingRanks.EXEMPT && !isDelegated) {
       context.requester().getPolicy().setOverloaded(true);
     }
     state = State.RANKED;
@@ -228,7 +224,8 @@ public final class Admission {
         new AdmissionQuery(
             context,
             positions.subList(0, Math.min(positions.size(), Limits.MAX_RECORD_COUNT)),
-AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit).setIsRepeated(hasWaited).build(),
+            rank,
+            pageLimit,
             limit -> handleLimit(rank, limit));
     wait = query::close;
     query.start();
@@ -252,9 +249,6 @@ AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit).setIsRepeate
     if (limit.getIsFull()) {
       return ageMillis >= maxWaitMillis / 2;
     }
-    if (!hasWaited && limit.getMaxFirstRank() > 0 && firstRank > limit.getMaxFirstRank()) {
-      return true;
-    }
     return ageMillis >= 2 * maxWaitMillis
         || computeRank(Math.max(ageMillis, maxWaitMillis))
             > Math.max(limit.getMaxRank(), limit.getMeanMaxRank());
@@ -272,7 +266,6 @@ AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit).setIsRepeate
       return;
     }
     context.countEvent("calls_deferred");
-    hasWaited = true;
     long dueAgeMillis = AGING_MILLIS * firstRank / Math.max(limit.getMaxRank(), 1) - AGING_MILLIS;
     long nextAgeMillis =
         Longs.constrainToRange(

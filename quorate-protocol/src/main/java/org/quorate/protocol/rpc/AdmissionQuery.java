@@ -32,10 +32,8 @@ final class AdmissionQuery extends RetransmittedCall {
   private static final long LOOKUP_DELAY_MILLIS = 7_000;
 
   private final PeerContext context;
-
-  /** The request without its positions. */
-  private final AdmissionRequest header;
-
+  private final int rank;
+  private final int pageLimit;
   private final Map<Long, Long> lookupTimesByShard;
   private final Consumer<@Nullable AdmissionLimit> callback;
   private final long requestId;
@@ -50,7 +48,8 @@ final class AdmissionQuery extends RetransmittedCall {
   AdmissionQuery(
       PeerContext context,
       Collection<Long> positions,
-      AdmissionRequest header,
+      int rank,
+      int pageLimit,
       Consumer<@Nullable AdmissionLimit> callback) {
     super(
         context.environment().scheduler(),
@@ -59,7 +58,8 @@ final class AdmissionQuery extends RetransmittedCall {
                 sendCount * RetryPolicy.BACKOFF_MILLIS,
                 context.requester().getPolicy().computeDelayMillis(sendCount)));
     this.context = context;
-    this.header = header;
+    this.rank = rank;
+    this.pageLimit = pageLimit;
     this.lookupTimesByShard = context.requester().getLookupTimesByShard();
     this.callback = callback;
     this.requestId = context.requester().registerHandler(this::handleReply);
@@ -84,7 +84,7 @@ final class AdmissionQuery extends RetransmittedCall {
         requestsByOwner
             .computeIfAbsent(
                 owner,
-                unused -> header.toBuilder())
+                unused -> AdmissionRequest.newBuilder().setRank(rank).setPageLimit(pageLimit))
             .addPositions(position);
       }
     }
@@ -155,7 +155,7 @@ final class AdmissionQuery extends RetransmittedCall {
         lookupTimesByShard.remove(route.getShard());
       }
     }
-    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < header.getRank())) {
+    if (unansweredPositions.isEmpty() || (lowestLimit != null && lowestLimit.getMaxRank() < rank)) {
       context.requester().getPolicy().setOverloaded(lowestLimit != null);
       finishQuery();
     }

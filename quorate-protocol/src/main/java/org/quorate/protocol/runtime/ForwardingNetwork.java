@@ -33,11 +33,6 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
-  public void prioritizeCaller(Peer peer) {
- delegate.prioritizeCaller(peer);
-  }
-
-  @Override
   public void prioritizeSender(Peer peer) {
     delegate.prioritizeSender(peer);
   }

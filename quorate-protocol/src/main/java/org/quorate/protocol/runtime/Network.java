@@ -42,9 +42,6 @@ public interface Network {
   /** Serves the datagrams of the co-owner {@code peer} before those of clients. */
   default void prioritizeSender(Peer peer) {}
 
-  /** Serves {@code peer}, whose call the current message has admitted, before other clients. */
-  default void prioritizeCaller(Peer peer) {}
-
   /** Returns whether a multi-datagram message from {@code peer} is arriving. */
   default boolean isReceivingFrom(Peer peer) {
     return false;

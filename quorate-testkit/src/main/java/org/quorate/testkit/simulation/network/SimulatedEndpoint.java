@@ -72,11 +72,6 @@ public abstract class SimulatedEndpoint implements Network {
   }
 
   @Override
-  public final void prioritizeCaller(Peer peer) {
- inbound.prioritizeCaller(peer.address());
-  }
-
-  @Override
   public final void prioritizeSender(Peer peer) {
     inbound.prioritizeSource(peer.address());
   }
