@@ -159,12 +159,15 @@ public final class NodeStateMachine implements MessageHandler {
       shards.markOrphanedRows();
     }
     RequestGate gate = new RequestGate(peer, replicas, this);
-    OwnerContext ownerContext =
-        new OwnerContext(
-            peer, store, rows, readMarks, replicas, gate);
+    OwnerContext ownerContext = new OwnerContext(peer, store, rows, readMarks, replicas, gate);
     OwnerContext delegateContext =
         new OwnerContext(
-            new PeerContext(forwarding, requester, routes, dht::resolveDelegatedRoute, clock), store, rows, readMarks, replicas, gate);
+            new PeerContext(forwarding, requester, routes, dht::resolveDelegatedRoute, clock),
+            store,
+            rows,
+            readMarks,
+            replicas,
+            gate);
     owner = new RecordOwner(ownerContext, budget);
     access =
         new AccessPolicy(peer, rows, settings.idScope(), settings.genesis().getRetentionMillis());

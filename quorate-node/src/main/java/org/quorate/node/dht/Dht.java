@@ -1,6 +1,5 @@
 package org.quorate.node.dht;
 
-import org.quorate.protocol.rpc.Requester;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -26,6 +25,7 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.routing.ShardRoute;
+import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.CoalescedTask;
 import org.quorate.protocol.runtime.Environment;
@@ -139,7 +139,8 @@ public final class Dht implements PeerDirectory {
             HORIZON_REFRESH_DELAY_MILLIS,
             () -> routeLookups.lookUpRoute(this.self.position(), /* knownEpoch= */ 0, () -> {}));
     remoteMaps = new RemoteRouteMaps(environment, requester, routeCache, bootstrapPeers);
-    routeWarmer = new RouteWarmer(environment, table, routes, routeLookups, sizeEstimator, remoteMaps);
+    routeWarmer =
+        new RouteWarmer(environment, table, routes, routeLookups, sizeEstimator, remoteMaps);
     routeService =
         new RouteService(
             environment,
@@ -376,7 +377,7 @@ public final class Dht implements PeerDirectory {
     Runnable onFirstResult =
         () -> {
           if (!hasResult[0]) {
-hasResult[0] = true;
+            hasResult[0] = true;
             callback.run();
           }
         };

@@ -1,11 +1,11 @@
 package org.quorate.node.dht;
 
+import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.routing.RouteCache;
 import org.quorate.protocol.rpc.BootstrapResolver;
 import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.rpc.RouteListing;
 import org.quorate.protocol.rpc.RouteRequester;
-import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.runtime.BootstrapPeers;
 import org.quorate.protocol.runtime.Environment;
 

@@ -96,7 +96,10 @@ final class RouteService {
       ShardRoute route = routes.findRoute(position);
       boolean current =
           routes.isOwner(position) && routes.getEpoch(position) >= target.getKnownEpoch();
-      if (route == null || !(current || (routes.hasNewerRoute(position, target.getKnownEpoch()) && !isFormerAncestor(route, position)))) {
+      if (route == null
+          || !(current
+              || (routes.hasNewerRoute(position, target.getKnownEpoch())
+                  && !isFormerAncestor(route, position)))) {
         if (target.getKnownEpoch() == 0) {
           warmer.recordMiss();
         }

@@ -1,6 +1,5 @@
 package org.quorate.node.dht;
 
-import com.google.common.primitives.Longs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Environment;
 
@@ -48,8 +47,9 @@ final class RouteWarmer {
       RoutingTable table,
       RouteMap routes,
       SharedRouteLookups routeLookups,
-      NetworkSizeEstimator sizeEstimator, RemoteRouteMaps remoteMaps) {
- this.remoteMaps = remoteMaps;
+      NetworkSizeEstimator sizeEstimator,
+      RemoteRouteMaps remoteMaps) {
+    this.remoteMaps = remoteMaps;
     this.sizeEstimator = sizeEstimator;
     this.table = table;
     this.environment = environment;

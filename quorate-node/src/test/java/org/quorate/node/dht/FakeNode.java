@@ -1,6 +1,5 @@
 package org.quorate.node.dht;
 
-import org.quorate.protocol.rpc.Requester;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.rpc.Requester;
 import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.MessageHandler;
@@ -73,11 +73,13 @@ final class FakeNode implements Scheduler, Network, Storage {
   }
 
   void startDht(List<Peer> bootstrapPeers) {
-    Environment environment = new Environment(this, this, new Random(overlay.random.nextLong()), counters);
+    Environment environment =
+        new Environment(this, this, new Random(overlay.random.nextLong()), counters);
     requester = new Requester(environment);
     dht =
         new Dht(
-            environment, requester,
+            environment,
+            requester,
             this,
             peer,
             overlay.random.nextLong(),

@@ -101,7 +101,9 @@ public final class RouteCache {
     return null;
   }
 
-  /** Returns whether {@code route} has split, and is far shallower than the deepest cached route. */
+  /**
+   * Returns whether {@code route} has split, and is far shallower than the deepest cached route.
+   */
   public boolean isDistantAncestor(ShardRoute route) {
     return maxDepth - Shards.getDepth(route.getShard()) >= DISTANT_ANCESTOR_LEVEL_COUNT
         && splitShards.contains(route.getShard());

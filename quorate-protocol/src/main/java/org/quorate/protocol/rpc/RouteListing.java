@@ -1,17 +1,16 @@
 package org.quorate.protocol.rpc;
 
-import org.quorate.protocol.Peer;
-import org.quorate.protocol.routing.ShardRoute;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.RouteCache;
+import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.RouteRequest;
@@ -105,11 +104,7 @@ public record RouteListing(Environment environment, RouteRequester requester) {
   }
 
   private void fetchRange(
-      long position,
-      long end,
-      List<Peer> owners,
-      long deadlineMillis,
-      Consumer<Boolean> callback) {
+      long position, long end, List<Peer> owners, long deadlineMillis, Consumer<Boolean> callback) {
     if (position >= end) {
       callback.accept(true);
       return;

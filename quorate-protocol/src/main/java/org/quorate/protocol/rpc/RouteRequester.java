@@ -1,7 +1,7 @@
 package org.quorate.protocol.rpc;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -87,8 +87,8 @@ public final class RouteRequester {
   }
 
   /**
-   * Like {@link #sendRequest}, for a listing that goes to {@code owners} first. Moves the owner that
-   * answers to index 0, because it has started the lookups for the following pages.
+   * Like {@link #sendRequest}, for a listing that goes to {@code owners} first. Moves the owner
+   * that answers to index 0, because it has started the lookups for the following pages.
    */
   void requestPage(
       RouteRequest.Builder request,
@@ -195,10 +195,10 @@ public final class RouteRequester {
         }
         // Any other recent peer would run a lookup for each target, and answer too late.
         if (!hasFastestPeerLargeMap) {
-        peers.addAll(
-            requester
-                .getShardLatencies()
-                .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
+          peers.addAll(
+              requester
+                  .getShardLatencies()
+                  .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
         }
         peerCount = peers.isEmpty() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
       } else if (!recentPeers.isEmpty() && (retryCount == 0 || !isLarge)) {
@@ -241,7 +241,8 @@ public final class RouteRequester {
 
     @Override
     protected long computeRetransmitMillis() {
-      return super.computeRetransmitMillis() * (message.getRouteRequest().hasListFrom() && !isSentToOwner() ? 3 : 1);
+      return super.computeRetransmitMillis()
+          * (message.getRouteRequest().hasListFrom() && !isSentToOwner() ? 3 : 1);
     }
 
     @Override
@@ -270,7 +271,8 @@ public final class RouteRequester {
         if (!message.getRouteRequest().hasListFrom()) {
           fastestPeer = sender;
           hasFastestPeerLargeMap =
-              update.getElapsedMillis() == 0 && Iterables.any(update.getRoutesList(), RouteListing::isOfLargeMap);
+              update.getElapsedMillis() == 0
+                  && Iterables.any(update.getRoutesList(), RouteListing::isOfLargeMap);
         } else if (owners.contains(sender)) {
           Collections.swap(owners, 0, owners.indexOf(sender));
         }
