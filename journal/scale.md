@@ -103,6 +103,37 @@ a round trip of about 150 ms away, which exceeds the goal of 10%. The nodes made
 A first download of the map from cold nodes took 65 s at 5,000 nodes, 94 s at 10,000 and 113 s at
 40,000. An export there needs a timeout above that.
 
+## Routes from other nodes' caches
+
+Four changes apply to large networks. They were measured only together, except where noted.
+
+- A client lists each of up to 64 prefixes at an owner inside it, which sweeps only that range.
+- A node downloads the map after 512 misses in 5 minutes. In practice those are the invite's nodes.
+- A delegate asks those nodes for a missing route, as a client does, beside its own lookup.
+- A call looks up a route in place of using that of an ancestor 7 or more levels up.
+
+Forming 5,000 nodes now takes 8 minutes on a busy machine, and 40,000 had not joined after 10. The first
+table is therefore from a one-off model: the production DHT and client on 40,000 nodes, with constructed
+routing tables and 16,384 shards, the links of `standard`, 0.2% dead nodes, no upkeep and no bandwidth limit. One run, without the last change.
+
+| 40,000 nodes, routes only | Before | After |
+|---|---|---|
+| Three successive downloads of the map, s | 113 for the first, in the earlier full simulation | 13.6; 16.7; 4.7 |
+| A delegate's wait for 2 to 8 routes, p50 / p99, ms | 1,104 / 1,547 | 217 / 493 |
+| A client's wait, in the first 10 s; later | Not measured | 356 / 1,586; 213 / 480 |
+
+| Full simulator, default clients, one run of 10 s or less each | Booking p50 / p99, s | Redirects a booking | DHT queries a booking |
+|---|---|---|---|
+| 100 nodes, with the map | 0.89 / 1.31 | 0.6 | 1 |
+| 2,200 nodes, before | 1.60 / 3.65 | 62 | 928 |
+| 2,200 nodes, after | 1.42 / 3.00 | 24 | 481 |
+| 5,000 nodes, without the last change | 1.58 / 4.27 | 156 | 69 |
+| The same, members, next on that network | 1.47 / 3.63 | 52 | 12 |
+
+The runs of 2,200 nodes had 500 clients and 100 bookings/s. **The target of 25% is missed.** Cached ancestors are the
+suspected cause of the redirects; that was not traced. The invite's nodes together send about 6 kB for each
+request of routes, which would be 18 MB/s at 3,000 bookings/s, and twice that with delegates.
+
 ## A client's map
 
 A route is 285 bytes. Nothing refreshes a client's map in the background, so it costs no idle

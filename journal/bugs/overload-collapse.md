@@ -69,6 +69,21 @@ The mean limit is still high then, so calls wait, and later calls with lower ran
 | Also a horizon of 1 s instead of 5 s for new calls | 713 | A closed loop of 256 had 3,613 refusals instead of none |
 | The mean limit is at most the rank at which the offers reach the capacity | 2,872 against 6,223, at 20 times | The calls that queue during a pause would count as such a step; not measured |
 
+**The cause of the first seconds.** In the test's step, receiving and rejecting one first round of each call takes 86 to 94% of the nodes' CPU
+until each client has been rejected once. No order of service can recover that time. Over wide-area links the limit also
+oscillates, because admissions raise the capacity estimate a second before their work arrives.
+
+| Not kept; goodput / refusals above 2 s, at 5 times for 20 s, 7 nodes, one run each | 100 near members | 1,000 far members | 1,000 far clients |
+|---|---|---|---|
+| None | 78% / 21% | 53% / 35% | 35% / 38% |
+| A: admitted callers are served first, a rejected snapshot warns its member, and the capacity rises slowly | 81% / 24% | 54% / 28% | 34% / 31% |
+| B: A, and new calls are refused at once behind 3 s of work | 82% / 11% | 57% / 10% | 33% / 17% |
+| C: B, with admissions counted 1 s late in place of the slow rise | 82% / 10% | 61% / 14% | 61% / 9% |
+
+The far columns use estimated capacities. A closed loop of 256 from an idle start had no refusal before or with A, 27% with B and 67% with C.
+A and C each failed one test of `OrphanOverloadScenarioTest`. C is the commit "Serve admitted callers first, and refuse a step's
+excess at once", and B its successor.
+
 **Test.** `CpuOverloadScenarioTest` has the regression tests, among them
 `verySlowNodesSettleEveryIdOfFloodAndServeAgain`. `LoadStepScenarioTest.keepsCommittingAfterStepFromManyClients`
 is expected to fail: in seconds 2 to 7 of a step from 25 to 500 calls a second from 4,000 clients, few calls commit.
