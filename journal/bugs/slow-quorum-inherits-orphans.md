@@ -26,6 +26,9 @@ The table is for 3,000 orphans and a slowdown of 30. Each second for 36 s, one c
 
 Limits of 1.3 and 1.5 s settled fewer IDs. Delaying an abort's proposal without votes left as many late.
 
+At a138e737, 1,912 were late. Under the backlog the slow owner receives about 4 lock requests and 3 proposals for each abort that it finishes. Without any proposal
+without votes 1,280 were late; with that and a window of at most 192, 1,495; with that and half the growth below 1.5 s, 1,814. None was kept.
+
 **What remains.** Writes can still be refused, probably by the admission limit, and a resolution took up to 15 s. IDs that nobody asks for stay late. The slow owner handles about 1,100 messages a second, and an abort takes at least 5, so these would need
 14 s at best, and a slower owner any longer. The owners reach about a third of that rate. Admission would have to follow the slowest owner, so that one slow node
 would limit its shards, or one message would have to abort many IDs. Neither was tried.

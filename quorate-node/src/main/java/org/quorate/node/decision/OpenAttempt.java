@@ -419,7 +419,14 @@ final class OpenAttempt {
       scheduleTimeout(computeRankDelayMillis());
       return;
     }
-    restartTimer();
+    if (learner != null
+        && coordinator != null
+        && learner.publicKey().equals(coordinator.publicKey())) {
+      // The learner is as silent as the coordinator, so nobody counts the promises.
+      scheduleTimeout(computeRankDelayMillis());
+    } else {
+      restartTimer();
+    }
     updateRegister(
         Ballots.FIRST_RECOVERY,
         null,

@@ -158,6 +158,7 @@ final class ReceiptTimers {
         context.peer(),
         Keys.getTransactionId(receiptKey),
         OwnerContext.clampRecoveryDelay((int) delayMillis),
+        /* isRepeated= */ row.getRegisters().size() > 1,
         isRefused ->
             replaceTimer(
                 receiptKey,

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -18,7 +17,6 @@ class FailedResolverScenarioTest extends Scenario {
   private static final int ID_COUNT = 150;
 
   @Test
-  @ExpectedToFail(value = "failed-resolver-delays-abort", withExceptions = AssertionError.class)
   void settlesEveryIdOnSlowLossyLinks() {
     LongStream.rangeClosed(1, 8).forEach(this::verifySettlement);
   }

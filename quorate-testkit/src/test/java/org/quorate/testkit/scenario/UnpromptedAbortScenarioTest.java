@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
@@ -182,14 +183,18 @@ class UnpromptedAbortScenarioTest extends ShardedScenario {
     assertAllAborted();
   }
 
+  /** Without the route, the node first has to rejoin the DHT, which it tries every 8 s. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 120})
-  void settlesOrphanKnownOnlyToReplacedOwner(int unreachableSeconds) {
+  @CsvSource({"3, true", "120, false"})
+  void settlesOrphanKnownOnlyToReplacedOwner(int unreachableSeconds, boolean awaitsRoute) {
     startShardedCluster(createSettings());
     startOrphanOnOneOwner();
     Route route = getRoute();
-    MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
     MessageRule outage = dropMessages(OUTCOME_REQUEST);
+    if (awaitsRoute) {
+      awaitMatches(outage, decisionOwners.size());
+    }
+    MessageRule partition = dropMessages(matchSenders(nodeA).or(matchRecipients(nodeA)));
     awaitReplacementOfOwner();
 
     // The node learns that it was replaced before it reaches the decision owners.

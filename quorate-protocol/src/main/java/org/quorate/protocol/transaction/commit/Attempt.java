@@ -659,6 +659,11 @@ public final class Attempt implements RegisterCall.Listener {
     return 2L * requests.getRecoveryDelayMillis();
   }
 
+  /** Makes the attempt count as one that has waited. */
+  void markWaited() {
+    hasWaited = true;
+  }
+
   /** An attempt that has waited is in the latency tail already, where copies gain the most. */
   void sendWaiterDuplicates(QuorumCall<?> call) {
     if (hasWaited && context.getCopyCount() > 1) {

@@ -37,10 +37,14 @@ final class DeadlockDetector {
     }
   }
 
-  /** Gives way at once if majorities show both waits. */
+  /**
+   * Gives way at once if majorities show both waits. For an unprompted abort one owner's suffice,
+   * because the older attempt settles the ID too.
+   */
   void checkQuorums() {
-    if (Iterables.any(noticesByWait.values(), QuorumTally::hasQuorum)
-        && attempt.isBehindOlder(/* requiresQuorum= */ true)) {
+    boolean requiresQuorum = !attempt.getPlan().isUnprompted();
+    if (Iterables.any(noticesByWait.values(), notices -> !requiresQuorum || notices.hasQuorum())
+        && attempt.isBehindOlder(requiresQuorum)) {
       abandonAttempt();
     }
   }

@@ -37,12 +37,14 @@ public final class ReceiptAbort {
             recoveryDelayMillis,
             abandonedAttemptNonce,
             /* isUnprompted= */ false,
+            /* isRepeated= */ false,
             (outcome, failure) -> timeout.cancel()));
   }
 
   /**
    * Starts the attempt of an owner whose timer has expired, and returns a handle that stops it.
    *
+   * @param isRepeated whether an earlier abort may have failed, so that no time is left for a loss
    * @param onEnd runs when the attempt has committed or was abandoned, with true if owners have
    *     refused it as {@code LATE}
    */
@@ -50,6 +52,7 @@ public final class ReceiptAbort {
       PeerContext context,
       ByteString transactionId,
       int recoveryDelayMillis,
+      boolean isRepeated,
       Consumer<Boolean> onEnd) {
     return startAttempt(
         context,
@@ -57,6 +60,7 @@ public final class ReceiptAbort {
         recoveryDelayMillis,
         /* abandonedAttemptNonce= */ 0,
         /* isUnprompted= */ true,
+        isRepeated,
         (outcome, failure) ->
             onEnd.accept(
                 failure.kind() == AttemptFailure.Kind.CONFLICT && !failure.key().isEmpty()));
@@ -68,6 +72,7 @@ public final class ReceiptAbort {
       int recoveryDelayMillis,
       long abandonedAttemptNonce,
       boolean isUnprompted,
+      boolean isRepeated,
       Attempt.Listener listener) {
     context.countEvent("abort_attempts");
     AttemptPlan plan =
@@ -83,6 +88,9 @@ public final class ReceiptAbort {
             /* memberTransactionId= */ ByteString.EMPTY,
             /* reportedBreaks= */ new HashMap<>());
     Attempt attempt = new Attempt(context, plan, listener);
+    if (isRepeated) {
+      attempt.markWaited();
+    }
     attempt.commitAbort(Receipt.newBuilder().setAborted(true));
     return attempt::close;
   }
