@@ -56,9 +56,6 @@ public final class DelegatedCall implements TransactionBody {
    */
   private static final long READ_ONLY_HOLD_MILLIS = 1_000;
 
-  /** The member is silent while it downloads the records, at this rate on a slow link. */
-  private static final int MIN_BYTES_PER_MILLI = 32;
-
   private final PeerContext context;
   private final Coordinator coordinator;
   private final Listener listener;
@@ -71,6 +68,9 @@ public final class DelegatedCall implements TransactionBody {
 
   /** The member's number of the execution that {@link #execution} serves. */
   private int executionNumber;
+
+  /** The monotonic time of the member's latest step or keepalive. */
+  private long lastHeardMillis;
 
   private boolean isReading;
   private boolean hasValidatedReads;
@@ -104,6 +104,7 @@ public final class DelegatedCall implements TransactionBody {
     this.listener = listener;
     this.step = firstStep;
     this.executionNumber = firstStep.getExecutionNumber();
+    this.lastHeardMillis = context.getMonotonicMillis();
   }
 
   /** Runs the first step. Overloaded owners may reject it by its member's rank. */
@@ -131,6 +132,7 @@ public final class DelegatedCall implements TransactionBody {
   public void startStep(DelegatedStep next) {
     endTimer.cancel();
     step = next;
+    lastHeardMillis = context.getMonotonicMillis();
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis());
     restartPollTimer();
@@ -236,10 +238,7 @@ public final class DelegatedCall implements TransactionBody {
   private void awaitNextStep(DelegationReply.Builder reply) {
     phase = Phase.ANSWERED;
     pollTimer.cancel();
-    endTimer =
-        context.schedule(
-            step.getMaxSilenceMillis() + reply.build().getSerializedSize() / MIN_BYTES_PER_MILLI,
-            this::handleSilence);
+    restartSilenceTimer();
     limitHoldTime();
     listener.handleReply(reply.setHoldsLocks(true));
   }
@@ -268,12 +267,23 @@ public final class DelegatedCall implements TransactionBody {
             });
   }
 
-  /** Notes that the member's function is still running. */
+  /** Notes that the member's function is still running, or waiting for its records. */
   public void postponeRelease() {
+    lastHeardMillis = context.getMonotonicMillis();
     if (phase == Phase.ANSWERED) {
-      endTimer.cancel();
-      endTimer = context.schedule(step.getMaxSilenceMillis(), this::handleSilence);
+      restartSilenceTimer();
     }
+  }
+
+  /** The silence may have begun during round 1, so that the locks end as soon as they are held. */
+  private void restartSilenceTimer() {
+    long remainingMillis =
+        lastHeardMillis + step.getMaxSilenceMillis() - context.getMonotonicMillis();
+    endTimer.cancel();
+    endTimer =
+        context.schedule(
+            Math.max(remainingMillis, 0) + context.environment().load().getDelayMillis(),
+            this::handleSilence);
   }
 
   private void handleSilence() {

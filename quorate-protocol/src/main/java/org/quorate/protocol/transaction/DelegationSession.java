@@ -21,6 +21,7 @@ final class DelegationSession {
   private static final int MAX_DOUBLING_COUNT = 4;
   private static final long MIN_POLL_MILLIS = 250;
   private static final long KEEPALIVE_INTERVAL_MILLIS = 150;
+  private static final long MIN_JITTER_MILLIS = 100;
 
   private final PeerContext context;
   private final Peer delegate;
@@ -182,11 +183,12 @@ final class DelegationSession {
       long nowMillis = context.getMonotonicMillis();
       long remainingMillis = Math.max(deadlineMillis - nowMillis, 0);
       long slowMillis = context.getSlowRoundTripMillis();
+      long jitterMillis = Math.max(slowMillis / 3, MIN_JITTER_MILLIS);
       header.setStepNumber(header.getStepNumber() + 1);
       step.mergeFrom(header.build())
           .setTimeoutMillis(
               Ints.saturatedCast(remainingMillis - Math.min(remainingMillis / 4, slowMillis)))
-          .setMaxSilenceMillis(Ints.saturatedCast(slowMillis + 2 * KEEPALIVE_INTERVAL_MILLIS));
+          .setMaxSilenceMillis(Ints.saturatedCast(2 * KEEPALIVE_INTERVAL_MILLIS + jitterMillis));
       Message.Builder envelope = Message.newBuilder().setRequestId(header.getDelegationId());
       if (header.getNonce() == 0) {
         envelope.setSheddingRank(step.getSheddingRank());
@@ -198,7 +200,9 @@ final class DelegationSession {
             LongMath.saturatedAdd(nowMillis + clockOffsetMillis, validityMillis));
       }
       message = envelope.setDelegationRequest(step).build();
-      if (isLarge && mayHoldLocks) {
+      if (step.getKind() == Kind.READ) {
+        scheduleKeepalive(deadlineMillis);
+      } else if (mayHoldLocks) {
         scheduleKeepalive(nowMillis + DelegatedStep.MAX_TIMEOUT_MILLIS);
       }
       mayHoldLocks = step.getKind() == Kind.READ;
@@ -269,6 +273,9 @@ final class DelegationSession {
         context.requester().getShardLatencies().addOwnerSample(delegate, replyMillis);
       }
       isAcknowledged = true;
+      if (step.getKind() != Kind.READ) {
+        keepaliveTimer.cancel();
+      }
       if (deferredCall != null && header.getNonce() != 0) {
         startCall(deferredCall);
       } else if (!isRunning) {
