@@ -322,17 +322,8 @@ public final class DecisionOwner {
         context.rows().getPosition(receiptKey), receiptTimers.getPriority(receiptKey), starter);
   }
 
-  /** Delivers the writes of a chosen COMMIT, and passes the result to {@code callback}. */
-  Timer submitWrites(
-      AttemptOutcome outcome,
-      List<KeyChange> writes,
-      RefusedWriteCheck refusals,
-      Consumer<WriteDelivery.Result> callback) {
-    WriteDelivery delivery = new WriteDelivery(context.peer(), outcome, refusals, callback);
-    delivery.submitJobs(
-        writePushes,
-        receiptTimers.getPriority(Keys.getReceiptKey(outcome.getTransactionId())),
-        writes);
+  Timer submitWrites(ByteString receiptKey, WriteDelivery delivery, List<KeyChange> writes) {
+    delivery.submitJobs(writePushes, receiptTimers.getPriority(receiptKey), writes);
     return delivery::close;
   }
 

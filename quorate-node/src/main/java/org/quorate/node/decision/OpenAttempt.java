@@ -52,11 +52,11 @@ import org.quorate.protocol.wire.Votes;
  *   |        the timer expires, or the coordinator gives up: promise the first recovery ballot
  * SUSPECTED  all owners' empty promises prove ABANDON to anyone who counts them
  *   |        the learner has a quorum of empty promises, or this owner's rank is due
- * RECOVERING a {@link Recovery} runs, and after a COMMIT a {@link WriteDelivery}; if the recovery
- *            is rejected or the delivery proves no COMMIT, the state is SUSPECTED again
+ * RECOVERING a {@link Recovery} runs, for a COMMIT with a {@link WriteDelivery}; if the recovery
+ *            is rejected, the state is SUSPECTED again
  * </pre>
  */
-final class OpenAttempt {
+final class OpenAttempt implements Recovery.Listener {
   private enum State {
     LIVE,
     SUSPECTED,
@@ -65,6 +65,9 @@ final class OpenAttempt {
 
   private static final int MAX_VOTER_COUNT = 2 * Shards.OWNER_COUNT * Records.MAX_KEY_COUNT;
   private static final long MAX_RANK_DELAY_MILLIS = 500;
+
+  /** A co-owner may never get a renunciation that this owner has. */
+  private static final int MAX_INTERRUPTION_COUNT = 2;
 
   private final OwnerContext context;
   private final PeerContext peer;
@@ -79,6 +82,7 @@ final class OpenAttempt {
   private final Subscribers subscribers;
   private final ConditionVotes conditionVotes = new ConditionVotes();
   private final RefusedWriteCheck refusals;
+  private final AcceptRecipients acceptRecipients = new AcceptRecipients();
 
   /** The record owners that expect the outcome from this node, and their keys. */
   private final Map<Peer, Set<ByteString>> keysByVoter = new LinkedHashMap<>();
@@ -100,8 +104,11 @@ final class OpenAttempt {
   private @Nullable Peer coordinator;
   private @Nullable Peer learner;
 
-  /** The result of the latest delivery, on which the next recovery acts, or null. */
-  private WriteDelivery.@Nullable Result deliveryResult;
+  /** The COMMIT whose delivery has ended with {@link #isDelivered}, or null. */
+  private @Nullable AttemptOutcome attemptedCommit;
+
+  private boolean isDelivered;
+  private int interruptionCount;
 
   /** The request with a proposal that has conditions, or null. */
   private @Nullable Message conditionalRequest;
@@ -224,7 +231,9 @@ final class OpenAttempt {
   }
 
   void handleRegisterCopy(RegisterReply reply) {
-    proof.addRegisterReply(reply);
+    if (!OutcomeProof.isRevocableAccept(reply) || !mayHavePromised(reply.getVoter().getEpoch())) {
+      proof.addRegisterReply(reply);
+    }
     if (reply.getKind() == RegisterReply.Kind.ACCEPTED
         && reply.getBallot() == Ballots.FIRST_PROPOSAL) {
       hasSeenAccept = true;
@@ -235,9 +244,18 @@ final class OpenAttempt {
     evaluateProof();
   }
 
+  /** This owner's promise in {@code epoch} renounces its proof, also after a loss of memory. */
+  private boolean mayHavePromised(long epoch) {
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
+    return replica == null
+        || replica.getId().getEpoch() > epoch
+        || Ballots.isRecovery(context.rows().getRow(receiptKey).getPromisedBallot(attemptId));
+  }
+
   void addSubscriber(Peer sender, Message message) {
     OutcomeRequest request = message.getOutcomeRequest();
     subscribers.addSubscriber(sender, message.getRequestId(), request);
+    acceptRecipients.addSubscriber(sender, message.getRequestId(), request);
     // Only coordinators ask for evidence.
     isAwaited |= request.getIsAwaited() || request.hasEvidenceCopyCount();
     expediteIfAwaited();
@@ -317,10 +335,28 @@ final class OpenAttempt {
         || context.findOutcome(replica, row, attemptId) != null) {
       return;
     }
-    RegisterReply reply =
-        owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
+    RegisterReply reply = computeReply(replica, row, ballot, proposal);
     hasAccepted |= reply.getKind() == RegisterReply.Kind.ACCEPTED;
     context.store().sync(() -> publishReply(replica, proposal, reply, onReply));
+  }
+
+  private RegisterReply computeReply(
+      Replica replica, LiveRow row, long ballot, @Nullable Proposal proposal) {
+    boolean isFirstAccept = !row.getRegister(attemptId).hasAccepted();
+    RegisterReply reply =
+        owner.getAcceptor().updateRegister(replica, row, attemptId, ballot, proposal);
+    if (proposal != null && isFirstAccept && OutcomeProof.isRevocableAccept(reply)) {
+      acceptRecipients.addFirstAccept(proposal, position);
+    }
+    if (!Ballots.isRecovery(ballot) || reply.getKind() != RegisterReply.Kind.PROMISED) {
+      return reply;
+    }
+    proof.renounceProof();
+    subscribers.dropRevocableAccept();
+    acceptRecipients.addPromise();
+    return proof.isRenounced()
+        ? acceptRecipients.completePromise(replica, reply)
+        : reply.toBuilder().setProvingOwners(AcceptRecipients.ALL_OWNERS).build();
   }
 
   private void publishReply(
@@ -330,7 +366,8 @@ final class OpenAttempt {
       Consumer<Message> onReply) {
     Message message = Message.newBuilder().setRegisterReply(reply).build();
     onReply.accept(message);
-    if (!OutcomeProof.isEvidence(reply)) {
+    if (!OutcomeProof.isEvidence(reply)
+        || (OutcomeProof.isRevocableAccept(reply) && acceptRecipients.hasPromised())) {
       return;
     }
     subscribers.publishEvidence(message);
@@ -340,9 +377,12 @@ final class OpenAttempt {
             ? reply.getBallot() > Ballots.FIRST_RECOVERY
             : Ballots.isRecovery(reply.getBallot());
     if (!isForRecovery) {
-      selectCopyRecipients(
-              replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList())
-          .forEach(recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
+      Set<Peer> copyRecipients =
+          selectCopyRecipients(
+              replica, proposal == null ? ImmutableList.of() : proposal.getBackupsList());
+      acceptRecipients.addCopyRecipients(copyRecipients);
+      copyRecipients.forEach(
+          recipient -> peer.send(recipient, Message.newBuilder().setRegisterCopy(reply)));
     }
   }
 
@@ -442,21 +482,17 @@ final class OpenAttempt {
     state = State.RECOVERING;
     isAnnouncementPending = true;
     restartTimer();
+    submitRecovery();
+  }
+
+  private void submitRecovery() {
     recovery = owner.submitRecovery(receiptKey, this::runRecovery);
     expediteIfAwaited();
   }
 
   private Timer runRecovery() {
     peer.countEvent("recoveries");
-    Recovery run =
-        new Recovery(
-            peer,
-            transactionId,
-            attemptId,
-            deliveryResult,
-            owner::applyOutcome,
-            this::deliverWrites,
-            this::backOff);
+    Recovery run = new Recovery(peer, transactionId, attemptId, this);
     if (proof.findEmptyQuorumEpoch() != null && rejectionCount == 0) {
       run.proposeAbandon(proof.getPromiseOrigin());
     } else {
@@ -469,24 +505,58 @@ final class OpenAttempt {
   }
 
   /** Frees the recovery's part of the window, because a record shard may have no quorum. */
-  private void deliverWrites(AttemptOutcome outcome, List<KeyChange> writes) {
+  @Override
+  public void deliverWrites(
+      Recovery ballot, AttemptOutcome commit, List<KeyChange> writes, boolean isRenounced) {
+    if (commit.equals(attemptedCommit)) {
+      ballot.resumeAfterDelivery(isDelivered);
+      return;
+    }
     recovery.cancel();
-    recovery =
-        owner.submitWrites(
-            outcome,
-            writes,
+    WriteDelivery delivery =
+        new WriteDelivery(
+            peer,
+            commit,
+            isRenounced,
+            this::needsNewBallot,
             refusals,
-            result -> {
-              if (result == WriteDelivery.Result.DELIVERED || writes.get(0).getIrrevocable()) {
-                refusals.submitOutcome(outcome);
-              } else {
-                deliveryResult = result;
-                backOff(highestBallot);
-              }
-            });
+            result -> finishDelivery(ballot, commit, result));
+    recovery = owner.submitWrites(receiptKey, delivery, writes);
   }
 
-  private void backOff(long promisedBallot) {
+  private boolean needsNewBallot() {
+    Replica replica = context.replicas().findVotingReplica(receiptKey, position);
+    return replica != null
+        && interruptionCount < MAX_INTERRUPTION_COUNT
+        && acceptRecipients.isRenouncedByOthers(replica);
+  }
+
+  private void finishDelivery(Recovery ballot, AttemptOutcome commit, WriteDelivery.Result result) {
+    if (result == WriteDelivery.Result.INTERRUPTED) {
+      interruptionCount++;
+      submitRecovery();
+      return;
+    }
+    attemptedCommit = commit;
+    isDelivered = result == WriteDelivery.Result.DELIVERED;
+    // A second wait in the window would let the next owner's ballot overtake this one.
+    recovery = ballot::close;
+    ballot.resumeAfterDelivery(isDelivered);
+  }
+
+  @Override
+  public void handleChosenOutcome(AttemptOutcome outcome) {
+    refusals.submitOutcome(outcome);
+    recovery.cancel();
+  }
+
+  @Override
+  public void handleOutcome(AttemptOutcome outcome) {
+    owner.applyOutcome(outcome);
+  }
+
+  @Override
+  public void handleRejection(long promisedBallot) {
     recovery.cancel();
     state = State.SUSPECTED;
     highestBallot = promisedBallot;

@@ -4,10 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.Ballots;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
@@ -25,63 +21,67 @@ import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
 
 /**
- * One try to settle an attempt without its coordinator: Paxos on its register. A COMMIT with writes
- * goes to {@code onUndeliveredCommit}, because nobody may learn of it before they are durable.
+ * One try to settle an attempt without its coordinator: Paxos on its register. The writes of an
+ * adopted COMMIT are delivered between the two phases. See model/Renunciation.tla.
  *
- * <p>Such a COMMIT is conditional, because a break may exclude a write. If its delivery proves
- * nothing, a later ballot replaces it, once, by ABANDON or by an irrevocable COMMIT.
+ * <p>Invariant: a recovery proposes only values that no later ballot replaces: ABANDON, or a COMMIT
+ * whose writes it has delivered, which it marks as irrevocable.
  */
-final class Recovery implements RegisterCall.Listener {
+final class Recovery {
+  /** Receives the end of each phase. */
+  interface Listener extends RegisterCall.Listener {
+    /**
+     * Phase 1 has adopted {@code commit}. {@link #resumeAfterDelivery} continues the ballot.
+     *
+     * @param isRenounced whether the promises show that nobody can prove it
+     */
+    void deliverWrites(
+        Recovery ballot, AttemptOutcome commit, List<KeyChange> writes, boolean isRenounced);
+
+    /** Phase 2 has chosen {@code outcome}. */
+    void handleChosenOutcome(AttemptOutcome outcome);
+  }
+
   private final PeerContext context;
   private final ByteString transactionId;
   private final long attemptId;
-  private final WriteDelivery.@Nullable Result deliveryResult;
-  private final Consumer<AttemptOutcome> onOutcome;
-  private final BiConsumer<AttemptOutcome, List<KeyChange>> onUndeliveredCommit;
-  private final LongConsumer onRejection;
+  private final Listener listener;
+  private final Proposal.Builder proposal = Proposal.newBuilder().setDecision(Records.ABANDON);
+  private long ballot = Ballots.FIRST_RECOVERY;
   private Timer step = Timer.NONE;
 
-  Recovery(
-      PeerContext context,
-      ByteString transactionId,
-      long attemptId,
-      WriteDelivery.@Nullable Result deliveryResult,
-      Consumer<AttemptOutcome> onOutcome,
-      BiConsumer<AttemptOutcome, List<KeyChange>> onUndeliveredCommit,
-      LongConsumer onRejection) {
+  Recovery(PeerContext context, ByteString transactionId, long attemptId, Listener listener) {
     this.context = context;
     this.transactionId = transactionId;
     this.attemptId = attemptId;
-    this.deliveryResult = deliveryResult;
-    this.onOutcome = onOutcome;
-    this.onUndeliveredCommit = onUndeliveredCommit;
-    this.onRejection = onRejection;
+    this.listener = listener;
   }
 
   /** Starts at phase 1, with a new ballot above {@code highestBallot}. */
   void prepareAbove(long highestBallot) {
-    long ballot = Ballots.createBallotAbove(highestBallot, context.environment().random());
-    startStep(
-        new RegisterCall(
-            context, createRequest(ballot), this, promises -> adoptValue(ballot, promises)));
+    ballot = Ballots.createBallotAbove(highestBallot, context.environment().random());
+    startStep(new RegisterCall(context, createRequest(), listener, this::adoptValue));
   }
 
   /** Starts at phase 2, because a quorum of {@code origin} has sent empty promises unasked. */
   void proposeAbandon(QuorumOrigin origin) {
-    propose(
-        Ballots.FIRST_RECOVERY,
-        Proposal.newBuilder()
-            .setDecision(Records.ABANDON)
-            .setPromiseEpoch(origin.getEpoch())
-            .addOrigins(origin)
-            .build());
+    proposal.setPromiseEpoch(origin.getEpoch()).addOrigins(origin);
+    sendProposal();
   }
 
-  private void adoptValue(long ballot, List<RegisterReply> promises) {
-    Proposal.Builder proposal =
-        Proposal.newBuilder()
-            .setDecision(Records.ABANDON)
-            .setPromiseEpoch(promises.get(0).getVoter().getEpoch());
+  /** Starts phase 2. Unless {@code isDelivered}, ABANDON replaces a revocable COMMIT. */
+  void resumeAfterDelivery(boolean isDelivered) {
+    if (!isDelivered && !Iterables.any(proposal.getWritesList(), KeyChange::getIrrevocable)) {
+      proposal.setDecision(Records.ABANDON).clearWrites();
+    }
+    for (int index = 0; index < proposal.getWritesCount(); index++) {
+      proposal.setWrites(index, proposal.getWrites(index).toBuilder().setIrrevocable(true));
+    }
+    sendProposal();
+  }
+
+  private void adoptValue(List<RegisterReply> promises) {
+    proposal.setPromiseEpoch(promises.get(0).getVoter().getEpoch());
     promises.stream()
         .map(promise -> ConfigurationId.fromVoter(promise.getVoter()).toOrigin())
         .distinct()
@@ -91,60 +91,30 @@ final class Recovery implements RegisterCall.Listener {
       context.countEvent("accepted_values_adopted");
       proposal.setDecision(adopted.getAccepted()).addAllWrites(adopted.getWritesList());
     }
-    if (deliveryResult != null && Iterables.any(proposal.getWritesList(), this::isConditional)) {
-      resolveCondition(proposal);
-    }
-    propose(ballot, proposal.build());
-  }
-
-  private void resolveCondition(Proposal.Builder commit) {
-    if (deliveryResult == WriteDelivery.Result.BROKEN) {
-      context.countEvent("broken_commits_abandoned");
-      commit.setDecision(Records.ABANDON).clearWrites();
-      return;
-    }
-    for (int index = 0; index < commit.getWritesCount(); index++) {
-      commit.setWrites(index, commit.getWrites(index).toBuilder().setIrrevocable(true));
+    // A member's receipt is delivered like a record.
+    List<KeyChange> writes =
+        ImmutableList.copyOf(
+            Iterables.filter(
+                proposal.getWritesList(),
+                write -> !Keys.isReceiptOf(write.getKey(), transactionId)));
+    if (writes.isEmpty()) {
+      sendProposal();
+    } else {
+      listener.deliverWrites(this, createOutcome(), writes, AcceptRecipients.isRenounced(promises));
     }
   }
 
-  /** A member's receipt is delivered like a record, so that delivery too may prove nothing. */
-  private boolean isConditional(KeyChange write) {
-    return !Keys.isReceiptOf(write.getKey(), transactionId) && !write.getIrrevocable();
-  }
-
-  private void propose(long ballot, Proposal proposal) {
+  private void sendProposal() {
     startStep(
         new RegisterCall(
             context,
-            createRequest(ballot).setProposal(proposal),
-            this,
-            accepts -> handleChosen(proposal)));
+            createRequest().setProposal(proposal),
+            listener,
+            accepts -> listener.handleChosenOutcome(createOutcome())));
   }
 
-  private void handleChosen(Proposal chosen) {
-    ByteString receiptKey = Keys.getReceiptKey(transactionId);
-    List<KeyChange> changes =
-        ImmutableList.copyOf(
-            Iterables.filter(chosen.getWritesList(), write -> !write.getKey().equals(receiptKey)));
-    AttemptOutcome outcome = Records.createOutcome(transactionId, attemptId, chosen.getDecision());
-    if (changes.isEmpty()) {
-      handleOutcome(outcome);
-    } else {
-      close();
-      onUndeliveredCommit.accept(outcome, changes);
-    }
-  }
-
-  @Override
-  public void handleOutcome(AttemptOutcome outcome) {
-    close();
-    onOutcome.accept(outcome);
-  }
-
-  @Override
-  public void handleRejection(long promisedBallot) {
-    onRejection.accept(promisedBallot);
+  private AttemptOutcome createOutcome() {
+    return Records.createOutcome(transactionId, attemptId, proposal.getDecision());
   }
 
   /** Stops without a callback. */
@@ -157,7 +127,7 @@ final class Recovery implements RegisterCall.Listener {
     call.start();
   }
 
-  private RegisterRequest.Builder createRequest(long ballot) {
+  private RegisterRequest.Builder createRequest() {
     return RegisterRequest.newBuilder()
         .setTransactionId(transactionId)
         .setAttemptId(attemptId)

@@ -2,14 +2,15 @@ package org.quorate.node.decision;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.protocol.Peer;
-import org.quorate.protocol.Records;
 import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -26,13 +27,16 @@ import org.quorate.protocol.wire.Vote;
  */
 final class WriteDelivery {
   enum Result {
-    /** The COMMIT is proven. */
+    /** Nothing is left to deliver. */
     DELIVERED,
-    /** Nothing is left to deliver, but another recovery may have found a break that is gone now. */
-    UNPROVEN,
-    /** A chosen break excludes one of the writes. */
-    BROKEN
+    /** Nobody can prove the COMMIT, and a break or a silent shard keeps it from being delivered. */
+    ABANDONED,
+    /** A shard is silent, and the promises of a new ballot may show that the proof is renounced. */
+    INTERRUPTED
   }
+
+  /** Exceeds the pause of a handoff, so that few attempts are abandoned without an outage. */
+  private static final long MIN_SILENCE_MILLIS = 1_500;
 
   /** Groups the keys whose route is unknown. */
   private static final long UNKNOWN_SHARD = -1;
@@ -42,16 +46,27 @@ final class WriteDelivery {
   private final RefusedWriteCheck refusals;
   private final Map<Long, Timer> jobsByShard = new LinkedHashMap<>();
   private final Consumer<Result> callback;
-  private Result result = Result.DELIVERED;
+  private final boolean isRenounced;
+  private final BooleanSupplier needsNewBallot;
 
+  /**
+   * Creates a delivery.
+   *
+   * @param isRenounced whether nobody can prove the COMMIT, so that it need not wait for a shard
+   * @param needsNewBallot tells whether to interrupt any other delivery while a shard is silent
+   */
   WriteDelivery(
       PeerContext context,
       AttemptOutcome outcome,
+      boolean isRenounced,
+      BooleanSupplier needsNewBallot,
       RefusedWriteCheck refusals,
       Consumer<Result> callback) {
     this.callback = callback;
     this.context = context;
     this.outcome = outcome;
+    this.isRenounced = isRenounced;
+    this.needsNewBallot = needsNewBallot;
     this.refusals = refusals;
   }
 
@@ -89,13 +104,13 @@ final class WriteDelivery {
   private void finishJob(long shard) {
     requireNonNull(jobsByShard.remove(shard)).cancel();
     if (jobsByShard.isEmpty()) {
-      finishDelivery(result);
+      finishDelivery(Result.DELIVERED);
     }
   }
 
-  private void finishDelivery(Result finalResult) {
+  private void finishDelivery(Result result) {
     close();
-    callback.accept(finalResult);
+    callback.accept(result);
   }
 
   /** No retransmission can deliver an expired write, or a refused one, which belongs to a fork. */
@@ -127,7 +142,9 @@ final class WriteDelivery {
               .setTransactionId(outcome.getTransactionId())
               .setAttemptId(outcome.getAttemptId())
               .setPriority(timestamp)
-              .setTimestamp(timestamp);
+              // A later ballot may choose the lower timestamp of the coordinator's first proposal.
+              .setTimestamp(1)
+              .setCommitTimestamp(timestamp);
       for (Target<Vote> target : owned) {
         KeyChange write = requireNonNull(changes.get(target.getKey()));
         request.addEntries(
@@ -150,24 +167,32 @@ final class WriteDelivery {
         if (vote.getRefusesWrite()) {
           refusals.addRefusal(sender);
         }
-        if (isFinal(vote, requireNonNull(changes.get(vote.getKey())))) {
-          if (vote.getKind() != Vote.Kind.ACKNOWLEDGED || vote.getMayLackBreak()) {
-            result = Result.UNPROVEN;
-          }
-        } else if (vote.getKind() == Vote.Kind.BROKEN
+        if (vote.getKind() == Vote.Kind.BROKEN
+            && !isFinal(vote, requireNonNull(changes.get(vote.getKey())))
             && admitVoter(getTarget(vote.getKey()), vote.getVoter())) {
-          finishDelivery(Result.BROKEN);
+          context.countEvent("broken_commits_abandoned");
+          finishDelivery(Result.ABANDONED);
           return;
         }
       }
       if (reply.getOutcomeReply().hasDecision()) {
         // An owner's ABANDON may come from a fork, or from a member, so the register decides.
-        finishDelivery(
-            Records.isCommit(reply.getOutcomeReply().getDecision())
-                ? Result.DELIVERED
-                : Result.UNPROVEN);
+        finishDelivery(Result.DELIVERED);
       } else if (isComplete()) {
         finishJob(shard);
+      }
+    }
+
+    @Override
+    protected void handleTimeout() {
+      if (Iterables.all(getTargets(), target -> target.getTally().hasQuorum(vote -> true))) {
+        return;
+      }
+      if (isRenounced && getSendCount() > 1 && getElapsedMillis() >= MIN_SILENCE_MILLIS) {
+        context.countEvent("renounced_commits_abandoned");
+        finishDelivery(Result.ABANDONED);
+      } else if (!isRenounced && needsNewBallot.getAsBoolean()) {
+        finishDelivery(Result.INTERRUPTED);
       }
     }
   }

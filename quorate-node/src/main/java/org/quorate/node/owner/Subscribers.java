@@ -65,6 +65,13 @@ public final class Subscribers {
     subscriptions.entries().forEach(entry -> sendEvidence(entry.getKey(), entry.getValue()));
   }
 
+  /** Keeps a revocable accept from further subscribers. */
+  public void dropRevocableAccept() {
+    if (evidence != null && OutcomeProof.isRevocableAccept(evidence.getRegisterReply())) {
+      evidence = null;
+    }
+  }
+
   /** Tells the readers that the attempt never commits below {@code timestamp}. */
   public void publishMinTimestamp(long timestamp) {
     if (timestamp > minTimestamp) {

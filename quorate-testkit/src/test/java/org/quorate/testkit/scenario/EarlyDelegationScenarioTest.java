@@ -309,6 +309,19 @@ final class EarlyDelegationScenarioTest extends MemberScenario {
   }
 
   @Test
+  void delegateRenouncesCommitWithSilentWriteAndCommitsOnce() {
+    Call call = startFunction(CALENDAR);
+    MessageRule changes = dropMessages(Messages.CHANGE);
+    commitExecution(0, BOOKING);
+
+    waitUntil(() -> cluster.sumCounters().containsKey("renounced_commits_abandoned"));
+    changes.remove();
+
+    assertCommitted(call);
+    verifyChanges(BOOKED);
+  }
+
+  @Test
   void functionWithMostRecordsCommitsWithoutRecovery() {
     TransactionRequest.Builder request = TransactionRequest.newBuilder();
     String[] keys = createKeys("calendar/", Limits.MAX_RECORD_COUNT);

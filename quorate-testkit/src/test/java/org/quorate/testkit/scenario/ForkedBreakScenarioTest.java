@@ -32,7 +32,7 @@ class ForkedBreakScenarioTest extends ShardedScenario {
     SimulatedClient client = addClient();
     List<SimulatedNode> forkOwners = keyOwners.subList(0, 4);
     Predicate<Envelope> toDecisionOwner = matchRecipients(decisionOwners);
-    dropMessages(PROBE.or(Messages.OUTCOME).or(CHANGE.and(FROM_NODE)));
+    dropMessages(PROBE.or(Messages.OUTCOME).or(Messages.RENUNCIATION).or(CHANGE.and(FROM_NODE)));
     dropMessages(Messages.VOTES.and(toDecisionOwner));
     MessageRule writes = holdMessages(CHANGE.and(matchSenders(client)));
     MessageRule accepts =

@@ -141,12 +141,12 @@ class ForkedLockScenarioTest extends ForkScenario {
   /** The partition ends in the second phase of a recovery, or in the delivery of its writes. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean isCommitChosen) {
+  void recoveryOnForkOverwritesNoRecordOfChosenChain(boolean endsInDelivery) {
     startForkAtVersionFour(7, /* forkHandoffCount= */ 1);
     Predicate<Envelope> toFork = matchRecipients(nodeA, nodeB);
-    dropMessages(CHANGE.and(toFork).or(ANNOUNCEMENT.and(toFork)));
+    dropMessages(CHANGE.and(FROM_NODE.negate()).and(toFork).or(ANNOUNCEMENT.and(toFork)));
     Predicate<Envelope> lastStep =
-        FROM_NODE.and(isCommitChosen ? LOCK_REQUEST : REGISTER_REQUEST.and(PREPARE.negate()));
+        FROM_NODE.and(endsInDelivery ? LOCK_REQUEST : REGISTER_REQUEST.and(PREPARE.negate()));
     dropMessages(lastStep.and(toFork));
     List<Envelope> accepts = watchMessages(REGISTER_REPLY.and(matchRecipients(forkClient)));
     Call call = startTransaction(forkClient, createReadAndCommit(KEY, createPutAfterFork()));

@@ -217,6 +217,7 @@ class LockBreakScenarioTest extends Scenario {
   @Test
   void abandonsAcceptedCommitOnEveryKeyAndRerunsFunction() {
     startCluster(3);
+    dropMessages(Messages.RENUNCIATION);
     SimulatedClient client = addClient();
     SimulatedClient rival = addClient();
     MessageRule probes = dropMessages(PROBE);

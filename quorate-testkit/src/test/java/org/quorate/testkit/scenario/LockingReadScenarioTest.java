@@ -279,6 +279,7 @@ class LockingReadScenarioTest extends ShardedScenario {
   @Test
   void chosenCommitStaysHiddenUntilRecoveryHasPushedItsWrites() {
     startShardedCluster(createSettings());
+    dropMessages(Messages.RENUNCIATION);
     SimulatedClient client = addClient();
     SimulatedClient waiter = addClient();
     client.setTimeout(Duration.ofSeconds(2));

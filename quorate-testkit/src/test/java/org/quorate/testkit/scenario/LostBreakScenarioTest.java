@@ -185,6 +185,7 @@ class LostBreakScenarioTest extends MemberScenario {
   private void breakLock(Orphan orphan, boolean locksSurvivor) {
     startCluster(3, createSettings().withoutInvariantChecks());
     dropMessages(Messages.PROBE.or(envelope -> orphanWrites.test(envelope)));
+    dropMessages(Messages.RENUNCIATION);
     hideBreaksFromSurvivor();
     // With the orphan's lock, A would keep the voted keys of rivals waiting.
     MessageRule locks =

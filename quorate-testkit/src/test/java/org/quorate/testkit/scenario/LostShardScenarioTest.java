@@ -5,6 +5,7 @@ import static org.quorate.testkit.scenario.NodeState.countStoredLocks;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -319,22 +320,49 @@ class LostShardScenarioTest extends ShardedScenario {
     verifyRecord(1, "10");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesRecordOfAcceptedCommitWhoseOtherRecordShardIsLost(boolean returnsInTime) {
+    Call call = startTransferAndLoseOtherShard();
+
+    runSeconds(5);
+
+    assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
+    if (!returnsInTime) {
+      assertRefused(call, RefusalReason.UNAVAILABLE);
+    }
+    otherOwners.subList(0, 4).forEach(SimulatedNode::resume);
+    if (returnsInTime) {
+      assertCommitted(call);
+      verifyRecords(Map.of(KEY, createValue(3, "7"), otherKey, createValue(2, "13")));
+    } else {
+      verifyRecords(Map.of(KEY, createValue(2, "9"), otherKey, createValue(1, "10")));
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "undelivered-commit-locks-healthy-records",
       withExceptions = AssertionError.class)
-  void servesRecordOfChosenCommitWhoseOtherRecordShardIsLost() {
-    startShardedCluster(createSettings());
-    SimulatedClient client = addClient();
-    startCommit(
-        client,
-        createRemoteId(client),
-        TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build());
-    awaitMessage(Messages.CHANGE);
-    otherOwners.subList(0, 4).forEach(SimulatedNode::pause);
+  void servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost() {
+    startTransferAndLoseOtherShard().client().crash();
+
     runSeconds(5);
 
     assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
+  }
+
+  private Call startTransferAndLoseOtherShard() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    Call call =
+        startCommit(
+            client,
+            createRemoteId(client),
+            TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build());
+    awaitMessage(Messages.CHANGE);
+    otherOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    return call;
   }
 
   private List<String> findNeighborKeys(int keyCount) {

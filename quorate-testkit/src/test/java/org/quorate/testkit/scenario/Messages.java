@@ -60,8 +60,17 @@ final class Messages {
               message.getLockRequest().getEntriesList().stream()
                   .anyMatch(LockRequest.Entry::hasChange));
 
+  /** A recovery's delivery also names a commit timestamp, and passes as an import. */
   static final Predicate<Envelope> CONFIRMATION =
-      matchMessage(message -> message.getLockRequest().hasCommitTimestamp());
+      matchMessage(
+          message -> message.getLockRequest().hasCommitTimestamp() && !message.getIsImport());
+
+  /** Without these, an accepted COMMIT waits for its silent record shard. */
+  static final Predicate<Envelope> RENUNCIATION =
+      matchMessage(
+          message ->
+              message.getOutcomeRequest().getStartsRecovery()
+                  && message.getOutcomeRequest().getRenouncesProof());
 
   static final Predicate<Envelope> FLOOR_REQUEST =
       matchMessage(

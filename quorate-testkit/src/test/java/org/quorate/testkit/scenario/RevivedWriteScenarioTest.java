@@ -105,6 +105,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
 
   private void assertLateWriteReplacesNoCommit(int laggingOwnerCount) {
     startWithTimestampOffset(Duration.ZERO);
+    dropMessages(Messages.RENUNCIATION);
     SimulatedClient client = addClient();
     List<SimulatedNode> survivors = keyOwners.subList(4, 7);
     MessageRule elections = dropMessages(Messages.ELECTION);
@@ -172,6 +173,7 @@ class RevivedWriteScenarioTest extends ShardedScenario {
 
   /** Asserts that a transfer is whole after the shard of {@link #KEY} has missed its write. */
   private void commitAcrossRevival(SimulatedClient client) {
+    dropMessages(Messages.RENUNCIATION);
     MessageRule writes = dropMessages(CHANGE.and(matchRecipients(keyOwners)));
     TransactionRequest transfer =
         TransactionRequest.newBuilder().put(KEY, "7").put(otherKey, "13").build();

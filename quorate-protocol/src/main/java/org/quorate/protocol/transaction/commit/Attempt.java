@@ -578,6 +578,21 @@ public final class Attempt implements RegisterCall.Listener {
     }
   }
 
+  /** Lets a recovery abandon the accepted proposal, because {@code key} has no quorum. */
+  void handleSilentWrite(ByteString key) {
+    // R11: overloaded owners are only slow, and another attempt would add to their work.
+    if (!proof.hasAcceptQuorum() || context.requester().hasRecentOverload()) {
+      return;
+    }
+    failure = new AttemptFailure(Kind.SILENT, key);
+    proof.renounceProof();
+    if (state == AttemptState.COMMITTING) {
+      requestRecovery(AttemptState.RECOVERING);
+    } else {
+      abandon(failure);
+    }
+  }
+
   private void requestRecovery(AttemptState next) {
     setState(next);
     context.countEvent("recoveries_requested");

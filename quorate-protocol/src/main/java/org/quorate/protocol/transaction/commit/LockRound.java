@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.rpc.QuorumCall;
@@ -62,8 +63,17 @@ abstract class LockRound extends QuorumCall<Vote> {
   }
 
   /** Returns whether {@code target} has kept the attempt's other keys locked for too long. */
-  protected boolean isLongWait(Target<Vote> target) {
-    return getElapsedMillis() > attempt.getMaxWaitMillis();
+  private boolean isLongWait(Target<Vote> target) {
+    return getElapsedMillis() > attempt.getMaxWaitMillis()
+        || (isSilentRecord(target)
+            && getSendCount() > 1
+            && getElapsedMillis() > attempt.getMaxSilenceMillis());
+  }
+
+  final boolean isSilentRecord(Target<Vote> target) {
+    return !isSatisfied(target)
+        && !Keys.isReceiptKey(target.getKey())
+        && !target.getTally().hasQuorum(vote -> true);
   }
 
   /** Runs before each retransmission for a {@code target} with {@link #isLongWait}. */

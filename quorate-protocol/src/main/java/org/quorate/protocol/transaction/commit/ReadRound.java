@@ -199,14 +199,6 @@ final class ReadRound extends LockRound {
   }
 
   @Override
-  protected boolean isLongWait(Target<Vote> target) {
-    return super.isLongWait(target)
-        || (isSilentRecord(target)
-            && getSendCount() > 1
-            && getElapsedMillis() > attempt.getMaxSilenceMillis());
-  }
-
-  @Override
   protected void handleLongWait(Target<Vote> target) {
     Target<Vote> silent = Iterables.find(getTargets(), this::isSilentRecord, null);
     if (silent == null && getElapsedMillis() - decisionMillis <= attempt.getMaxWaitMillis()) {
@@ -223,12 +215,6 @@ final class ReadRound extends LockRound {
               : new AttemptFailure(
                   awaitsValue ? Kind.NEEDS_SNAPSHOT : Kind.BLOCKED, target.getKey()));
     }
-  }
-
-  private boolean isSilentRecord(Target<Vote> target) {
-    return !isSatisfied(target)
-        && !Keys.isReceiptKey(target.getKey())
-        && !target.getTally().hasQuorum(vote -> true);
   }
 
   private void handleDecision() {

@@ -269,6 +269,8 @@ final class WritePhase implements FloorCheck.Listener {
     protected void handleLongWait(Target<Vote> target) {
       if (isBlocked(target) && attempt.getOwners().hasGrantedOtherRecord(target.getKey())) {
         attempt.abandon(new AttemptFailure(Kind.BLOCKED, target.getKey()));
+      } else if (!target.getTally().hasQuorum(vote -> true)) {
+        attempt.handleSilentWrite(target.getKey());
       }
     }
 

@@ -32,6 +32,7 @@ public final class OutcomeProof {
       new BoundedMap<>(Records.MAX_KEY_COUNT);
   private final QuorumTally<Boolean> emptyPromises = createTally();
   private boolean isUnanimouslyEmpty;
+  private boolean isRenounced;
   private @Nullable RegisterReply chosen;
   private final BiPredicate<Long, Voter> admitsVoter;
   private final long receiptPosition;
@@ -65,6 +66,25 @@ public final class OutcomeProof {
   /** Returns whether {@code reply} can be part of a proof. */
   public static boolean isEvidence(RegisterReply reply) {
     return reply.getKind() == RegisterReply.Kind.ACCEPTED || isEmptyPromise(reply);
+  }
+
+  /** Returns whether {@code reply} accepts a COMMIT that a recovery may still replace. */
+  public static boolean isRevocableAccept(RegisterReply reply) {
+    return reply.getWriteIdsCount() > 0 && !Ballots.isRecovery(reply.getBallot());
+  }
+
+  public boolean hasAcceptQuorum() {
+    return chosen != null;
+  }
+
+  /** Makes revocable accepts prove nothing from now on, unless the outcome is proven already. */
+  public void renounceProof() {
+    isRenounced |= findDecision() == null;
+  }
+
+  /** Returns whether revocable accepts have proven nothing, and never will. */
+  public boolean isRenounced() {
+    return isRenounced;
   }
 
   /** Counts a decision owner's reply. */
@@ -104,7 +124,7 @@ public final class OutcomeProof {
    * of each write. ABANDON takes a quorum of accepts, or empty promises from all owners.
    */
   public @Nullable Decision findDecision() {
-    if (chosen == null) {
+    if (chosen == null || (isRenounced && isRevocableAccept(chosen))) {
       return isUnanimouslyEmpty ? Records.ABANDON : null;
     }
     for (long writeId : chosen.getWriteIdsList()) {

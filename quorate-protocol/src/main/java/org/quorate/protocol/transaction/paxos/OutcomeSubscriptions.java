@@ -73,11 +73,7 @@ public final class OutcomeSubscriptions {
           minTimestampsByAttempt.merge(lock.getAttemptId(), timestamp, Math::max);
           onDecision.run();
         });
-    query.start();
-    if (context.getCopyCount() > 1) {
-      query.sendDuplicates();
-    }
-    query.requestAcknowledgements(positions);
+    query.startAsWaiter(positions);
   }
 
   public void close() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
+import org.quorate.protocol.transaction.paxos.OutcomeProof;
 import org.quorate.protocol.wire.AttemptOutcome;
 import org.quorate.protocol.wire.BreakReply;
 import org.quorate.protocol.wire.BreakRequest;
@@ -17,6 +18,7 @@ import org.quorate.protocol.wire.Decision;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockBreak;
 import org.quorate.protocol.wire.Message;
+import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.RegisterReply;
 import org.quorate.protocol.wire.RegisterRequest;
@@ -25,8 +27,9 @@ import org.quorate.testkit.simulation.network.SimulatedHost;
 
 /**
  * Each attempt has one decision, whether it is announced or only accepted by a quorum, and each
- * transaction has at most one committed attempt. Only a chosen break overturns a COMMIT, and only
- * an unannounced one with a write that the break excludes.
+ * transaction has at most one committed attempt. Only an unannounced COMMIT with writes is
+ * overturned: by a chosen break that excludes one, or by its coordinator's renunciation before a
+ * recovery chooses it.
  */
 public final class DecisionInvariant implements MessageObserver {
   private record Ballot(Attempt attempt, long ballot) {}
@@ -41,9 +44,10 @@ public final class DecisionInvariant implements MessageObserver {
   private final Table<Attempt, ByteString, Long> brokenVersions = HashBasedTable.create();
   private final Table<Attempt, ByteString, Long> expectedVersions = HashBasedTable.create();
 
-  /** The attempts whose only decision so far is a chosen COMMIT with writes. */
+  /** The attempts whose only decision so far is a COMMIT with writes at a coordinator's ballot. */
   private final Set<Attempt> conditionalCommits = new HashSet<>();
 
+  private final Set<Attempt> renouncedAttempts = new HashSet<>();
   private final Predicate<ByteString> isExempt;
 
   /** Creates a check of the transactions whose receipt key fails {@code isExempt}. */
@@ -82,6 +86,12 @@ public final class DecisionInvariant implements MessageObserver {
       breakKeys.put(getAcceptedBallot(request.getRegister()), request.getKey());
     } else if (message.hasBreakReply()) {
       countBreak(message.getBreakReply());
+    } else if (message.getOutcomeRequest().getStartsRecovery()
+        && message.getOutcomeRequest().getRenouncesProof()) {
+      OutcomeRequest request = message.getOutcomeRequest();
+      Attempt attempt = new Attempt(request.getTransactionId(), request.getAttemptId());
+      renouncedAttempts.add(attempt);
+      overturnCommit(attempt);
     }
   }
 
@@ -92,10 +102,16 @@ public final class DecisionInvariant implements MessageObserver {
     if (state.hasBrokenVersion() && breakAccepts.addVote(ballot, reply.getVoter())) {
       brokenVersions.put(
           attempt, breakKeys.getOrDefault(ballot, ByteString.EMPTY), state.getBrokenVersion());
-      if (hasExcludedWrite(attempt) && conditionalCommits.remove(attempt)) {
-        commitTimestamps.removeValue(attempt);
-        winners.removeValue(attempt.transactionId());
+      if (hasExcludedWrite(attempt)) {
+        overturnCommit(attempt);
       }
+    }
+  }
+
+  private void overturnCommit(Attempt attempt) {
+    if (conditionalCommits.remove(attempt)) {
+      commitTimestamps.removeValue(attempt);
+      winners.removeValue(attempt.transactionId());
     }
   }
 
@@ -125,12 +141,12 @@ public final class DecisionInvariant implements MessageObserver {
   }
 
   private void checkChosenValue(Attempt attempt, RegisterReply reply, SimulatedHost sender) {
-    boolean hasWrites = reply.getWriteIdsCount() > 0;
-    if (hasWrites && hasExcludedWrite(attempt)) {
+    boolean isRevocable = OutcomeProof.isRevocableAccept(reply);
+    if (isRevocable && (hasExcludedWrite(attempt) || renouncedAttempts.contains(attempt))) {
       return;
     }
     boolean isConditional =
-        hasWrites
+        isRevocable
             && (conditionalCommits.contains(attempt) || !commitTimestamps.containsKey(attempt));
     checkDecision(attempt, reply.getRegister().getAccepted(), sender);
     if (isConditional) {

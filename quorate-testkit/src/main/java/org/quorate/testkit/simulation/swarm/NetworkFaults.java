@@ -18,6 +18,8 @@ import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReadRequest;
+import org.quorate.protocol.wire.Vote;
+import org.quorate.protocol.wire.Votes;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -168,21 +170,30 @@ final class NetworkFaults implements LinkModel {
 
   /**
    * Cuts the owners of records off from the decision records of some transactions, even within one
-   * shard, so that they break locks. Writes, outcomes and the ballots of breaks arrive seconds
-   * late.
+   * shard, so that they break locks. Writes, their acknowledgements, outcomes and the ballots of
+   * breaks arrive seconds late.
    */
   void cutOffDecisionRecords() {
     int transactionDivisor = choices.drawElement(List.of(1, 2, 5));
     double writeProbability = choices.drawElement(List.of(0.5, 0.8, 1.0));
     double ballotProbability = choices.drawElement(List.of(0.0, 0.2, 0.5));
+    double acknowledgementProbability = choices.drawElement(List.of(0.0, 0.7));
     cluster.logEvent("1 in " + transactionDivisor + " decision records is unreachable");
     Map<AttemptAtOwner, Boolean> delaysWrites = new HashMap<>();
+    Map<AttemptAtOwner, Boolean> delaysAcknowledgements = new HashMap<>();
     MessageRule rule =
         cluster.holdMessages(
             envelope -> {
               Message message = envelope.message();
               if (message.hasBreakRequest()) {
                 return choices.drawChance(ballotProbability);
+              }
+              Votes votes = message.hasVoteCopy() ? message.getVoteCopy() : message.getVotes();
+              if (votes.getVotesList().stream()
+                  .anyMatch(vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED)) {
+                return delaysAcknowledgements.computeIfAbsent(
+                    new AttemptAtOwner(votes.getAttemptId(), envelope.recipient()),
+                    unused -> choices.drawChance(acknowledgementProbability));
               }
               ByteString id = findDecisionRecordId(message);
               return !id.isEmpty()
