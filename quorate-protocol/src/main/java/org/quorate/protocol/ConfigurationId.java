@@ -61,7 +61,7 @@ public record ConfigurationId(long shard, long epoch, int branch, long term) {
 
   /** Returns the wire form, which has no term. It is unset for {@link #NONE}. */
   public QuorumOrigin toOrigin() {
-    return equals(NONE)
+    return epoch == NONE.epoch && shard == NONE.shard
         ? QuorumOrigin.getDefaultInstance()
         : QuorumOrigin.newBuilder().setShard(shard).setEpoch(epoch).setBranch(branch).build();
   }

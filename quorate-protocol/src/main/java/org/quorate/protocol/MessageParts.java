@@ -17,7 +17,8 @@ public final class MessageParts {
     for (int index = 0; index < items.size(); index++) {
       byteCount += getByteCount.applyAsInt(items.get(index));
       if (byteCount > Network.MAX_PART_BYTES || index == items.size() - 1) {
-        parts.add(items.subList(startIndex, index + 1));
+        parts.add(
+            index + 1 - startIndex == items.size() ? items : items.subList(startIndex, index + 1));
         startIndex = index + 1;
         byteCount = 0;
       }

@@ -35,6 +35,10 @@ public final class NetworkClock {
   private final Scheduler scheduler;
   private final Map<ByteString, Sample> samplesByKey = new BoundedMap<>(MAX_SAMPLE_COUNT);
   private long medianOffsetMillis;
+
+  /** The number of samples within {@link #MAX_DIVERGENCE_MILLIS} of the median. */
+  private int agreeingCount;
+
   private long wallOffsetMillis;
   private long idFloorOffsetMillis;
   private long horizonOffsetMillis;
@@ -106,12 +110,7 @@ public final class NetworkClock {
    * samples as there are nodes, or a majority of that number agrees with the median.
    */
   public boolean hasAgreement(int nodeCount) {
-    int agreeingCount =
-        Collections2.filter(
-                samplesByKey.values(),
-                sample ->
-                    Math.abs(sample.offsetMillis() - medianOffsetMillis) <= MAX_DIVERGENCE_MILLIS)
-            .size();
+
     return isSynchronized()
         && (samplesByKey.size() >= nodeCount || agreeingCount >= Shards.getQuorumSize(nodeCount));
   }
@@ -191,6 +190,10 @@ public final class NetworkClock {
         Longs.toArray(Collections2.transform(samplesByKey.values(), Sample::offsetMillis));
     Arrays.sort(offsets);
     medianOffsetMillis = offsets[(offsets.length - 1) / 2];
+    agreeingCount = 0;
+    for (long offsetMillis : offsets) {
+      agreeingCount += Math.abs(offsetMillis - medianOffsetMillis) <= MAX_DIVERGENCE_MILLIS ? 1 : 0;
+    }
   }
 
   private static long computeRise(long boundMillis, long millis) {

@@ -52,11 +52,23 @@ public final class RecordLock {
 
   /** Returns a read lock without a grant. */
   public static RecordLock createLock(ByteString transactionId, long attemptId, long priority) {
-    return new RecordLock(
-        Lock.newBuilder()
-            .setTransactionId(transactionId)
-            .setAttemptId(attemptId)
-            .setPriority(priority));
+    return new RecordLock(createBuilder(transactionId, attemptId, priority));
+  }
+
+  /** Returns the first lock of an attempt on the key of {@code entry}; see {@link #addRequest}. */
+  public static RecordLock createLock(LockRequest request, LockRequest.Entry entry) {
+    return addRequest(
+        createBuilder(request.getTransactionId(), request.getAttemptId(), request.getPriority()),
+        request,
+        entry);
+  }
+
+  private static Lock.Builder createBuilder(
+      ByteString transactionId, long attemptId, long priority) {
+    return Lock.newBuilder()
+        .setTransactionId(transactionId)
+        .setAttemptId(attemptId)
+        .setPriority(priority);
   }
 
   // The wire and the store.
@@ -117,14 +129,18 @@ public final class RecordLock {
 
   /** Adds the timestamps of {@code request}, and the change of its {@code entry} if it has one. */
   public RecordLock addRequest(LockRequest request, LockRequest.Entry entry) {
-    Lock.Builder next =
-        wire.toBuilder().setTimestamp(Math.max(wire.getTimestamp(), request.getTimestamp()));
+    return addRequest(wire.toBuilder(), request, entry);
+  }
+
+  private static RecordLock addRequest(
+      Lock.Builder next, LockRequest request, LockRequest.Entry entry) {
+    next.setTimestamp(Math.max(next.getTimestamp(), request.getTimestamp()));
     if (entry.hasChange()) {
       next.setChange(entry.getChange())
-          .setMaxTimestamp(Math.max(getMaxTimestamp(), Records.getOfferedTimestamp(request)))
+          .setMaxTimestamp(Math.max(next.getMaxTimestamp(), Records.getOfferedTimestamp(request)))
           .setUnconditional(entry.getUnconditional())
-          .setReady(wire.getReady() || entry.getReady())
-          .setChecksFloor(wire.getChecksFloor() || request.getChecksFloor());
+          .setReady(next.getReady() || entry.getReady())
+          .setChecksFloor(next.getChecksFloor() || request.getChecksFloor());
       if (entry.getChange().hasAppend() && request.getUnorderedKeyHashesCount() > 0) {
         next.clearUnorderedKeyHashes()
             .addAllUnorderedKeyHashes(request.getUnorderedKeyHashesList());

@@ -2,7 +2,6 @@ package org.quorate.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
@@ -101,7 +100,12 @@ public final class TransactionIdTag {
 
   /** Returns whether {@code uuid} has one of {@code tags}. */
   public static boolean matchesAny(List<TransactionIdTag> tags, UUID uuid) {
-    return Iterables.any(tags, tag -> tag.matchesUuid(uuid));
+    for (int index = 0; index < tags.size(); index++) {
+      if (tags.get(index).matchesUuid(uuid)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code uuid} has this tag. */

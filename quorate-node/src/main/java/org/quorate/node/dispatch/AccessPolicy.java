@@ -1,15 +1,18 @@
 package org.quorate.node.dispatch;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.Limits;
 import org.quorate.api.Principal;
 import org.quorate.api.Right;
 import org.quorate.api.TransactionId;
 import org.quorate.node.decision.DecisionOwner;
+import org.quorate.node.owner.AttemptKey;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.state.RowStore;
 import org.quorate.protocol.AttemptIds;
@@ -52,8 +55,11 @@ public final class AccessPolicy {
   private static final int MAX_PROPOSAL_BYTES = 64 * 1_024;
   private static final int MAX_RECEIPT_BYTES = 16;
   private static final int MAX_SUBJECT_COUNT = 512;
+  private static final int VERIFIED_ATTEMPT_SLOT_COUNT = 1_021;
 
-  private record OpenAttempt(ByteString transactionId, long attemptId) {}
+  /** The inputs with which {@link #checkOwnAttempt} has verified both hashes. */
+  private record VerifiedAttempt(
+      String subject, ByteString transactionId, long attemptId, long nonce) {}
 
   private record Piece(ByteString digest, int index) {}
 
@@ -72,8 +78,12 @@ public final class AccessPolicy {
   private final ForeignIds foreignIds;
   private final Map<String, List<TransactionIdTag>> tagsBySubject =
       new BoundedMap<>(MAX_SUBJECT_COUNT);
-  private final MemberQuota<OpenAttempt> unsettledAttempts;
+  private final MemberQuota<AttemptKey> unsettledAttempts;
   private final MemberQuota<Piece> uploads;
+
+  /** The latest verified attempt of each hash slot. */
+  private final @Nullable VerifiedAttempt[] verifiedAttempts =
+      new VerifiedAttempt[VERIFIED_ATTEMPT_SLOT_COUNT];
 
   /** Creates the policy of the generation {@code idScope}. */
   public AccessPolicy(PeerContext context, RowStore rows, IdScope idScope, long retentionMillis) {
@@ -86,7 +96,7 @@ public final class AccessPolicy {
             context,
             MAX_UNSETTLED_ATTEMPT_COUNT,
             (attempt, ageMillis, idleMillis) ->
-                rows.findPendingRow(Keys.getReceiptKey(attempt.transactionId())) != null);
+                rows.findPendingRow(Keys.getReceiptKey(attempt.key())) != null);
     uploads =
         new MemberQuota<>(
             context,
@@ -273,10 +283,21 @@ public final class AccessPolicy {
   private void checkOwnAttempt(
       Principal member, ByteString transactionId, long attemptId, long nonce)
       throws DeniedException {
+    int slot = LongMath.mod(attemptId, VERIFIED_ATTEMPT_SLOT_COUNT);
+    VerifiedAttempt verified = verifiedAttempts[slot];
+    if (verified != null
+        && verified.attemptId() == attemptId
+        && verified.nonce() == nonce
+        && verified.transactionId().equals(transactionId)
+        && verified.subject().equals(member.subject())) {
+      checkIdDate(transactionId);
+      return;
+    }
     checkOwnId(member, transactionId);
     checkAllowed(
         attemptId == AttemptIds.computeAttemptId(transactionId, nonce),
         "the attempt belongs to another transaction");
+    verifiedAttempts[slot] = new VerifiedAttempt(member.subject(), transactionId, attemptId, nonce);
   }
 
   private void checkOwnId(Principal member, ByteString transactionId) throws DeniedException {
@@ -286,6 +307,10 @@ public final class AccessPolicy {
     checkAllowed(
         TransactionIdTag.matchesAny(tags, uuid),
         "the transaction ID was not created by this member");
+    checkIdDate(transactionId);
+  }
+
+  private void checkIdDate(ByteString transactionId) throws DeniedException {
     long nowMillis = Math.max(context.clock().getIdMillis(), context.clock().getHorizonMillis());
     checkAllowed(
         Keys.getCreationMillis(transactionId) - nowMillis <= retentionMillis,
@@ -376,6 +401,6 @@ public final class AccessPolicy {
   private boolean admitAttempt(
       Peer sender, ByteString transactionId, long attemptId, int byteCount) {
     return unsettledAttempts.admitItem(
-        sender, new OpenAttempt(transactionId, attemptId), 1 + byteCount / 2_048);
+        sender, new AttemptKey(attemptId, transactionId), 1 + byteCount / 2_048);
   }
 }

@@ -57,9 +57,13 @@ public final class MemberQuota<K> {
       return true;
     }
     sweep.scheduleIf(true);
-    return usageBySubject
-        .computeIfAbsent(sender.principal().subject(), subject -> new Usage())
-        .admitItem(item, weight);
+    String subject = sender.principal().subject();
+    Usage usage = usageBySubject.get(subject);
+    if (usage == null) {
+      usage = new Usage();
+      usageBySubject.put(subject, usage);
+    }
+    return usage.admitItem(item, weight);
   }
 
   private void sweepSubjects() {

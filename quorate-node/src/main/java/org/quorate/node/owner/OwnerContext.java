@@ -78,7 +78,7 @@ public record OwnerContext(
   public @Nullable AttemptOutcome findOutcome(Replica replica, LiveRow row, long attemptId) {
     ByteString transactionId = Keys.getTransactionId(row.getKey());
     Record receipt = row.getRecord();
-    Register register = row.getRegister(attemptId);
+    Register register = row.getRegisterOrDefault(attemptId);
     boolean isDeleted = replica.isBelowDeleteWatermark(transactionId);
     if (receipt.getVersion() == 0 && !register.hasChosen() && !isDeleted) {
       return null;

@@ -225,6 +225,10 @@ final class LockHolders {
           Records.createOutcome(request.getTransactionId(), request.getAttemptId(), decision);
       context.peer().sendReply(sender, message, Message.newBuilder().setOutcomeReply(outcome));
     } else if (holder != null) {
+      if (holder.subscribers == null) {
+        holder.subscribers = new Subscribers(context.peer());
+        holder.publishAcknowledgements();
+      }
       holder.subscribers.addSubscriber(sender, message.getRequestId(), request);
     }
   }
@@ -232,13 +236,11 @@ final class LockHolders {
   /** Passes the acknowledgements among {@code votes}, which are durable, to the subscribers. */
   void publishAcknowledgements(long attemptId, List<Vote> votes) {
     Holder holder = holdersByAttempt.get(attemptId);
-    Iterable<Vote> acknowledgements =
-        Iterables.filter(votes, vote -> vote.getKind() == Vote.Kind.ACKNOWLEDGED);
-    if (holder != null && !Iterables.isEmpty(acknowledgements)) {
-      holder.subscribers.publishEvidence(
-          Message.newBuilder()
-              .setVotes(Votes.newBuilder().setAttemptId(attemptId).addAllVotes(acknowledgements))
-              .build());
+    List<Vote> acknowledgements = new ArrayList<>(votes);
+    acknowledgements.removeIf(vote -> vote.getKind() != Vote.Kind.ACKNOWLEDGED);
+    if (holder != null && !acknowledgements.isEmpty()) {
+      holder.acknowledgements = acknowledgements;
+      holder.publishAcknowledgements();
     }
   }
 
@@ -303,8 +305,11 @@ final class LockHolders {
   }
 
   private Holder addKey(ByteString transactionId, long attemptId, ByteString key) {
-    Holder holder =
-        holdersByAttempt.computeIfAbsent(attemptId, unused -> new Holder(transactionId, attemptId));
+    Holder holder = holdersByAttempt.get(attemptId);
+    if (holder == null) {
+      holder = new Holder(transactionId, attemptId);
+      holdersByAttempt.put(attemptId, holder);
+    }
     if (!holder.keys.contains(key)) {
       holder.keys.add(key);
     }
@@ -319,7 +324,13 @@ final class LockHolders {
     private final long attemptId;
     private final List<ByteString> keys = new ArrayList<>(2);
     private final long startMillis = context.peer().getMonotonicMillis();
-    private final Subscribers subscribers = new Subscribers(context.peer());
+
+    /** Null until the first subscription, which only a contended lock gets. */
+    private @Nullable Subscribers subscribers;
+
+    /** The latest durable acknowledgements. */
+    private List<Vote> acknowledgements = ImmutableList.of();
+
     private Timer timer = Timer.NONE;
     private Timer query = Timer.NONE;
     private @Nullable Peer coordinator;
@@ -336,6 +347,15 @@ final class LockHolders {
     Holder(ByteString transactionId, long attemptId) {
       this.transactionId = transactionId;
       this.attemptId = attemptId;
+    }
+
+    private void publishAcknowledgements() {
+      if (subscribers != null && !acknowledgements.isEmpty()) {
+        subscribers.publishEvidence(
+            Message.newBuilder()
+                .setVotes(Votes.newBuilder().setAttemptId(attemptId).addAllVotes(acknowledgements))
+                .build());
+      }
     }
 
     private void scheduleOverdue(long delayMillis) {

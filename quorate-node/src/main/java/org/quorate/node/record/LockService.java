@@ -163,7 +163,7 @@ final class LockService {
             createVote(replica, entry, isUnlocked ? Vote.Kind.UNLOCKED : Vote.Kind.OVERLOADED));
         continue;
       }
-      LiveRow row = context.rows().getRow(entry.getKey());
+      LiveRow row = context.rows().getRow(entry.getKey(), position);
       KeyRequest keyRequest =
           new KeyRequest(sender, message, applyVersionFloor(replica, entry), budget);
       if (keyRequest.answerIfDecided(replica, row)) {
@@ -363,12 +363,14 @@ final class LockService {
       boolean hadLock = vote.hasVoter() && hasLock(vote);
       updateSubjectWait(row);
       LockVoter.QueueState queue =
-          new LockVoter.QueueState(
-              waitsForSubject || !getOlderWaiters().isEmpty(),
-              getOlderRequests()
-                  .filter(other -> other.vote.getKind() == Vote.Kind.ADMITTED)
-                  .transform(other -> other.entry.getClaim()),
-              isAdmitted);
+          !locks.hasWaiters(row.getKey())
+              ? new LockVoter.QueueState(waitsForSubject, ImmutableList.of(), isAdmitted)
+              : new LockVoter.QueueState(
+                  waitsForSubject || !getOlderWaiters().isEmpty(),
+                  getOlderRequests()
+                      .filter(other -> other.vote.getKind() == Vote.Kind.ADMITTED)
+                      .transform(other -> other.entry.getClaim()),
+                  isAdmitted);
       vote = voter.computeVote(replica, row, request, entry, queue).build();
       isAdmitted |= vote.getKind() == Vote.Kind.ADMITTED;
       if (vote.getKind() == Vote.Kind.LAGGING) {

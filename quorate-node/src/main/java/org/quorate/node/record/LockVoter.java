@@ -24,6 +24,7 @@ import org.quorate.protocol.LockBreaks;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.runtime.Network;
+import org.quorate.protocol.wire.BrokenLock;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Claim;
 import org.quorate.protocol.wire.LockRequest;
@@ -130,14 +131,17 @@ final class LockVoter {
     if (kind == Vote.Kind.WAITING || kind == Vote.Kind.GRANTED) {
       vote.setBehindOlder(
           (kind == Vote.Kind.WAITING && queue.hasOlderWaiter())
-              || Iterables.any(
-                  listBlockingLocks(replica, row, request.getAttemptId(), entry),
-                  lock ->
-                      !lock.isCommitted()
-                          && !lock.isUnconditional()
-                          && !lock.isYoungerThan(request)));
+              || (row.hasOtherLock(request.getAttemptId())
+                  && Iterables.any(
+                      listBlockingLocks(replica, row, request.getAttemptId(), entry),
+                      lock ->
+                          !lock.isCommitted()
+                              && !lock.isUnconditional()
+                              && !lock.isYoungerThan(request))));
     }
-    vote.addAllBrokenLocks(row.listBrokenLocks());
+    for (BrokenLock broken : row.listBrokenLocks()) {
+      vote.addBrokenLocks(broken);
+    }
     vote.setRefusesWrite(kind == Vote.Kind.LATE && entry.getMode() == LockRequest.Mode.WRITE);
     if (kind == Vote.Kind.ACKNOWLEDGED) {
       locks.acknowledgeWrite(row, request, entry);
@@ -287,7 +291,7 @@ final class LockVoter {
   }
 
   private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
-    int exclusiveCount = Iterables.size(Iterables.filter(row.getLocks(), lock -> !lock.isShared()));
+    int exclusiveCount = row.countExclusiveLocks();
     if (row.getLock(request.getAttemptId()) != null
         || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
       return Vote.Kind.GRANTED;

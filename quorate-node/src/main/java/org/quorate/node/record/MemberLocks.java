@@ -1,6 +1,6 @@
 package org.quorate.node.record;
 
-import com.google.protobuf.ByteString;
+import org.quorate.node.owner.AttemptKey;
 import org.quorate.node.owner.MemberQuota;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.state.LiveRow;
@@ -13,11 +13,9 @@ final class MemberLocks {
   private static final int MAX_BYTES = 3 << 20;
   private static final int LOCK_OVERHEAD_BYTES = 1_024;
 
-  private record LockId(ByteString key, long attemptId) {}
-
   private final OwnerContext context;
   private final LockHolders holders;
-  private final MemberQuota<LockId> quota;
+  private final MemberQuota<AttemptKey> quota;
 
   MemberLocks(OwnerContext context, LockHolders holders) {
     this.context = context;
@@ -29,11 +27,11 @@ final class MemberLocks {
   boolean admitLock(Peer sender, long attemptId, LockRequest.Entry entry) {
     return quota.admitItem(
         sender,
-        new LockId(entry.getKey(), attemptId),
+        new AttemptKey(attemptId, entry.getKey()),
         LOCK_OVERHEAD_BYTES + entry.getSerializedSize());
   }
 
-  private boolean checkLock(LockId id, long ageMillis, long idleMillis) {
+  private boolean checkLock(AttemptKey id, long ageMillis, long idleMillis) {
     LiveRow row = context.rows().findPendingRow(id.key());
     if (row == null || row.getLock(id.attemptId()) == null) {
       return idleMillis < LockTable.WAITER_EXPIRY_MILLIS

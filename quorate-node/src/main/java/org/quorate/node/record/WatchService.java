@@ -144,6 +144,9 @@ final class WatchService {
 
   /** Queues a notice for each watcher that lacks a commit in {@code row}. */
   void notifyWatchers(LiveRow row) {
+    if (!watchersByPosition.containsKey(row.getPosition())) {
+      return;
+    }
     for (Watchers watchers : watchersByPosition.get(row.getPosition())) {
       // A watcher takes a notice as proof of a commit, and another key may share the position.
       if (findCommitTimestamp(row) > watchers.commitTimestamp

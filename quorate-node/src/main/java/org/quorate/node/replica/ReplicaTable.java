@@ -202,8 +202,12 @@ public final class ReplicaTable {
    * Returns the replica of the highest epoch, in any phase, that covers {@code position}, or null.
    */
   public @Nullable Replica findLatestReplica(long position) {
-    return Iterables.find(
-        replicas, replica -> Shards.containsPosition(replica.getShard(), position), null);
+    for (int index = 0; index < replicas.size(); index++) {
+      if (Shards.containsPosition(replicas.get(index).getShard(), position)) {
+        return replicas.get(index);
+      }
+    }
+    return null;
   }
 
   /**

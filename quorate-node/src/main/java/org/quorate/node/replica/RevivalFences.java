@@ -88,7 +88,7 @@ public final class RevivalFences {
   public boolean isReplacedByRevival(RoleId id) {
     List<Route> revived = findRevivedRoutes(id);
     return revived.size() == 2
-        || Iterables.any(revived, route -> Shards.containsShard(route.getShard(), id.getShard()));
+        || (revived.size() == 1 && Shards.containsShard(revived.get(0).getShard(), id.getShard()));
   }
 
   /**

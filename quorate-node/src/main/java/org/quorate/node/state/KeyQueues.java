@@ -68,6 +68,10 @@ final class KeyQueues {
     expiry.scheduleIf(true);
   }
 
+  boolean hasWaiters(ByteString key) {
+    return queuesByKey.containsKey(key);
+  }
+
   void removeWaiter(ByteString key, long id) {
     Queue queue = queuesByKey.get(key);
     Entry entry = queue == null ? null : queue.entriesById.remove(id);

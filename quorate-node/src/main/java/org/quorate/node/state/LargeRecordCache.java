@@ -49,7 +49,8 @@ final class LargeRecordCache {
 
   /** Drops the record of {@code row} if it is large. */
   void removeRow(LiveRow row) {
-    Integer valueBytes = valueBytesByRow.remove(row);
+    // The first identity hash of a row is a call into the JVM.
+    Integer valueBytes = valueBytesByRow.isEmpty() ? null : valueBytesByRow.remove(row);
     if (valueBytes != null) {
       byteCount -= valueBytes;
       row.cachedRecord = null;

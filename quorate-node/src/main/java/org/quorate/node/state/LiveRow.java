@@ -89,12 +89,20 @@ public final class LiveRow {
   }
 
   public @Nullable RecordLock getLock(long attemptId) {
-    return locks.get(attemptId);
+    return locks.isEmpty() ? null : locks.get(attemptId);
   }
 
   /** Returns whether an attempt other than {@code attemptId} has a lock. */
   public boolean hasOtherLock(long attemptId) {
     return locks.size() > 1 || (locks.size() == 1 && !locks.containsKey(attemptId));
+  }
+
+  public int countExclusiveLocks() {
+    int count = 0;
+    for (RecordLock lock : locks.values()) {
+      count += lock.isShared() ? 0 : 1;
+    }
+    return count;
   }
 
   /** Returns whether so many updates are pending that new ones get provisional locks. */
@@ -121,7 +129,12 @@ public final class LiveRow {
 
   /** Returns the promised ballot in the register of {@code attemptId}, or 0. */
   public long getPromisedBallot(long attemptId) {
-    return registers.getOrDefault(attemptId, Register.getDefaultInstance()).getPromisedBallot();
+    return getRegisterOrDefault(attemptId).getPromisedBallot();
+  }
+
+  /** Returns the register of {@code attemptId}; the default instance if there is none. */
+  public Register getRegisterOrDefault(long attemptId) {
+    return registers.getOrDefault(attemptId, Register.getDefaultInstance());
   }
 
   /** Returns a view of the registers. */

@@ -3,7 +3,6 @@ package org.quorate.node.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashMap;
@@ -140,8 +139,10 @@ public final class LockTable {
       long timestamp = Math.max(request.getTimestamp() + (lock.isProvisional() ? 1 : 0), floor + 1);
       lock = lock.addGrant(epoch, timestamp, predecessors);
       // The read bound must not push these above it.
-      for (RecordLock predecessor : Iterables.filter(predecessors, RecordLock::isProvisional)) {
-        updateLock(row, confirmLock(row, predecessor, readMarks));
+      for (RecordLock predecessor : predecessors) {
+        if (predecessor.isProvisional()) {
+          updateLock(row, confirmLock(row, predecessor, readMarks));
+        }
       }
     }
     if (Records.isRecordRead(entry)) {
@@ -158,8 +159,10 @@ public final class LockTable {
 
   /** Stores the {@code change} of an accepted proposal's receipt, unless the lock has one. */
   public void acknowledgeReceipt(LiveRow row, long attemptId, Change change) {
-    RecordLock lock =
-        findOrCreateLock(row, Keys.getTransactionId(row.key), attemptId, /* priority= */ 0);
+    RecordLock lock = row.getLock(attemptId);
+    if (lock == null) {
+      lock = RecordLock.createLock(Keys.getTransactionId(row.key), attemptId, /* priority= */ 0);
+    }
     if (!lock.hasChange()) {
       writeLock(row, lock.replaceChange(change));
     }
@@ -176,15 +179,10 @@ public final class LockTable {
   }
 
   private static RecordLock addRequest(LiveRow row, LockRequest request, LockRequest.Entry entry) {
-    return findOrCreateLock(
-            row, request.getTransactionId(), request.getAttemptId(), request.getPriority())
-        .addRequest(request, entry);
-  }
-
-  private static RecordLock findOrCreateLock(
-      LiveRow row, ByteString transactionId, long attemptId, long priority) {
-    RecordLock stored = row.getLock(attemptId);
-    return stored != null ? stored : RecordLock.createLock(transactionId, attemptId, priority);
+    RecordLock stored = row.getLock(request.getAttemptId());
+    return stored == null
+        ? RecordLock.createLock(request, entry)
+        : stored.addRequest(request, entry);
   }
 
   /** A provisional {@code lock} permits no commit below the readers that have passed it. */
@@ -224,7 +222,9 @@ public final class LockTable {
     RecordLock lock = row.locks.remove(attemptId);
     if (lock != null) {
       Integer valueBytes =
-          row.locks.isEmpty() ? lockedValueBytesByKey.remove(row.storageKey) : null;
+          row.locks.isEmpty() && !lockedValueBytesByKey.isEmpty()
+              ? lockedValueBytesByKey.remove(row.storageKey)
+              : null;
       byteCount -= countBytes(lock) + (valueBytes == null ? 0 : valueBytes);
       store.delete(NodeStore.Table.LOCKS.createKey(attemptId, row.storageKey));
       removalListener.accept(attemptId);
@@ -234,6 +234,9 @@ public final class LockTable {
 
   /** Does so for each lock of {@code row} that matches {@code hasEnded}. */
   public void removeLocks(LiveRow row, Predicate<RecordLock> hasEnded) {
+    if (row.locks.isEmpty()) {
+      return;
+    }
     for (RecordLock lock : ImmutableList.copyOf(row.getLocks())) {
       if (hasEnded.test(lock)) {
         removeLock(row, lock.getAttemptId());
@@ -273,6 +276,10 @@ public final class LockTable {
     queues.putWaiter(key, ticket, requestBytes, waiter);
   }
 
+  public boolean hasWaiters(ByteString key) {
+    return queues.hasWaiters(key);
+  }
+
   public void removeWaiter(ByteString key, long id) {
     queues.removeWaiter(key, id);
   }
@@ -303,9 +310,9 @@ public final class LockTable {
 
   private void writeLock(LiveRow row, RecordLock lock) {
     RecordLock previous = cacheLock(row, lock);
-    store.putTransientMessage(
+    store.putTransientValue(
         NodeStore.Table.LOCKS.createKey(lock.getAttemptId(), row.storageKey),
-        rows.createStoredRow(row).addLocks(lock.encodeForStore()).build(),
+        rows.encodeStoredRow(row, Row.LOCKS_FIELD_NUMBER, lock.encodeForStore()),
         /* isAbsent= */ previous == null);
   }
 

@@ -6,7 +6,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,8 +55,9 @@ public final class NodeStore {
     /** Returns the storage key made of {@code number} and {@code suffix}. */
     public ByteString createKey(long number, ByteString suffix) {
       byte[] key = new byte[1 + Long.BYTES + suffix.size()];
-      ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix).putLong(number);
-      suffix.copyTo(buffer);
+      key[0] = prefix;
+      System.arraycopy(Longs.toByteArray(number), 0, key, 1, Long.BYTES);
+      suffix.copyTo(key, 1 + Long.BYTES);
       return UnsafeByteOperations.unsafeWrap(key);
     }
 
@@ -163,13 +163,16 @@ public final class NodeStore {
     putValue(key, message.toByteString());
   }
 
-  /** Like {@link #putMessage}; {@code isAbsent} says that the store does not hold {@code key}. */
-  public void putTransientMessage(ByteString key, MessageLite message, boolean isAbsent) {
+  /**
+   * Writes a short-lived {@code value}; {@code isAbsent} says that the store does not hold {@code
+   * key}.
+   */
+  public void putTransientValue(ByteString key, ByteString value, boolean isAbsent) {
     if (isAbsent) {
       countChange(key);
-      storage.insert(key, message.toByteString());
+      storage.insert(key, value);
     } else {
-      putMessage(key, message);
+      putValue(key, value);
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.CorruptStoreException;
 import org.quorate.protocol.wire.Receipt;
 import org.quorate.protocol.wire.Record;
+import org.quorate.protocol.wire.Row;
 
 /**
  * The stored form of committed records. docs/storage.md has the layout.
@@ -43,15 +45,17 @@ public final class RecordCodec {
 
   /** Returns the storage key of the record or receipt {@code key}. */
   public static ByteString createStorageKey(ByteString key, KeyLayout layout) {
-    return createStorageKey(Keys.isReceiptKey(key) ? key : layout.hashKey(key));
+    return createStorageKey(key, layout.computePosition(key));
   }
 
   /** Like the other overload, for a key that has the same position in every layout. */
   public static ByteString createStorageKey(ByteString key) {
+    return createStorageKey(key, Keys.computePosition(key));
+  }
+
+  static ByteString createStorageKey(ByteString key, long position) {
     if (!Keys.isReceiptKey(key)) {
-      ByteString hashedKey = Keys.hashKey(key);
-      return NodeStore.Table.RECORDS.createKey(
-          NodeStore.getKeyNumber(hashedKey), NodeStore.getKeySuffix(hashedKey));
+      return NodeStore.Table.RECORDS.createKey(position, Keys.computeKeyHash(key));
     }
     ByteBuffer id = ByteBuffer.wrap(key.toByteArray(), 1, Keys.TRANSACTION_ID_BYTES);
     long high = id.getLong();
@@ -64,7 +68,8 @@ public final class RecordCodec {
       suffix.put((byte) form);
     }
     return NodeStore.Table.OUTCOMES.createKey(
-        computeOutcomeNumber(getPeriod(key), computeStoredPosition(key, Keys.computePosition(key))),
+        computeOutcomeNumber(
+            Region.computePeriod(high >>> 16), computeStoredPosition(key, position)),
         UnsafeByteOperations.unsafeWrap(suffix.array()));
   }
 
@@ -94,6 +99,26 @@ public final class RecordCodec {
     }
     boolean keepsText = record.hasValue() && !Keys.isHashedKey(key);
     return (keepsText ? record : record.toBuilder().clearKey().build()).toByteString();
+  }
+
+  /** Encodes a {@link Row} that has {@code key} and one lock or register, without building it. */
+  static ByteString encodeRow(ByteString key, int fieldNumber, MessageLite field) {
+    int recordBytes = CodedOutputStream.computeBytesSize(Record.KEY_FIELD_NUMBER, key);
+    byte[] row =
+        new byte
+            [CodedOutputStream.computeUInt32Size(Row.RECORD_FIELD_NUMBER, recordBytes)
+                + recordBytes
+                + CodedOutputStream.computeMessageSize(fieldNumber, field)];
+    CodedOutputStream output = CodedOutputStream.newInstance(row);
+    try {
+      output.writeTag(Row.RECORD_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      output.writeUInt32NoTag(recordBytes);
+      output.writeBytes(Record.KEY_FIELD_NUMBER, key);
+      output.writeMessage(fieldNumber, field);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return UnsafeByteOperations.unsafeWrap(row);
   }
 
   /** Returns the record of a stored entry. That of a tombstone has the hashed key. */

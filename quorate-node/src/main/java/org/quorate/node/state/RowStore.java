@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +40,7 @@ public final class RowStore {
   private static final long EVICTION_INTERVAL_MILLIS = 100;
   private static final long MAX_LOADED_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 400;
+  private static final long UNKNOWN_POSITION = -1;
 
   private final Environment environment;
   private final NodeStore store;
@@ -59,6 +61,8 @@ public final class RowStore {
 
   private Consumer<LiveRow> listener = row -> {};
   private LongUnaryOperator versionFloors = position -> 0;
+  private final LongUnaryOperator currentVersionFloors =
+      position -> versionFloors.applyAsLong(position);
   private Timer evictionTimer = Timer.NONE;
   private boolean isEvictionScheduled;
   private long loadedBytes;
@@ -121,9 +125,14 @@ public final class RowStore {
 
   /** Returns the row of {@code key}. */
   public LiveRow getRow(ByteString key) {
+    return getRow(key, UNKNOWN_POSITION);
+  }
+
+  /** Like the other overload, for a caller that has the result of {@link #getPosition}. */
+  public LiveRow getRow(ByteString key, long position) {
     LiveRow row = rowsByKey.get(key);
     if (row == null) {
-      row = loadRow(key);
+      row = position == UNKNOWN_POSITION ? loadRow(key) : loadRow(key, position);
       rowsByKey.put(key, row);
       getRowsOfSameForm(key).put(row.storageKey, row);
       addEvictionCandidate(row);
@@ -167,9 +176,9 @@ public final class RowStore {
 
   public void putRegister(LiveRow row, Register register) {
     Register previous = row.registers.put(register.getAttemptId(), register);
-    store.putTransientMessage(
+    store.putTransientValue(
         createRegisterKey(row, register.getAttemptId()),
-        createStoredRow(row).addRegisters(register).build(),
+        encodeStoredRow(row, Row.REGISTERS_FIELD_NUMBER, register),
         /* isAbsent= */ previous == null);
     if (register.hasLockBreak()) {
       breakRegisterCount += previous == null ? 1 : 0;
@@ -334,17 +343,13 @@ public final class RowStore {
   }
 
   private LiveRow loadRow(ByteString key) {
-    ByteString storageKey = RecordCodec.createStorageKey(key, layout);
-    LiveRow twin = findTwin(key, storageKey);
+    return loadRow(key, layout.computePosition(key));
+  }
+
+  private LiveRow loadRow(ByteString key, long position) {
+    ByteString storageKey = RecordCodec.createStorageKey(key, position);
     return new LiveRow(
-        key,
-        Keys.isReceiptKey(key)
-            ? layout.computePosition(key)
-            : RecordCodec.decodePosition(storageKey),
-        storageKey,
-        largeRecords,
-        position -> versionFloors.applyAsLong(position),
-        twin);
+        key, position, storageKey, largeRecords, currentVersionFloors, findTwin(key, storageKey));
   }
 
   private void writeRecord(ByteString storageKey, Record record) {
@@ -395,8 +400,9 @@ public final class RowStore {
     return record.getKey().equals(key) ? record : record.toBuilder().setKey(key).build();
   }
 
-  Row.Builder createStoredRow(LiveRow row) {
-    return Row.newBuilder().setRecord(Record.newBuilder().setKey(getPreferredKey(row)));
+  /** Returns the encoding of a {@link Row} with the key of {@code row} and one more field. */
+  ByteString encodeStoredRow(LiveRow row, int fieldNumber, MessageLite field) {
+    return RecordCodec.encodeRow(getPreferredKey(row), fieldNumber, field);
   }
 
   private void countLoadedBytes(Record record) {

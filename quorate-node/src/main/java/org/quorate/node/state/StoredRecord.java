@@ -3,7 +3,6 @@ package org.quorate.node.state;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
-import java.nio.ByteBuffer;
 import org.quorate.protocol.wire.Record;
 
 /** A committed record or outcome as a scan finds it, parsed on demand. */
@@ -33,10 +32,10 @@ public record StoredRecord(ByteString storageKey, ByteString storageValue) {
 
   /** Returns a hash that is equal on all owners that hold the same version. */
   public long computeDigest() {
-    ByteBuffer bytes = ByteBuffer.allocate(getByteCount());
-    storageKey.copyTo(bytes);
-    storageValue.copyTo(bytes);
-    return Hashing.farmHashFingerprint64().hashBytes(bytes.array()).asLong();
+    byte[] bytes = new byte[getByteCount()];
+    storageKey.copyTo(bytes, 0);
+    storageValue.copyTo(bytes, storageKey.size());
+    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
   }
 
   /** Returns the record. That of a tombstone has the hashed key. */

@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -57,7 +58,11 @@ public final class DirectoryLock implements Closeable {
   private final Path file;
   private final Closeable nativeLock;
   private final FileChannel channel;
-  private final String ownRecord;
+  private final ByteBuffer ownRecord = ByteBuffer.allocate(LockHolder.MAX_RECORD_BYTES);
+
+  /** Direct, because a node checks its lock several times for each sync. Guarded by itself. */
+  private final ByteBuffer recordBuffer = ByteBuffer.allocateDirect(LockHolder.MAX_RECORD_BYTES);
+
   private final @Nullable Object fileKey;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
 
@@ -68,7 +73,7 @@ public final class DirectoryLock implements Closeable {
       throws IOException {
     this.file = file;
     this.nativeLock = nativeLock;
-    ownRecord = LockHolder.readRecord(channel);
+    LockHolder.readRecord(channel, ownRecord);
     fileKey = readFileKey();
     this.channel = channel;
     this.fileLock = fileLock;
@@ -151,7 +156,9 @@ public final class DirectoryLock implements Closeable {
   }
 
   private boolean hasOwnRecord() throws IOException {
-    return LockHolder.readRecord(channel).equals(ownRecord);
+    synchronized (recordBuffer) {
+      return LockHolder.readRecord(channel, recordBuffer).equals(ownRecord);
+    }
   }
 
   private static @Nullable FileLock tryLockUnusedFile(Path file, FileChannel channel)

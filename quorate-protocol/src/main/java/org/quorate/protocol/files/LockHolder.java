@@ -3,6 +3,7 @@ package org.quorate.protocol.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -27,7 +28,7 @@ enum LockHolder {
 
   private static final Path PROCESSES = Paths.get("/proc");
   private static final Pattern RECORD = Pattern.compile("(\\d+)( .+\\n)");
-  private static final int MAX_RECORD_BYTES = 128;
+  static final int MAX_RECORD_BYTES = 128;
 
   /**
    * Names this process in {@code file}, above a line that no other holder writes. A full disk does
@@ -47,16 +48,18 @@ enum LockHolder {
     }
   }
 
-  /** Returns the content of the lock file. */
-  static String readRecord(FileChannel channel) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(MAX_RECORD_BYTES);
-    channel.read(bytes, 0);
-    return new String(bytes.array(), 0, bytes.position(), UTF_8);
+  /** Reads the content of the lock file into {@code buffer}, and returns that. */
+  static ByteBuffer readRecord(FileChannel channel, ByteBuffer buffer) throws IOException {
+    ((Buffer) buffer).clear();
+    channel.read(buffer, 0);
+    ((Buffer) buffer).flip();
+    return buffer;
   }
 
   /** Returns the state of the process that {@code file} names, unless that is this one. */
   static LockHolder inspectHolder(Path file, FileChannel channel) throws IOException {
-    String record = readRecord(channel);
+    String record =
+        UTF_8.decode(readRecord(channel, ByteBuffer.allocate(MAX_RECORD_BYTES))).toString();
     if (record.isEmpty()) {
       return NONE;
     }

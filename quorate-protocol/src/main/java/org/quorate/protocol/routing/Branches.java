@@ -135,10 +135,14 @@ public final class Branches {
 
   /** Returns whether {@code route} is {@code id} or follows it, as far as the route shows. */
   public static boolean mayDescendFrom(Route route, RoleId id) {
-    return route.getEpoch() >= id.getEpoch()
-        && (id.getEpoch() <= getFirstListedEpoch(route)
-            || Epochs.getGeneration(route.getEpoch()) > Epochs.getGeneration(id.getEpoch())
-            || computeBranch(route, id.getEpoch()) == id.getBranch());
+    return mayDescendFrom(route, id.getEpoch(), id.getBranch());
+  }
+
+  static boolean mayDescendFrom(Route route, long epoch, int branch) {
+    return route.getEpoch() >= epoch
+        && (epoch <= getFirstListedEpoch(route)
+            || Epochs.getGeneration(route.getEpoch()) > Epochs.getGeneration(epoch)
+            || computeBranch(route, epoch) == branch);
   }
 
   /**

@@ -3,7 +3,6 @@ package org.quorate.protocol.routing;
 import org.quorate.protocol.Epochs;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.wire.QuorumOrigin;
-import org.quorate.protocol.wire.RoleId;
 import org.quorate.protocol.wire.Route;
 
 /**
@@ -25,11 +24,10 @@ public final class QuorumOrigins {
         || !Shards.overlaps(route.getShard(), origin.getShard())) {
       return false;
     }
-    RoleId id =
-        RoleId.newBuilder().setEpoch(origin.getEpoch()).setBranch(origin.getBranch()).build();
+
     return !Shards.containsShard(origin.getShard(), route.getShard())
         || Epochs.getGeneration(route.getEpoch()) != Epochs.getGeneration(origin.getEpoch())
-        || !Branches.mayDescendFrom(route, id);
+        || !Branches.mayDescendFrom(route, origin.getEpoch(), origin.getBranch());
   }
 
   /** Like {@link #lacksState}, but false if {@code cached} may precede {@code origin}. */
