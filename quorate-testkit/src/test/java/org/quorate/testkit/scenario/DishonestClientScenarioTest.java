@@ -181,6 +181,21 @@ final class DishonestClientScenarioTest extends MemberScenario {
   }
 
   @Test
+  void cannotVaryVerifiedAttempt() {
+    ByteString key = encodeText(CALENDAR);
+    ByteString otherId = ByteString.copyFrom(addMember("ada").createTransactionId().toByteArray());
+    long attemptIdOfSameSlot = own.attemptId() + 2 * 1_021;
+    sendAndWait(createLock(own, key, LockRequest.Mode.READ, null));
+
+    assertDenied(
+        createRelease(new AttemptName(otherId, own.attemptId(), own.nonce()), key),
+        "not created by this member");
+    assertDenied(
+        createRelease(new AttemptName(own.transactionId(), attemptIdOfSameSlot, own.nonce()), key),
+        "belongs to another transaction");
+  }
+
+  @Test
   void cannotAbortUnusedIdOfOtherMember() {
     SimulatedClient ada = addMember("ada");
     TransactionId id = ada.createTransactionId();
