@@ -47,8 +47,10 @@ final class ProgressSender {
       return;
     }
     AttemptOwners owners = attempt.getOwners();
-    // R11: owners that have granted nothing may be too far behind even to reject the attempt.
-    isDue = !owners.hasVoter();
+    // R11: owners whose first grant is late may be too far behind even to reject the attempt.
+    isDue =
+        !owners.hasVoter()
+            && round.getElapsedMillis() >= context.requester().getRoundTrip().getMeanMillis();
     if (isDue) {
       return;
     }
