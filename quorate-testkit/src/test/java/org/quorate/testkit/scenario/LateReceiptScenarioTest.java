@@ -6,6 +6,7 @@ import static org.quorate.testkit.scenario.Messages.TO_NODE;
 import static org.quorate.testkit.scenario.Messages.matchMessage;
 import static org.quorate.testkit.scenario.Messages.matchRecipients;
 import static org.quorate.testkit.scenario.Messages.matchSenders;
+import static org.quorate.testkit.simulation.network.MessageFilters.matchKey;
 
 import java.time.Duration;
 import java.util.List;
@@ -76,6 +77,36 @@ class LateReceiptScenarioTest extends ShardedScenario {
     runSeconds(20);
 
     assertOneRepetition(client);
+  }
+
+  @Test
+  void repetitionStartsBeforeRecordOwnersAnswer() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    decisionOwners.get(0).restart();
+    runSeconds(20);
+    MessageRule recordVotes = holdMessages(Messages.VOTES.and(matchKey(KEY)));
+
+    Call call = startCommit(client, createRemoteId(client), createBlindPut("9"));
+    cluster.runFor(Duration.ofMillis(80));
+
+    assertThat(NodeState.getCount(client, "read_rounds_repeated")).isOne();
+    recordVotes.release();
+    assertCommitted(call);
+    assertThat(NodeState.getCount(client, "read_rounds_repeated")).isOne();
+  }
+
+  @Test
+  void roundRepeatsAtItsEndIfNewRouteIsLost() {
+    startShardedCluster(createSettings());
+    SimulatedClient client = addClient();
+    decisionOwners.get(0).restart();
+    runSeconds(20);
+    dropMessages(matchRecipients(client).and(matchMessage(Message::hasRouteUpdate)));
+
+    assertCommitted(startCommit(client, createRemoteId(client), createBlindPut("9")));
+
+    assertThat(NodeState.getCount(client, "read_rounds_repeated")).isOne();
   }
 
   private void assertOneRepetition(SimulatedClient client) {

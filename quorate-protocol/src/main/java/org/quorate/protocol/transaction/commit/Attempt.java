@@ -648,6 +648,13 @@ public final class Attempt implements RegisterCall.Listener {
     }
   }
 
+  /** Starts {@code round} in place of an unfinished one, so the owners may still reject it. */
+  void replaceRound(ReadRound round) {
+    context.countEvent("read_rounds_repeated");
+    round.setAdmission(plan.admission());
+    startRound(round);
+  }
+
   /** Returns the latest round, which may be closed. */
   LockRound getRound() {
     return writes != null ? writes.getRound() : requireNonNull(startedRound);

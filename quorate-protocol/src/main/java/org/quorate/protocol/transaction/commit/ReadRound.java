@@ -55,6 +55,8 @@ final class ReadRound extends LockRound {
   /** A revival's barrier may have passed between the start of this round and the receipt's lock. */
   private boolean mayFollowBarrier;
 
+  private boolean isRepetition;
+
   /**
    * Creates a round for the {@code keys} that {@code plan} lacks, which may include the receipt's.
    */
@@ -63,8 +65,7 @@ final class ReadRound extends LockRound {
     this.request = attempt.getRequests().createReadRequest(keys).build();
     this.plan = plan;
     this.onComplete = onComplete;
-    ShardRoute route = context.routes().findRoute(Keys.computePosition(attempt.getReceiptKey()));
-    this.knownDecisionId = route == null ? ConfigurationId.NONE : route.getId();
+    this.knownDecisionId = findDecisionId();
     this.knownBarrierHashes = context.routes().getBarrierHashes();
     this.startMillis = context.getMonotonicMillis();
     this.latestWriterMillis = startMillis;
@@ -90,6 +91,24 @@ final class ReadRound extends LockRound {
                     locked.origin().getShard(), Keys.computePosition(attempt.getReceiptKey())));
   }
 
+  /**
+   * Returns whether this round is going to have a late receipt, and one that starts now is not.
+   * {@link #hasLateReceipt} applies to that one too.
+   */
+  private boolean canRepeatEarly() {
+    if (!mayFollowBarrier || isRepetition) {
+      return false;
+    }
+    ByteString receiptKey = attempt.getReceiptKey();
+    return findDecisionId().toOrigin().equals(getTarget(receiptKey).getTally().getOrigin())
+        && context.routes().hasKeyOutsideShard(receiptKey, grantsByKey.keySet());
+  }
+
+  private ConfigurationId findDecisionId() {
+    ShardRoute route = context.routes().findRoute(Keys.computePosition(attempt.getReceiptKey()));
+    return route == null ? ConfigurationId.NONE : route.getId();
+  }
+
   /** Returns a round that asks for the same locks again. Their age counts from this one's start. */
   ReadRound createRepetition() {
     ReadRound repetition =
@@ -99,6 +118,7 @@ final class ReadRound extends LockRound {
             plan,
             onComplete);
     repetition.startMillis = startMillis;
+    repetition.isRepetition = true;
     return repetition;
   }
 
@@ -174,6 +194,11 @@ final class ReadRound extends LockRound {
 
   @Override
   protected void evaluateVotes() {
+    if (canRepeatEarly()) {
+      cancel();
+      attempt.replaceRound(createRepetition());
+      return;
+    }
     for (Target<Vote> target : getTargets()) {
       if (isSatisfied(target)) {
         continue;
