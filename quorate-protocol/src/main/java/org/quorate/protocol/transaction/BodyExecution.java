@@ -49,6 +49,11 @@ final class BodyExecution implements TransactionContext {
   /** The latest read, unless this client has made it without a delegate. */
   private @Nullable DelegatedRead delegatedRead;
 
+  /** The latest read, if it is a snapshot that may contradict real time. */
+  private @Nullable UnvalidatedSnapshot unvalidatedSnapshot;
+
+  private @Nullable OrderedRead snapshotRead;
+
   /** Null until the body has submitted its request. */
   private @Nullable RequestCommit commit;
 
@@ -216,6 +221,7 @@ final class BodyExecution implements TransactionContext {
                     call.getFunctionTimer().getHoldMillis()),
                 records -> {
                   validator = attempt.getValidator();
+                  unvalidatedSnapshot = null;
                   compareReads(records, valueKeys, next);
                 }));
   }
@@ -237,12 +243,23 @@ final class BodyExecution implements TransactionContext {
               }
               attempts.setSnapshotTimestamp(Records.findNewestTimestamp(records.values()) + 1);
               validator = null;
+              unvalidatedSnapshot =
+                  requireNonNull(snapshotRead).isValidated()
+                      ? null
+                      : new UnvalidatedSnapshot(context, records);
               compareReads(records, keys, next);
             });
     if (commit == null && !call.getBody().getMemberTransactionId().isEmpty()) {
       // A snapshot cannot charge its downloads to the member's quota.
       read.limitValueBytes(LargeValues.MAX_PIECE_BYTES);
     }
+    if (commit == null
+        && attempts.getReadMode() == ReadMode.OPTIMISTIC
+        && !delegation.hasDiscardedExecution()) {
+      // The votes of the commit check these versions.
+      read.deferValidation();
+    }
+    snapshotRead = read;
     call.setOperation(read::cancel);
     read.start(attempts.getAdmission());
   }
@@ -282,6 +299,9 @@ final class BodyExecution implements TransactionContext {
   @Nullable ResultValidator findValidator(Set<ByteString> keys) {
     if (delegatedRead != null) {
       return delegatedRead.isValidated() ? null : delegatedRead;
+    }
+    if (unvalidatedSnapshot != null) {
+      return unvalidatedSnapshot;
     }
     return validator == null || validator.permitsResult(keys) ? null : validator::validateResult;
   }

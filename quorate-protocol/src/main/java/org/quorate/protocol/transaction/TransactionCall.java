@@ -366,6 +366,12 @@ final class TransactionCall implements Attempt.Listener {
     // Only locks guarantee progress against rivals.
     if (failure.kind() != Kind.IDLE && attempts.getReadMode() == ReadMode.OPTIMISTIC) {
       attempts.setReadMode(ReadMode.LOCKING);
+      if (failure.kind() == Kind.CHECK_FAILED
+          && requireNonNull(execution).getReadRecords().containsKey(failure.key())) {
+        // A snapshot would only confirm that the read is stale.
+        executeBody();
+        return;
+      }
     }
     switch (failure.kind()) {
       case DENIED, BLOCKED -> retryInQueue(failure);

@@ -122,6 +122,26 @@ class ValidationScenarioTest extends ShardedScenario {
     assertRerunCommits(call);
   }
 
+  /** A client with a slow link reads without locks. Its snapshot has the accepted anomaly. */
+  @ParameterizedTest
+  @EnumSource
+  void optimisticSnapshotReachesNoResultOutOfOrder(Ending ending) {
+    startShardedCluster(createSettings());
+    SimulatedClient reader = addMember("read,write:stock/*", "read,write:empty");
+    for (int sampleCount = 0; sampleCount < 200; sampleCount++) {
+      reader.getSession().getRequester().getRoundTrip().addSample(1_500);
+    }
+    MessageRule secondRead =
+        holdMessages(Messages.READ_REQUEST.and(matchSenders(reader)).and(matchKey(otherKey)));
+    Call call =
+        startAheadOfTime(
+            reader, transaction -> checkSum(transaction, ended -> endExecution(ended, ending)));
+
+    runWhileSuspended(call, secondRead, this::commitDebitAndCredit);
+
+    assertRerunCommits(call);
+  }
+
   private void assertRerunCommits(Call call) {
     assertCommitted(call);
     assertThat(sums).containsExactly(21L, 20L);

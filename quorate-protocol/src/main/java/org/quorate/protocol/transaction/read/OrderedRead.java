@@ -65,6 +65,7 @@ public final class OrderedRead {
 
   private int retryCount;
   private boolean skipsValidation;
+  private boolean defersValidation;
   private boolean isValidated = true;
 
   /** Creates a read whose {@code callback} gets the records, or null if a quorum is unavailable. */
@@ -100,7 +101,8 @@ public final class OrderedRead {
     read.forgetBusyKeys();
     retryCount = 0;
     baseRecords = previousRecords;
-    startRead(/* minTimestamp= */ 0);
+    long transitMicros = context.requester().getRoundTrip().getMeanMillis() * 1_000 / 2;
+    startRead(defersValidation ? context.clock().getTimestamp() + transitMicros : 0);
   }
 
   /** See {@link SnapshotRead#limitValueBytes}. */
@@ -111,6 +113,14 @@ public final class OrderedRead {
   /** Makes the read end without a validation, and request no barrier. */
   public void skipValidation() {
     skipsValidation = true;
+  }
+
+  /**
+   * Leaves the validation to the caller, whose link is slow. The timestamp is that of the requests'
+   * arrival, because commits during their transit would cost another round.
+   */
+  public void deferValidation() {
+    defersValidation = true;
   }
 
   /** Returns whether a lock makes it likely that a record of the latest result changes soon. */
@@ -189,7 +199,7 @@ public final class OrderedRead {
             ? Sets.difference(keys, recent.keySet())
             : keys;
     boolean needsValidation = !recent.isEmpty() && !validatedKeys.isEmpty();
-    if (skipsValidation || !needsValidation) {
+    if (skipsValidation || defersValidation || !needsValidation) {
       isValidated = !needsValidation;
       finishIfCurrent(records);
       return;
