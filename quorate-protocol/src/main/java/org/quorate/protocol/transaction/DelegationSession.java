@@ -33,6 +33,9 @@ final class DelegationSession {
   /** The delegate's monotonic clock minus the local one, too low by a reply's transit time. */
   private long clockOffsetMillis;
 
+  /** The latest round trip to the delegate, or 0. */
+  private long roundTripMillis;
+
   private @Nullable StepCall stepCall;
 
   /** Sends a step that has to wait for the nonce. */
@@ -235,9 +238,15 @@ final class DelegationSession {
 
     @Override
     protected long computeRetransmitMillis() {
-      return isAcknowledged
-          ? Math.max(getRetryMillis(), MIN_POLL_MILLIS)
-          : super.computeRetransmitMillis();
+      if (isAcknowledged) {
+        return Math.max(getRetryMillis(), MIN_POLL_MILLIS);
+      }
+      // The delegate is a near node, and acknowledges a step at once.
+      boolean isUrgent =
+          roundTripMillis > 0 && getSendCount() == 1 && !isLarge && context.getCopyCount() > 1;
+      return Math.min(
+          super.computeRetransmitMillis(),
+          isUrgent ? roundTripMillis + MIN_JITTER_MILLIS : Long.MAX_VALUE);
     }
 
     private long getRetryMillis() {
@@ -269,6 +278,7 @@ final class DelegationSession {
       }
       boolean isRunning = reply.getState() == DelegationReply.State.RUNNING;
       if (isRunning && !isAcknowledged && getSendCount() == 1 && !isLarge) {
+        roundTripMillis = replyMillis;
         context.requester().getRoundTrip().addSample(replyMillis);
         context.requester().getShardLatencies().addOwnerSample(delegate, replyMillis);
       }
