@@ -18,7 +18,7 @@ An inconclusive run has no violation, but the checker left over 40% of some kind
 | Seeds | Failure | Diagnosis | State |
 |---|---|---|---|
 | 414274 | An owner rejected a release | [rerun-exceeds-key-limit](bugs/rerun-exceeds-key-limit.md) | Fixed |
-| 440964 | `late_settlement` | [slow-resumption-delays-abort](bugs/slow-resumption-delays-abort.md) | Open |
+| 440964 | `late_settlement` | [slow-resumption-delays-abort](bugs/slow-resumption-delays-abort.md) | Fixed |
 | 451495 | `late_settlement` | [learner-without-proposal-is-silent](bugs/learner-without-proposal-is-silent.md) | Fixed |
 | 423754 | `late_settlement` | [next-attempt-drops-release-report](bugs/next-attempt-drops-release-report.md) | Fixed |
 | 410137, 410445, 413451, 419215, 421073, 422165 | No shard serves | [independent-fork-stops-shard](bugs/independent-fork-stops-shard.md) | Open by design |

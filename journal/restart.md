@@ -80,6 +80,7 @@ four shared cores, three alternating runs each, and they include the start of th
 
 The election costs about a second. The target of 10 s is missed if an owner of a small configuration is silent, because the wait for it is 10.5 s.
 An upgrade from a37714e0 took 16.8 s with 2 of 3 owners, and 15.9 s with 4 of 7.
+A shorter wait would meet the target, but it is the time in which a silent voter can expose a [rollback](bugs/unwitnessed-rollback.md), so it stays.
 
 ## Revival and adoption
 

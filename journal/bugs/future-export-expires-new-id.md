@@ -15,5 +15,6 @@ dates its IDs without one.
 |---|---|
 | Ask a node before a new ID, at most every 10 s | Chosen for portable IDs, which gateways issue. For bound IDs it would add a round trip to each booking of an idle client. |
 | Refuse an expired first call of a bound ID as `ABORTED`, except at a delegate | Tried. The retry committed for an administrator and both kinds of member, but the first call still failed. It also changed the documented result for IDs from before an import or the retention period, which four scenario tests check. |
+| Let the first call of a bound ID lock below the watermark | Not built. Another client could be told that the ID is expired before that call commits, as in [expired-id-commits](expired-id-commits.md). |
 
 **Test.** `ImportExpiryScenarioTest`, an expected failure.

@@ -36,4 +36,6 @@ next epoch, and each page cost one or two round trips. The shard looked stalled 
 **Fix.** During a resumption and its handoff, `DeltaPull` fetches the pages after the first from 8 ranges in parallel. The seed passes with that change alone.
 The scenario takes 25.9 to 27.0 s with five seeds on links of 150 to 300 ms. If every link has 300 ms it fell from 61.4 to 34.5 s, and is expected to fail.
 
-**Not tried.** A joining owner could activate from its resumption's merge, which would save one fetch.
+**Not tried.** A joining owner could activate from its resumption's merge, which would save one fetch (3.6 s in a trace of the slowest links).
+In that trace each new owner also repeats its merge (4.1 s), because the source became active during it and `CopyServer.isCursorValid` refused the last page.
+Accepting that page would count the source as lacking every row for good, which can keep a damaged owner from resuming. The scenario needs both savings, and more locks would exceed the bound again.

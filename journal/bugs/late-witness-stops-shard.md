@@ -14,4 +14,6 @@ and so have helped to choose a fork that names it. The later starts therefore st
 **What is left.** If the rollback has erased the witnessed start itself, the store cannot tell which of its starts came later, and distrusts all.
 Co-owners witness a start that their configuration does not name only if it has resumed. `recover --invite` ends the wait.
 
+**Not built.** A mark could carry the number of its start, and a store could trust its starts from that number on. That covers a rollback of one start, but not of two.
+
 **Tests.** `LateWitnessScenarioTest`. `resumesIfRollbackOfWholeStartIsWitnessedAfterRestart` is expected to fail.

@@ -1,5 +1,6 @@
 package org.quorate.node.decision;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -11,6 +12,7 @@ import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.protocol.Keys;
+import org.quorate.protocol.Shards;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.IdRenewal;
 import org.quorate.protocol.transaction.commit.ReceiptAbort;
@@ -34,6 +36,12 @@ final class ReceiptTimers {
   /** An owner that has heard of a call's last message a little later still grants the abort. */
   private static final long PROTECTED_MILLIS = QUIET_MILLIS - 1_000;
 
+  /**
+   * A slow resumption shortens the quiet time, so that its IDs still settle within 30 s. A call
+   * from before it is running at this time only if its timeout exceeds the default.
+   */
+  private static final long RESUMPTION_DEADLINE_MILLIS = 22_000;
+
   private static final long POLL_MILLIS = 400;
 
   /** Exceeds the poll interval plus the time in which the previous rank's lock request arrives. */
@@ -55,6 +63,7 @@ final class ReceiptTimers {
   ReceiptTimers(OwnerContext context) {
     this.context = context;
     this.resolvers = new JobWindow(context.peer(), MAX_RESOLVER_COUNT, RESOLVER_SLICE_MILLIS);
+    context.replicas().addListener(this::startTimersAfterResumption);
   }
 
   /** Restarts the timer after a lock request. */
@@ -79,6 +88,10 @@ final class ReceiptTimers {
 
   /** Starts the timer of an ID whose latest lock request this node has not seen, unless it runs. */
   void ensureTimer(Replica replica, ByteString receiptKey) {
+    ensureTimer(replica, receiptKey, QUIET_MILLIS);
+  }
+
+  private void ensureTimer(Replica replica, ByteString receiptKey, long maxDelayMillis) {
     if (timersByReceiptKey.containsKey(receiptKey)) {
       return;
     }
@@ -88,7 +101,31 @@ final class ReceiptTimers {
     startTimer(
         replica,
         receiptKey,
-        Longs.constrainToRange(QUIET_MILLIS - ageMillis, MIN_QUIET_MILLIS, QUIET_MILLIS));
+        Math.min(
+            Longs.constrainToRange(QUIET_MILLIS - ageMillis, MIN_QUIET_MILLIS, QUIET_MILLIS),
+            maxDelayMillis));
+  }
+
+  /** Starts the timers of the IDs that were open at a restart, before their rows are adopted. */
+  private void startTimersAfterResumption(Replica replica) {
+    long elapsedMillis =
+        context.peer().getMonotonicMillis() - context.replicas().getResumptionStartMillis();
+    if (!replica.isActive()
+        || elapsedMillis > 2 * QUIET_MILLIS
+        || !Iterables.any(
+            replica.getRoute().wire().getResumptionsList(),
+            resumption -> resumption.getEpoch() == replica.getId().getEpoch() - 1)) {
+      return;
+    }
+    for (LiveRow row :
+        context
+            .rows()
+            .getPendingRows(
+                Shards.getStart(replica.getShard()), Shards.getEnd(replica.getShard()))) {
+      if (Keys.isReceiptKey(row.getKey()) && row.getRecord().getVersion() == 0) {
+        ensureTimer(replica, row.getKey(), Math.max(RESUMPTION_DEADLINE_MILLIS - elapsedMillis, 0));
+      }
+    }
   }
 
   private void startTimer(Replica replica, ByteString receiptKey, long delayMillis) {

@@ -55,6 +55,7 @@ public final class ReplicaTable {
   private final NodeStore store;
   private final StartLineage lineage;
   private Peer self;
+  private long resumptionStartMillis = Long.MIN_VALUE / 2;
   private final RevivalFences fences;
   private final ForkGuard forks;
   private final ConflictGuard conflicts;
@@ -429,6 +430,16 @@ public final class ReplicaTable {
   public void rejectReplica(Replica replica) {
     replica.reject();
     notifyListeners(replica);
+  }
+
+  /** Records that the replica which resumes next has been needed since {@code startMillis}. */
+  public void setResumptionStartMillis(long startMillis) {
+    resumptionStartMillis = startMillis;
+  }
+
+  /** Returns the monotonic time at which the latest resumption began, or negative infinity. */
+  public long getResumptionStartMillis() {
+    return resumptionStartMillis;
   }
 
   public void resumeReplica(Replica replica) {

@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -50,12 +53,14 @@ class InterruptedHandoffScenarioTest extends Scenario {
     assertCommitWithinBound();
   }
 
-  @Test
-  @ExpectedToFail(value = "slow-resumption-delays-abort", withExceptions = AssertionError.class)
-  void abortsVanishedIdWithinBoundOfRestartOnSlowestLinks() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 25_000})
+  void abortsVanishedIdWithinBoundOfRestartOnSlowestLinks(long idLeadMillis) {
     Duration delay = Duration.ofMillis(300);
     startCluster(3, createSettings().withLinks(LinkModel.createUniform(delay, delay)));
     SimulatedClient client = addClient();
+    NetworkClock clock = client.getSession().getContext().clock();
+    clock.raiseIdFloor(clock.getMillis() + idLeadMillis);
     TransactionId id =
         startTransaction(
                 client, transaction -> transaction.read(List.of(KEY), records -> {}, () -> {}))

@@ -236,6 +236,7 @@ public final class ReplicaResumer {
     LOGGER.info("Resuming {}, which has too few running owners", replica);
     endAttempt(replica.getId());
     getHistory(replica).waitStartMillis = waitStartMillis;
+    context.replicas().setResumptionStartMillis(waitStartMillis);
     context.lineage().recordResumption();
     replica.startTerm(context.peer().clock().getMillis());
     context.readMarks().restoreMarks();
