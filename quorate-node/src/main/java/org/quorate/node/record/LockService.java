@@ -153,7 +153,8 @@ final class LockService {
       // If the decision shard had no quorum, nobody could end the lock until it returned.
       boolean isUnlocked =
           !exceedsSenderLimit
-              && (request.getTentative() || breaker.requiresReceipt(request, entry))
+              && (request.getTentative()
+                  || breaker.requiresReceipt(request, entry, holders::containsAttempt))
               && !isWrite
               && !isDecisionShard(replica, request);
       if (isUnlocked
