@@ -1,26 +1,16 @@
 package org.quorate.cli;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.quorate.api.Invite;
-import org.quorate.client.QuorateClient;
-import org.quorate.node.ControlFile;
-import org.quorate.node.NodeConfig;
-import org.quorate.node.QuorateNode;
 import org.quorate.node.storage.DataDirectory;
-import org.quorate.node.storage.DataDirectory.TextFile;
-import org.quorate.protocol.Peer;
-import org.quorate.protocol.wire.StatusReply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -31,16 +21,11 @@ import picocli.CommandLine.Spec;
     description = "Retire a node for good, after it has handed off its shards.",
     footer = {
       "%nA running node exits once it has left. A stopped one is started for the handoffs.",
+      "The siblings in DIR leave first; DIR/sibling-N retires only that one.",
       "%nExample:",
       "  quorate leave --data-directory node-1"
     })
 final class LeaveCommand implements Callable<Integer> {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
-
-  /** How long after its start a node may still be finding its peers. */
-  private static final Duration DISCOVERY_TIME = Duration.ofSeconds(5);
-
   @Option(
       names = "--data-directory",
       required = true,
@@ -58,162 +43,35 @@ final class LeaveCommand implements Callable<Integer> {
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "5m",
-      description = "How long to wait for the handoffs. Default: ${DEFAULT-VALUE}.")
+      description = "How long to wait for each node's handoffs. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
   @Spec private CommandSpec spec;
 
-  private long deadlineNanos;
-
   @Override
   public Integer call() throws IOException {
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
-    if (!isRetired()) {
-      String inviteText = DataDirectory.readText(directory, TextFile.INVITE);
-      if (inviteText == null || DataDirectory.readText(directory, TextFile.IDENTITY) == null) {
-        throw new IllegalArgumentException(directory + " is not the data directory of a node");
-      }
-      try (QuorateNode startedNode = startIfStopped()) {
-        retireNode(Invite.parse(inviteText), /* keepsRunning= */ startedNode == null);
+    List<Path> directories = new ArrayList<>(List.of(directory));
+    directories.addAll(SiblingDirectories.listDirectories(directory, /* firstIndex= */ 1));
+    // The first node is last, because its retirement ends the process that runs its siblings.
+    for (Path nodeDirectory : Lists.reverse(directories)) {
+      new NodeRetirement(nodeDirectory, listenAddress, timeout, spec.commandLine().getErr())
+          .retireNode();
+      if (!nodeDirectory.equals(directory)) {
+        spec.commandLine().getErr().println("Retired " + nodeDirectory);
       }
     }
-    Path archive = DataDirectory.getArchivePath(directory);
+    String archives =
+        directories.stream()
+            .map(DataDirectory::getArchivePath)
+            .filter(Files::exists)
+            .map(Path::toString)
+            .collect(Collectors.joining(" and "));
     spec.commandLine()
         .getOut()
         .println(
-            Files.exists(archive)
-                ? "retired; keep " + archive + ", which has records that the network may lack"
-                : "retired; " + directory + " may be deleted");
+            archives.isEmpty()
+                ? "retired; " + directory + " may be deleted"
+                : "retired; keep " + archives + ", which has records that the network may lack");
     return ExitCodes.SUCCESS;
-  }
-
-  /** Returns the node that this call has started, or null if another process runs it. */
-  private @Nullable QuorateNode startIfStopped() throws IOException {
-    NodeConfig.Builder config = NodeConfig.newBuilder().setDataDirectory(directory);
-    if (listenAddress != null) {
-      config.setListenAddress(listenAddress);
-    } else {
-      ControlFile control = readControlFile();
-      config.setListenAddress(control.listenAddress());
-      if (!control.advertiseAddress().isEmpty()) {
-        config.setAdvertiseAddress(control.advertiseAddress());
-      }
-    }
-    try {
-      QuorateNode node = QuorateNode.start(config.build());
-      spec.commandLine().getErr().println("Started the stopped node " + node.getAddress());
-      return node;
-    } catch (DataDirectory.InUseException exception) {
-      return null;
-    }
-  }
-
-  private void retireNode(Invite invite, boolean keepsRunning) throws IOException {
-    List<String> addresses = List.of(readControlFile().getLocalPeer().formatAddress());
-    try (QuorateClient connected =
-        QuorateClient.connect(invite.withBootstrapAddresses(addresses))) {
-      QuorateClient client = connected.withTimeout(REQUEST_TIMEOUT);
-      waitForOtherNode(client, invite.getGenesis().getEligibilityMillis());
-      PrintWriter errors = spec.commandLine().getErr();
-      String remaining = "unknown, because the node does not answer";
-      while (!isRetired()) {
-        ControlFile control = readControlFile();
-        StatusReply status =
-            client.getOperatorCalls().requestLeave(control.getLocalPeer(), control.leaveSecret());
-        if (status != null && status.getRolesCount() > 0 && !remaining.equals(listShards(status))) {
-          remaining = listShards(status);
-          errors.println("Shards to hand off: " + remaining);
-        }
-        if (isPastDeadline() && !isRetired()) {
-          throw new IOException(
-              "the node has not left within %s ms. Remaining shards: %s. Nothing was lost: keep %s, check 'quorate status' and run this command again.%s"
-                  .formatted(
-                      timeout.toMillis(),
-                      remaining,
-                      directory,
-                      keepsRunning
-                          ? " Until it is restarted, the node keeps trying to leave."
-                          : ""));
-        }
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      }
-    }
-  }
-
-  /**
-   * Waits for an eligible peer, which after a restart of all nodes takes {@code eligibilityMillis}.
-   * Refuses, before the node is asked to leave, if it has neither such a peer nor a co-owner.
-   */
-  private void waitForOtherNode(QuorateClient client, long eligibilityMillis) throws IOException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    boolean hasReportedWait = false;
-    while (!isRetired()) {
-      Peer peer = readControlFile().getLocalPeer();
-      StatusReply status = client.getOperatorCalls().getNodeStatus(peer);
-      if (status != null && (status.getNeighborsCount() > 0 || !holdsRecords(status))) {
-        return;
-      }
-      if (status == null && isPastDeadline()) {
-        throw new IOException(
-            "node %s did not answer within %s ms; nothing was changed"
-                .formatted(peer, timeout.toMillis()));
-      }
-      if (status != null
-          && status.getRoutingEntryCount() > 0
-          && !isPastDeadline()
-          && stopwatch.elapsed(TimeUnit.MILLISECONDS) - DISCOVERY_TIME.toMillis()
-              < eligibilityMillis) {
-        if (!hasReportedWait) {
-          hasReportedWait = true;
-          spec.commandLine()
-              .getErr()
-              .println(
-                  "Waiting for another node to become eligible, which takes up to "
-                      + eligibilityMillis
-                      + " ms");
-        }
-      } else if (status != null
-          && (isPastDeadline() || status.getUptimeMillis() > DISCOVERY_TIME.toMillis())) {
-        if (status.getRolesList().stream().anyMatch(role -> role.getActiveOwnerCount() > 1)) {
-          return;
-        }
-        throw new IOException(
-            "the last node of a network cannot leave, and node %s knows no other running node that may own shards (a new node may after %s ms); nothing was changed"
-                .formatted(peer, eligibilityMillis));
-      }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-    }
-  }
-
-  /** A node without a role may still have the last copy of a shard. */
-  private boolean holdsRecords(StatusReply status) {
-    return status.getRolesCount() + status.getFormerRolesCount() + status.getOrphanedShardsCount()
-            > 0
-        || DataDirectory.hasDamagedData(directory);
-  }
-
-  private ControlFile readControlFile() throws IOException {
-    ControlFile control = ControlFile.readFile(directory);
-    if (control == null) {
-      throw new IllegalArgumentException(
-          "no node has run in " + directory + ", so its address is unknown; pass --listen");
-    }
-    return control;
-  }
-
-  private boolean isRetired() {
-    return DataDirectory.isRetired(directory);
-  }
-
-  private boolean isPastDeadline() {
-    return System.nanoTime() - deadlineNanos > 0;
-  }
-
-  private static String listShards(StatusReply status) {
-    return status.getRolesList().stream()
-        .map(role -> TextForms.formatShard(role.getConfiguration().getRoute().getShard()))
-        .distinct()
-        .sorted()
-        .collect(Collectors.joining(", "));
   }
 }

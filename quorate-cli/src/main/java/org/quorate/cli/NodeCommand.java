@@ -1,15 +1,31 @@
 package org.quorate.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.Closer;
+import com.google.common.math.LongMath;
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.Invite;
 import org.quorate.gateway.http.WebServer;
 import org.quorate.gateway.metrics.NodeMetricsServer;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.SiblingSlot;
+import org.quorate.node.storage.DataDirectory;
 import org.quorate.transport.TransportOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +35,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = "Run one node until SIGINT or SIGTERM.",
+    description = "Run a node until SIGINT or SIGTERM.",
     footer = {
       "%nThe first start needs an invite, unless init created the directory.",
       "On a signal the node spends up to 5 s handing off the shards that other nodes can take.",
@@ -63,42 +79,132 @@ final class NodeCommand implements Callable<Integer> {
       description = "Have the router forward the listen port, through PCP, NAT-PMP or UPnP.")
   private boolean mapsPort;
 
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description =
+          "Run N nodes on consecutive ports, to use N cores. They share the limits, and no two own the same shard. Best a power of 2. Default: 1.")
+  private int nodeCount = 1;
+
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     logOption.applyFormat();
-    InetSocketAddress metricsSocket =
-        metricsAddress == null ? null : NodeConfig.resolveAddress("metrics", metricsAddress);
+    checkNodeCount();
     testOptions.watchInput();
-    NodeConfig.Builder config =
-        nodeOptions
-            .createConfig()
-            .setInvite(testOptions.selectInvite(inviteOption.findInvite()))
-            .setDiskLimitBytes(diskLimitBytes)
-            .setBandwidthLimitBytesPerSecond(bandwidthLimitBytesPerSecond)
-            .setNetworkConditions(testOptions.createConditions());
-    try (PortMapping mapping = new PortMapping();
-        QuorateNode node =
-            QuorateNode.start(config.setMappedPortSource(mapping::getExternalPort).build());
-        WebServer metrics =
-            metricsSocket == null ? null : NodeMetricsServer.startServer(metricsSocket, node)) {
-      if (mapsPort) {
-        mapping.startMapping(node.getListenPort());
+    Invite invite = testOptions.selectInvite(inviteOption.findInvite());
+    List<NodeConfig.Builder> configs = new ArrayList<>();
+    List<InetSocketAddress> metricsSockets = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      configs.add(createConfig(index));
+      if (metricsAddress != null) {
+        metricsSockets.add(
+            NodeConfig.resolveAddress("metrics", NodeOptions.offsetPorts(metricsAddress, index)));
       }
-      HeapSizer.start();
+    }
+    try (Closer resources = Closer.create()) {
+      List<QuorateNode> nodes = startNodes(configs, invite, resources);
+      List<URI> metricsUris = new ArrayList<>();
+      for (int index = 0; index < metricsSockets.size(); index++) {
+        WebServer server =
+            NodeMetricsServer.startServer(metricsSockets.get(index), nodes.get(index));
+        resources.register(server::close);
+        metricsUris.add(server.getUri());
+      }
+      // For several nodes, the launcher selects a collector that sizes the heap itself.
+      if (nodeCount == 1) {
+        HeapSizer.start();
+      }
       CompletableFuture<String> stopSignal = StopSignal.installHandlers(EXIT_TIMEOUT);
-      LOGGER.info(
-          "Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());
-      if (metrics != null) {
-        LOGGER.info("Serving metrics and health checks at {}", metrics.getUri());
+      for (QuorateNode node : nodes) {
+        LOGGER.info(
+            "Started node {} of network {}", node.getAddress(), node.getInvite().getNetworkId());
       }
-      CompletableFuture.anyOf(stopSignal, node.getRetirement()).join();
+      metricsUris.forEach(uri -> LOGGER.info("Serving metrics and health checks at {}", uri));
+      CompletableFuture.anyOf(stopSignal, nodes.get(0).getRetirement()).join();
       if (stopSignal.isDone()) {
         ExitMessage.printMessage(() -> LOGGER.info("Stopping on {}", stopSignal.join()));
-        node.shutDown(HANDOFF_TIMEOUT);
+        shutDownNodes(nodes);
       } else {
         LOGGER.info("Stopping, because the node has left the network");
       }
     }
     return ExitCodes.SUCCESS;
+  }
+
+  /** A sibling that is left out may have the only copy of a shard. */
+  private void checkNodeCount() {
+    checkArgument(
+        nodeCount >= 1 && nodeCount <= SiblingSlot.MAX_NODE_COUNT,
+        "--nodes must be from 1 to %s, got %s",
+        SiblingSlot.MAX_NODE_COUNT,
+        nodeCount);
+    for (Path surplus :
+        SiblingDirectories.listDirectories(nodeOptions.getDataDirectory(), nodeCount)) {
+      checkArgument(
+          DataDirectory.isRetired(surplus),
+          "--nodes %s leaves out a node that may own shards; raise it, or first run: quorate leave --data-directory %s",
+          nodeCount,
+          surplus);
+    }
+  }
+
+  private NodeConfig.Builder createConfig(int index) {
+    return nodeOptions
+        .createConfig(index)
+        .setDiskLimitBytes(divideLimit(diskLimitBytes, Long.MAX_VALUE))
+        .setBandwidthLimitBytesPerSecond(
+            divideLimit(bandwidthLimitBytesPerSecond, TransportOptions.UNLIMITED))
+        .setNetworkConditions(testOptions.createConditions());
+  }
+
+  /** Returns one node's share of {@code limit}, unless it equals {@code noLimit}. */
+  private long divideLimit(long limit, long noLimit) {
+    return limit == noLimit ? limit : LongMath.divide(limit, nodeCount, RoundingMode.UP);
+  }
+
+  private List<QuorateNode> startNodes(
+      List<NodeConfig.Builder> configs, @Nullable Invite invite, Closer resources)
+      throws IOException {
+    List<QuorateNode> nodes = new ArrayList<>();
+    for (NodeConfig.Builder config : configs) {
+      PortMapping mapping = new PortMapping();
+      resources.register(mapping::close);
+      config.setMappedPortSource(mapping::getExternalPort);
+      QuorateNode node =
+          nodes.isEmpty()
+              ? QuorateNode.start(config.setInvite(invite).build())
+              : startSibling(nodes.get(0), nodes.size(), config);
+      resources.register(node::close);
+      nodes.add(node);
+      if (mapsPort) {
+        mapping.startMapping(node.getListenPort());
+      }
+    }
+    return nodes;
+  }
+
+  private QuorateNode startSibling(QuorateNode firstNode, int index, NodeConfig.Builder config)
+      throws IOException {
+    Path directory = SiblingDirectories.getDirectory(nodeOptions.getDataDirectory(), index);
+    if (DataDirectory.isRetired(directory)) {
+      DataDirectory.clearRetiredDirectory(directory);
+    }
+    return firstNode.startSibling(index, config.setInvite(firstNode.getInvite()).build());
+  }
+
+  /** Stops all nodes at once, so that none hands its shards to a sibling. */
+  private static void shutDownNodes(List<QuorateNode> nodes) {
+    ExecutorService threads = Executors.newCachedThreadPool();
+    List<Future<?>> shutdowns = new ArrayList<>();
+    for (QuorateNode node : nodes) {
+      shutdowns.add(
+          threads.submit(
+              () -> {
+                node.shutDown(HANDOFF_TIMEOUT);
+                return node;
+              }));
+    }
+    threads.shutdown();
+    shutdowns.forEach(Futures::getUnchecked);
   }
 }

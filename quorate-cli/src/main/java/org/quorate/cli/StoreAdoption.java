@@ -63,6 +63,8 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
         Adoption.Result result =
             Adoption.adoptStore(
                 nodeDirectory, new JdbcSqliteEngine(), newGeneration, bootstrapAddresses);
+        // Siblings take the generation that the first node has drawn.
+        newGeneration = OptionalLong.of(result.invite().getGeneration());
         latestRevocationMillis = Math.max(latestRevocationMillis, result.latestRevocationMillis());
         output.println("adopted " + nodeDirectory);
       } catch (CorruptStoreException exception) {
@@ -152,7 +154,9 @@ record StoreAdoption(List<String> bootstrapAddresses, @Nullable Long generation)
   private static List<Path> findNodeDirectories(Path directory) throws IOException {
     checkArgument(Files.isDirectory(directory), "%s is not a directory", directory);
     if (DataDirectory.hasStore(directory)) {
-      return List.of(directory);
+      return SiblingDirectories.listDirectories(directory, /* firstIndex= */ 0).stream()
+          .filter(DataDirectory::hasStore)
+          .toList();
     }
     try (Stream<Path> children = Files.list(directory)) {
       List<Path> found =

@@ -72,6 +72,7 @@ final class OverloadedNode implements Closeable {
                   storage,
                   new NodeSettings(
                       self,
+                      /* machineId= */ 0,
                       IdScope.fromInvite(invite),
                       invite.getGenesis(),
                       List::of,

@@ -85,6 +85,7 @@ final class NodeIncarnation {
     NodeSettings settings =
         new NodeSettings(
             peer,
+            runtime.readMachineId(),
             IdScope.fromInvite(invite),
             invite.getGenesis(),
             new BootstrapAddresses(invite.getBootstrapAddresses()),

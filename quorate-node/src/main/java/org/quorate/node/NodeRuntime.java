@@ -108,7 +108,16 @@ final class NodeRuntime implements Closeable {
         throw createIdentityError();
       }
     }
-    directory.writeText(TextFile.IDENTITY, BaseEncoding.base16().encode(own.toBytes()));
+    writeIdentity(directory, own);
+  }
+
+  static void writeIdentity(DataDirectory directory, Identity identity) throws IOException {
+    directory.writeText(TextFile.IDENTITY, BaseEncoding.base16().encode(identity.toBytes()));
+  }
+
+  /** See {@link SiblingSlot#readMachineId}. */
+  long readMachineId() throws IOException {
+    return SiblingSlot.readMachineId(directory);
   }
 
   /** Binds the listen address with the directory's identity, or a new one if it has none. */

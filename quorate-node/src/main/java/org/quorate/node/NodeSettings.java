@@ -12,11 +12,13 @@ import org.quorate.protocol.wire.Revocation;
  * What a node's state machine needs besides its environment and store.
  *
  * @param self this node's key and advertised address
+ * @param machineId 0 unless the node is a sibling; see {@link SiblingSlot}
  * @param storeAuthentic false if the store was copied or restored (R7)
  * @param revocationVerifier checks the signature of a revocation
  */
 public record NodeSettings(
     Peer self,
+    long machineId,
     IdScope idScope,
     Genesis genesis,
     BootstrapPeers bootstrapPeers,

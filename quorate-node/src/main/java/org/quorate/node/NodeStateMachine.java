@@ -117,6 +117,7 @@ public final class NodeStateMachine implements MessageHandler {
             routes,
             clock,
             this::ownsPosition);
+    dht.setMachineId(settings.machineId());
     PeerContext peer = new PeerContext(forwarding, requester, routes, dht, clock);
     replicas = new ReplicaTable(peer, store, lineage, settings.self(), settings.idScope());
     replicas.recordLostRegions(damage.lostRegions());

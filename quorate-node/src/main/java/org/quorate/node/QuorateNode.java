@@ -228,6 +228,24 @@ public final class QuorateNode implements AutoCloseable {
     return new QuorateNode(supervisor, invite);
   }
 
+  /**
+   * Starts a further node on this node's machine, to use a further core. No two nodes of a machine
+   * own the same shard. Stop or close each of them by itself.
+   *
+   * @param index from 1 to 15, in the order of creation. 2, 4, 8 or 16 nodes share the load evenly
+   * @param config has a data directory and a port of its own, and an invite as for {@link #start}
+   * @throws IllegalArgumentException also if the directory has a node that is no sibling of this
+   *     one
+   */
+  public QuorateNode startSibling(int index, NodeConfig config) throws IOException {
+    SiblingSlot slot = new SiblingSlot(getPeer().computePosition(), index);
+    try (DataDirectory directory =
+        DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine())) {
+      slot.prepareDirectory(directory);
+    }
+    return start(config);
+  }
+
   /** Like {@link #adopt(Path, SqliteEngine)}, with the default storage engine. */
   public static void adopt(Path dataDirectory) throws IOException {
     adopt(dataDirectory, new JdbcSqliteEngine());

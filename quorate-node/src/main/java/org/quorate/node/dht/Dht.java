@@ -74,6 +74,7 @@ public final class Dht implements PeerDirectory {
   private final CoalescedTask horizonRefresh;
   private final CoalescedTask routeRefresh;
   private float spareFraction;
+  private long machineId;
   private BiConsumer<Peer, Boolean> addressListener = (peer, hasLapsed) -> {};
   private long recentRoundTripMillis;
 
@@ -278,7 +279,13 @@ public final class Dht implements PeerDirectory {
     return eligibility.getState().getInfo().toBuilder()
         .setUptimeSeconds((int) (uptime.getMillis() / 1_000))
         .setSpareFraction(spareFraction)
+        .setMachineId(machineId)
         .build();
+  }
+
+  /** Sets {@link PeerInfo#getMachineId} of this node. Called before {@link #start}. */
+  public void setMachineId(long firstNodePosition) {
+    machineId = firstNodePosition;
   }
 
   @Override

@@ -3,7 +3,7 @@ package org.quorate.node.shard;
 import com.google.common.collect.Iterables;
 import java.util.Map;
 import org.quorate.node.dht.PeerDirectory;
-import org.quorate.node.replica.Configurations;
+import org.quorate.node.replica.Machines;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
 import org.quorate.node.replica.handoff.HandoffDriver;
@@ -185,9 +185,19 @@ record ReplicaStatus(
             context
                 .directory()
                 .getClosestEligiblePeers(
-                    Shards.computePoint(replica.getShard()), Shards.OWNER_COUNT + 1),
-            info ->
-                Configurations.findOwnerIndex(replica.getOwners(), Peer.decode(info.getPeer()))
-                    < 0);
+                    Shards.computePoint(replica.getShard()), PeerDirectory.LOOKUP_SIZE),
+            info -> canReplaceSelf(info, replica));
+  }
+
+  private boolean canReplaceSelf(PeerInfo info, Replica replica) {
+    Peer peer = Peer.decode(info.getPeer());
+    long machineId = Machines.getMachineId(info, peer.computePosition());
+    return !context.isSelf(peer)
+        && Iterables.all(
+            replica.getOwners(),
+            owner ->
+                context.isSelf(owner)
+                    || Machines.getMachineId(replica.getConfiguration(), owner.computePosition())
+                        != machineId);
   }
 }

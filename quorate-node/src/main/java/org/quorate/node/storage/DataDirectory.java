@@ -31,6 +31,8 @@ public final class DataDirectory implements Closeable {
   public enum TextFile {
     /** The node's private key. */
     IDENTITY("identity"),
+    /** The machine ID of a sibling. */
+    MACHINE("machine"),
     /** The invite of the node's network. */
     INVITE("invite"),
     /** The UDP port that the operating system last chose for a listen port of 0. */

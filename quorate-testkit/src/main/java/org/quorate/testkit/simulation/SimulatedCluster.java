@@ -31,6 +31,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
+import org.quorate.node.SiblingSlot;
 import org.quorate.protocol.IdScope;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Peer;
@@ -126,6 +127,19 @@ public final class SimulatedCluster {
     }
     node.start();
     return node;
+  }
+
+  /** Starts a node and its siblings, {@code nodeCount} in all. */
+  public List<SimulatedNode> addMachine(int nodeCount) {
+    List<SimulatedNode> machine = new ArrayList<>(List.of(addNode()));
+    for (int index = 1; index < nodeCount; index++) {
+      SiblingSlot slot = new SiblingSlot(machine.get(0).getMachineId(), index);
+      SimulatedNode sibling = addStoppedNode(slot.generateIdentity(createRandom()));
+      sibling.setMachineId(slot.machineId());
+      sibling.start();
+      machine.add(sibling);
+    }
+    return machine;
   }
 
   /** Starts {@code nodeCount} nodes at once. */
@@ -301,7 +315,9 @@ public final class SimulatedCluster {
         queue.getEventCount(),
         shards.getEntries().size(),
         shards.getEntries().stream().filter(ShardMap.Entry::atTarget).count());
-    int ownerCount = Math.min(Shards.OWNER_COUNT, (countRunningIdentities() - 1) | 1);
+    int machineCount =
+        Set.copyOf(Lists.transform(getRunningNodes(), SimulatedNode::getMachineId)).size();
+    int ownerCount = Math.min(Shards.OWNER_COUNT, (machineCount - 1) | 1);
     return shards.isFullyReplicated(ownerCount)
         && shards.getEntries().stream().allMatch(ShardMap.Entry::atTarget);
   }

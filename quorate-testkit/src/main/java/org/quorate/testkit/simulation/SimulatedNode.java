@@ -56,10 +56,21 @@ public final class SimulatedNode extends SimulatedPeer {
   private boolean diskFull;
   private boolean isArchiveFailing;
   private long location = 1;
+  private long machineId;
 
   SimulatedNode(SimulatedCluster cluster, SimulatedHost host) {
     super(cluster, host);
     syncLatency = cluster.getSettings().syncLatency();
+  }
+
+  /** Makes this node a sibling, before its first start. */
+  void setMachineId(long firstNodePosition) {
+    machineId = firstNodePosition;
+  }
+
+  /** Returns the position of the first node of this node's machine. */
+  public long getMachineId() {
+    return machineId == 0 ? getHost().getPeer().computePosition() : machineId;
   }
 
   /** Starts a process on the node's disk, with the cluster's current bootstrap addresses. */
@@ -349,6 +360,7 @@ public final class SimulatedNode extends SimulatedPeer {
         storage,
         new NodeSettings(
             getHost().getPeer(),
+            machineId,
             cluster.getIdScope(),
             genesis,
             () -> bootstrapPeers,

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.replica.Configurations;
+import org.quorate.node.replica.Machines;
 import org.quorate.node.replica.PeerHealth;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.replica.ShardContext;
@@ -31,6 +32,7 @@ import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.PeerInfo;
 import org.quorate.protocol.wire.RolePhase;
 import org.quorate.protocol.wire.Route;
+import org.quorate.protocol.wire.Sibling;
 import org.quorate.protocol.wire.Successors;
 
 /** Works out whether one active replica needs a successor, and which. */
@@ -132,7 +134,9 @@ public final class HandoffPlanner {
     List<Candidate> candidates = new ArrayList<>(owners);
     List<Candidate> outsiders = describeOutsiders(closest);
     long failedMillis = measureFailure(owners);
-    if (outsiders.isEmpty() && isSlow == null && failedMillis >= FailureDetector.GRACE_MILLIS) {
+    if (isSlow == null
+        && failedMillis >= FailureDetector.GRACE_MILLIS
+        && !hasSubstitute(owners, outsiders)) {
       noSubstituteMillis = context.getMonotonicMillis();
     }
     boolean awaitsReturn =
@@ -175,6 +179,11 @@ public final class HandoffPlanner {
     return isForced || isHandoffRequested() || !isSame || isRenamed
         ? buildPlan(selected, isRenamed || !isHealthy, replica.getShard())
         : null;
+  }
+
+  private static boolean hasSubstitute(List<Candidate> owners, List<Candidate> outsiders) {
+    Iterable<Candidate> liveOwners = Iterables.filter(owners, Candidate::isLive);
+    return Iterables.any(outsiders, peer -> !OwnerSelection.sharesMachine(peer, liveOwners));
   }
 
   private boolean keepsOwners(List<Candidate> selected) {
@@ -336,8 +345,13 @@ public final class HandoffPlanner {
   }
 
   private boolean isSplitDue(List<Candidate> candidates) {
+    // Siblings can share a load only if each is the closest to another shard.
+    boolean containsSiblings =
+        OwnerSelection.countMachines(selectInShard(candidates)) < countInShard(candidates);
     return (!isMovePostponed
-            && Capacity.isOversized(replica.getShard(), context.directory().getNodeCount()))
+            && !replica.getConfiguration().getAwaitsOwners()
+            && (containsSiblings
+                || Capacity.isOversized(replica.getShard(), context.directory().getNodeCount())))
         || splits.isSplitDue(countInShard(candidates), candidates.size());
   }
 
@@ -381,9 +395,12 @@ public final class HandoffPlanner {
   }
 
   private int countInShard(List<Candidate> peers) {
-    return Iterables.size(
-        Iterables.filter(
-            peers, peer -> Shards.containsPosition(replica.getShard(), peer.distance() ^ point)));
+    return Iterables.size(selectInShard(peers));
+  }
+
+  private Iterable<Candidate> selectInShard(List<Candidate> peers) {
+    return Iterables.filter(
+        peers, peer -> Shards.containsPosition(replica.getShard(), peer.distance() ^ point));
   }
 
   private List<Candidate> describeOutsiders(List<PeerInfo> closest) {
@@ -399,6 +416,7 @@ public final class HandoffPlanner {
             new Candidate(
                 located.peer(),
                 info.getIncarnation(),
+                Machines.getMachineId(info, located.position()),
                 located.position() ^ point,
                 Health.LIVE,
                 /* isOwner= */ false,
@@ -428,6 +446,10 @@ public final class HandoffPlanner {
           new Candidate(
               keepsName ? located.peer() : context.addresses().resolveAddress(located.peer()),
               keepsName ? replica.getConfiguration().getIncarnations(index) : getIncarnation(index),
+              // A revival names its only owner without a machine ID.
+              index == replica.getOwnerIndex()
+                  ? Machines.getMachineId(context.directory().getSelf(), located.position())
+                  : Machines.getMachineId(replica.getConfiguration(), located.position()),
               located.position() ^ point,
               health,
               /* isOwner= */ true,
@@ -511,7 +533,7 @@ public final class HandoffPlanner {
       route.setImportWatermarkMillis(0);
     }
     Configuration.Builder configuration =
-        replica.getConfiguration().toBuilder().clearIncarnations();
+        replica.getConfiguration().toBuilder().clearIncarnations().clearSiblings();
     configuration.setAwaitsImport(
         configuration.getAwaitsImport() && !replica.getHandoff().isOpenRequested());
     if (replica.getHandoff().isRevivalStepRequested()) {
@@ -522,6 +544,11 @@ public final class HandoffPlanner {
     for (Candidate owner : owners) {
       route.addOwners(owner.peer().encode());
       configuration.addIncarnations(owner.incarnation());
+      long position = owner.distance() ^ point;
+      if (owner.machineId() != position) {
+        configuration.addSiblings(
+            Sibling.newBuilder().setPosition(position).setMachineId(owner.machineId()));
+      }
       // Every incarnation that is new to the configuration shows that it runs and has a copy.
       boolean isNew =
           !replica.getConfiguration().getIncarnationsList().contains(owner.incarnation());

@@ -12,14 +12,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.quorate.node.replica.health.FailureDetector;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.Shards;
 
 /**
  * Chooses the owners of a shard's next epoch: the closest live peers with room, such that neither
- * newcomers nor one household have a majority where other peers exist.
+ * newcomers nor one household have a majority where other peers exist. No two owners are ever on
+ * the same machine.
  */
 final class OwnerSelection {
   /** The state of a prospective owner. Of the current owners, the last kinds are replaced first. */
@@ -33,12 +33,14 @@ final class OwnerSelection {
   /**
    * A current owner, or an eligible peer.
    *
+   * @param machineId see {@link org.quorate.node.replica.Machines}
    * @param distance from the shard's point
    * @param isFull whether the peer owns its share without this shard
    */
   record Candidate(
       Peer peer,
       long incarnation,
+      long machineId,
       long distance,
       Health health,
       boolean isOwner,
@@ -49,7 +51,8 @@ final class OwnerSelection {
     }
 
     Candidate withFull(boolean value) {
-      return new Candidate(peer, incarnation, distance, health, isOwner, uptimeMillis, value);
+      return new Candidate(
+          peer, incarnation, machineId, distance, health, isOwner, uptimeMillis, value);
     }
   }
 
@@ -113,15 +116,22 @@ final class OwnerSelection {
     if (liveOwners.size() < ownerCount) {
       return completeOwners(ownerCount);
     }
-    if (ownerCount < Shards.OWNER_COUNT && live.size() >= ownerCount + 2) {
+    if (ownerCount < Shards.OWNER_COUNT && countMachines(live) >= ownerCount + 2) {
       return completeOwners(ownerCount + 2);
     }
-    return ownerCount == 1 ? owners : moveOwners();
+    if (ownerCount == 1) {
+      // The only copy of a shard stays on its machine.
+      return ImmutableList.of(Iterables.find(live, peer -> sharesMachine(peer, owners)));
+    }
+    return moveOwners();
   }
 
   /** R4: only for departed owners with no replacement, and below 3 only for one that is leaving. */
   private boolean isShrinkDue(long failedMillis) {
-    int runningCount = live.size() + countOwners(owners, Health.DRAINING);
+    int runningCount =
+        countMachines(
+            Iterables.concat(
+                live, Iterables.filter(owners, owner -> owner.health() == Health.DRAINING)));
     int vacantCount = owners.size() - runningCount;
     if (vacantCount > countOwners(owners, Health.FAILED)) {
       return owners.size() > 1;
@@ -135,25 +145,33 @@ final class OwnerSelection {
   private List<Candidate> completeOwners(int ownerCount) {
     List<Candidate> kept = liveOwners.subList(0, Math.min(ownerCount, liveOwners.size()));
     int maxNewCount = owners.size() == 1 ? ownerCount : ownerCount / 2;
-    Set<Candidate> selected =
-        Sets.newLinkedHashSet(
-            Iterables.limit(selectTarget(kept, ownerCount), kept.size() + maxNewCount));
-    selected.addAll(owners);
-    return ImmutableList.sortedCopyOf(BY_DISTANCE, Iterables.limit(selected, ownerCount));
+    return selectFirstOfMachines(
+        ownerCount,
+        Iterables.concat(
+            Iterables.limit(selectTarget(kept, ownerCount), kept.size() + maxNewCount), owners));
   }
 
   /** Replaces up to a minority of the owners, newcomers first, by peers of the target. */
   private List<Candidate> moveOwners() {
     List<Candidate> target = selectTarget(ImmutableList.of(), owners.size());
-    Set<Candidate> selected =
-        Sets.newLinkedHashSet(
-            Iterables.concat(
-                Iterables.filter(target, Candidate::isOwner),
-                Iterables.limit(
-                    Iterables.filter(target, peer -> !peer.isOwner()), owners.size() / 2),
-                Iterables.filter(owners, owner -> !hasShortUptime(owner)),
-                owners));
-    return ImmutableList.sortedCopyOf(BY_DISTANCE, Iterables.limit(selected, owners.size()));
+    return selectFirstOfMachines(
+        owners.size(),
+        Iterables.concat(
+            Iterables.filter(target, Candidate::isOwner),
+            Iterables.limit(Iterables.filter(target, peer -> !peer.isOwner()), owners.size() / 2),
+            Iterables.filter(owners, owner -> !hasShortUptime(owner)),
+            owners));
+  }
+
+  /** Returns the first {@code ownerCount} of {@code peers} on distinct machines, closest first. */
+  private static List<Candidate> selectFirstOfMachines(int ownerCount, Iterable<Candidate> peers) {
+    List<Candidate> selected = new ArrayList<>();
+    for (Candidate peer : peers) {
+      if (selected.size() < ownerCount && !sharesMachine(peer, selected)) {
+        selected.add(peer);
+      }
+    }
+    return ImmutableList.sortedCopyOf(BY_DISTANCE, selected);
   }
 
   /** Adds live peers to {@code kept}, and drops a limit only if too few peers satisfy it. */
@@ -180,7 +198,7 @@ final class OwnerSelection {
         HashMultiset.create(Lists.transform(kept, OwnerSelection::getAddressPrefix));
     for (Candidate candidate : live) {
       if (selected.size() < ownerCount
-          && !kept.contains(candidate)
+          && !sharesMachine(candidate, selected)
           && (!hasShortUptime(candidate) || countShortUptimes(selected) < maxShortUptimeCount)
           && addressPrefixes.count(getAddressPrefix(candidate)) < maxCountPerPrefix) {
         selected.add(candidate);
@@ -188,6 +206,15 @@ final class OwnerSelection {
       }
     }
     return selected;
+  }
+
+  /** Returns whether {@code peer} or one of its siblings is among {@code others}. */
+  static boolean sharesMachine(Candidate peer, Iterable<Candidate> others) {
+    return Iterables.any(others, other -> other.machineId() == peer.machineId());
+  }
+
+  static int countMachines(Iterable<Candidate> peers) {
+    return Sets.newHashSet(Iterables.transform(peers, Candidate::machineId)).size();
   }
 
   private static int countOwners(List<Candidate> peers, Health health) {

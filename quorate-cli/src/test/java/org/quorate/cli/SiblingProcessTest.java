@@ -1,0 +1,204 @@
+package org.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.cli.CommandResult.runCommand;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.QuorateClient;
+import org.quorate.client.status.ShardStatus;
+import org.quorate.testkit.cluster.ClusterLayout;
+import org.quorate.testkit.cluster.NodeLauncher;
+
+/** {@code quorate node --nodes N} on the directory of a single-node network. */
+@Tag("slow")
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SiblingProcessTest {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final List<String> KEYS =
+      IntStream.range(0, 32).mapToObj(index -> "key/" + index).toList();
+
+  private final List<Process> processes = new ArrayList<>();
+  @TempDir private Path root;
+  private Path directory;
+  private int basePort;
+
+  @BeforeEach
+  void createNetwork() throws IOException {
+    directory = root.resolve("machine");
+    basePort =
+        ClusterLayout.createOnFreePorts(root, InetAddress.getLoopbackAddress(), 3).basePort();
+    verifySuccess(
+        "init",
+        "--single-node",
+        "--eligibility-delay=1s",
+        "--data-directory=" + directory,
+        "--listen=127.0.0.1:" + basePort);
+  }
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void keepsRecordsThroughGrowthCrashAdoptionAndLeave() throws Exception {
+    Process single = startNodes(1);
+    try (QuorateClient client = connectClient()) {
+      assertThat(
+              client
+                  .runTransaction(transaction -> KEYS.forEach(key -> transaction.put(key, key)))
+                  .isCommitted())
+          .isTrue();
+    }
+    stopProcess(single);
+
+    Process grown = startNodes(2);
+    verifyRecords(/* ownerCount= */ 2);
+    grown.destroyForcibly().waitFor();
+
+    Process restarted = startNodes(2);
+    verifyRecords(/* ownerCount= */ 2);
+    stopProcess(restarted);
+
+    directory = copyDirectory(root.resolve("backup"));
+    verifySuccess("recover", "--yes", "--data-directory=" + directory);
+    Process adopted = startNodes(2);
+    verifyRecords(/* ownerCount= */ 2);
+
+    Path otherMachine = root.resolve("other");
+    startProcess(
+        "node",
+        "--data-directory=" + otherMachine,
+        "--listen=127.0.0.1:" + (basePort + 2),
+        "--invite=" + directory.resolve("invite"));
+    verifySuccess("leave", "--data-directory=" + directory);
+    assertThat(adopted.waitFor()).isZero();
+    assertThat(directory.resolve("sibling-1/retired")).exists();
+    try (QuorateClient client =
+        QuorateClient.connect(
+            InviteOption.readInvite(otherMachine.resolve("invite"))
+                .withBootstrapAddresses(List.of("127.0.0.1:" + (basePort + 2))))) {
+      verifyValues(client);
+    }
+  }
+
+  @Test
+  void lowersNodeCountOnlyAfterSiblingHasLeft() throws Exception {
+    Process first = startNodes(2);
+    waitForOwners(2);
+
+    CommandResult refusal = runCommand(formatArguments(1));
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(refusal.errors())
+        .contains("quorate leave --data-directory " + directory.resolve("sibling-1"));
+
+    verifySuccess("leave", "--data-directory=" + directory.resolve("sibling-1"));
+    waitForOwners(1);
+    stopProcess(first);
+    Process second = startNodes(1);
+    waitForOwners(1);
+    stopProcess(second);
+    startNodes(2);
+    waitForOwners(2);
+  }
+
+  @Test
+  void rejectsNodeCountOutOfRange() {
+    assertThat(runCommand(formatArguments(0)).errors()).contains("from 1 to 16, got 0");
+    assertThat(runCommand(formatArguments(17)).errors()).contains("from 1 to 16, got 17");
+  }
+
+  @Test
+  void offsetsEveryPortButZero() {
+    assertThat(NodeOptions.offsetPorts("192.0.2.1:7000,[2001:db8::7]:7100,example.org:0", 3))
+        .isEqualTo("192.0.2.1:7003,[2001:db8::7]:7103,example.org:0");
+  }
+
+  private String[] formatArguments(int nodeCount) {
+    return new String[] {
+      "node",
+      "--nodes=" + nodeCount,
+      "--data-directory=" + directory,
+      "--listen=127.0.0.1:" + basePort
+    };
+  }
+
+  private Process startNodes(int nodeCount) throws IOException {
+    return startProcess(formatArguments(nodeCount));
+  }
+
+  /** Returns once the nodes of the process have started. */
+  private Process startProcess(String... arguments) throws IOException {
+    ProcessBuilder builder = NodeLauncher.DEFAULT.createCommand(List.of(arguments));
+    builder.command().add("--exit-on-end-of-input");
+    Path log = root.resolve(processes.size() + ".log");
+    Process process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    processes.add(process);
+    while (!Files.readString(log).contains("Started node")) {
+      assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return process;
+  }
+
+  private static void stopProcess(Process process) throws InterruptedException {
+    process.toHandle().destroy();
+    assertThat(process.waitFor()).isZero();
+  }
+
+  private static void verifySuccess(String... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  private void verifyRecords(int ownerCount) throws IOException {
+    waitForOwners(ownerCount);
+    try (QuorateClient client = connectClient()) {
+      verifyValues(client);
+    }
+  }
+
+  private static void verifyValues(QuorateClient client) {
+    var snapshot = client.getSnapshot(KEYS);
+    assertThat(KEYS).allMatch(key -> key.equals(snapshot.get(key).getString()));
+  }
+
+  private void waitForOwners(int ownerCount) throws IOException {
+    try (QuorateClient client = connectClient()) {
+      List<ShardStatus> shards;
+      do {
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        shards = client.getNetworkStatus().shards();
+      } while (!shards.stream().allMatch(ShardStatus::isAtTarget)
+          || shards.stream().map(shard -> shard.route().owners()).distinct().count() != ownerCount);
+    }
+  }
+
+  private QuorateClient connectClient() throws IOException {
+    return QuorateClient.connect(InviteOption.readInvite(directory.resolve("invite")));
+  }
+
+  private Path copyDirectory(Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(directory.relativize(path)));
+      }
+    }
+    return target;
+  }
+}
