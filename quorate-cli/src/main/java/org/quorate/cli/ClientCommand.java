@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
@@ -7,8 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.CredentialException;
 import org.quorate.api.ForbiddenException;
 import org.quorate.api.Invite;
 import org.quorate.client.ClientOptions;
@@ -16,6 +19,7 @@ import org.quorate.client.IncompatibleVersionException;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
 import org.quorate.client.UnavailableException;
+import org.quorate.gateway.http.HttpError;
 import org.quorate.gateway.json.JsonForms;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -98,6 +102,11 @@ abstract class ClientCommand implements Callable<Integer> {
           JsonForms.formatIncompatibility(exception),
           "incompatible version: " + exception.getMessage());
       return ExitCodes.INCOMPATIBLE_VERSION;
+    } catch (CredentialException | CompletionException exception) {
+      if (json && Throwables.getRootCause(exception) instanceof CredentialException rejection) {
+        getOutput().println(HttpError.createUnauthorized(rejection).formatBody());
+      }
+      throw exception;
     } catch (UnavailableException exception) {
       printError("unavailable: " + exception.getMessage());
       return ExitCodes.ERROR;

@@ -235,9 +235,12 @@ class RestoreTest {
           .allMatch(change -> change.getInvite().equals(expected));
     }
     CommandResult command =
-        runCommand("get", writeInvite(member), "--gateway=" + gateways.get(0), KEY);
+        runCommand("get", "--json", writeInvite(member), "--gateway=" + gateways.get(0), KEY);
     assertThat(command.exitCode()).isEqualTo(ExitCodes.ERROR);
     assertThat(command.errors()).contains("--generation " + invite.getGeneration());
+    assertThat(command.output())
+        .hasLineCount(1)
+        .contains("\"error\":\"generation_changed\"", "\"generation\":\"" + invite.getGeneration());
 
     RecordClient converted =
         addResource(
@@ -246,6 +249,22 @@ class RestoreTest {
         .isEqualTo(new TransactionResult.Expired(bookingId));
     assertThat(addResource(FallbackClient.connect(expected, gateways)).getRecord(KEY).getString())
         .isEqualTo("ada");
+  }
+
+  @Test
+  void fallbackClientReportsGatewayOfEarlierGeneration() throws IOException {
+    URI oldGateway = startGateway(oldInvite);
+    Invite converted = convertInvite(member, startRestoredNode("new", oldInvite));
+    // A node of another generation answers no datagram.
+    Invite withoutNodes = converted.withBootstrapAddresses(oldInvite.getBootstrapAddresses());
+    ClientOptions options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(6));
+    FallbackClient client =
+        addResource(FallbackClient.connect(withoutNodes, List.of(oldGateway), options));
+
+    assertThatThrownBy(() -> client.getRecord(KEY))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContainingAll(
+            oldGateway.toString(), "restart the gateway with a converted invite");
   }
 
   @Test

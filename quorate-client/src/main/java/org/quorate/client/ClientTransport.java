@@ -181,4 +181,9 @@ public interface ClientTransport {
 
   /** Ends each running call as unanswered once it fails or is slow, so that it can move. */
   default void stopRetries() {}
+
+  /** Returns {@code problem}, and the error with which a gateway has last answered, if any. */
+  default String appendGatewayError(String problem) {
+    return problem;
+  }
 }

@@ -248,7 +248,7 @@ final class FallbackTransport implements ClientTransport {
         isClosed()
             ? "no answer before the client was closed"
             : selector.explainProblem(
-                "neither a node nor a gateway answered within the timeout of "
+                "neither a node nor a gateway served the call within the timeout of "
                     + timeoutMillis
                     + " ms"));
   }

@@ -179,9 +179,9 @@ final class TransportSelector {
     requestProbe();
   }
 
-  /** Returns {@code problem}, and its likely cause on UDP. */
+  /** Returns {@code problem}, and its likely cause on each transport. */
   String explainProblem(String problem) {
-    return udp.getConnection().explainProblem(problem);
+    return fallback.appendGatewayError(udp.getConnection().explainProblem(problem));
   }
 
   boolean isClosed() {

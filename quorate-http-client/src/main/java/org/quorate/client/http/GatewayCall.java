@@ -191,6 +191,9 @@ final class GatewayCall<T> {
               gateways.recordAnswer(index);
               replies.add(new Reply<>(call, answer, null));
             } catch (IOException | RuntimeException failure) {
+              if (failure instanceof IOException error && !response.isSuccessful()) {
+                gateways.recordError(index, error);
+              }
               replies.add(new Reply<>(call, null, failure));
             }
           }

@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -26,6 +27,7 @@ import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
+import org.jspecify.annotations.Nullable;
 
 /** A client's gateways, its connections to them, and the credential that they get. Thread-safe. */
 final class Gateways {
@@ -56,6 +58,9 @@ final class Gateways {
 
   /** The clock of the gateway that answered last, minus the local one. */
   private volatile long clockOffsetMillis;
+
+  /** Describes the latest transient error response since the latest answer. */
+  private volatile @Nullable String latestError;
 
   private final AtomicInteger replacementCount = new AtomicInteger();
   private volatile boolean isClosed;
@@ -129,6 +134,19 @@ final class Gateways {
 
   void recordAnswer(int index) {
     preferredIndex = index;
+    latestError = null;
+  }
+
+  void recordError(int index, IOException error) {
+    latestError =
+        "Gateway "
+            + urls.get(index).resolve("/")
+            + " last answered with an error: "
+            + error.getMessage();
+  }
+
+  @Nullable String findLatestError() {
+    return latestError;
   }
 
   void recordClock(Response response) {

@@ -243,6 +243,12 @@ final class HttpTransport implements ClientTransport {
   }
 
   @Override
+  public String appendGatewayError(String problem) {
+    String error = gateways.findLatestError();
+    return error == null ? problem : problem + ". " + error;
+  }
+
+  @Override
   public boolean isClosed() {
     return gateways.isClosed();
   }
