@@ -1,6 +1,14 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quorate.testkit.scenario.ForgedMessages.createBarrier;
+import static org.quorate.testkit.scenario.ForgedMessages.createOutcome;
+import static org.quorate.testkit.scenario.ForgedMessages.createPut;
+import static org.quorate.testkit.scenario.ForgedMessages.createQuery;
+import static org.quorate.testkit.scenario.ForgedMessages.createRead;
+import static org.quorate.testkit.scenario.ForgedMessages.createRelease;
+import static org.quorate.testkit.scenario.ForgedMessages.createWatch;
+import static org.quorate.testkit.scenario.ForgedMessages.encodeText;
 import static org.quorate.testkit.scenario.NodeState.getCount;
 import static org.quorate.testkit.scenario.NodeState.getStoredRecord;
 
@@ -23,8 +31,6 @@ import org.quorate.protocol.Peer;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.transaction.DelegationCodec;
 import org.quorate.protocol.transaction.RequestFingerprint;
-import org.quorate.protocol.wire.AttemptOutcome;
-import org.quorate.protocol.wire.BarrierRequest;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.DelegationReply;
 import org.quorate.protocol.wire.DelegationRequest;
@@ -32,11 +38,9 @@ import org.quorate.protocol.wire.Handoff;
 import org.quorate.protocol.wire.KeyChange;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
-import org.quorate.protocol.wire.OutcomeRequest;
 import org.quorate.protocol.wire.PinRequest;
 import org.quorate.protocol.wire.Progress;
 import org.quorate.protocol.wire.Proposal;
-import org.quorate.protocol.wire.ReadRequest;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RegisterRequest;
 import org.quorate.protocol.wire.Repair;
@@ -47,7 +51,6 @@ import org.quorate.protocol.wire.ValueOffer;
 import org.quorate.protocol.wire.ValuePiece;
 import org.quorate.protocol.wire.ValueReference;
 import org.quorate.protocol.wire.Votes;
-import org.quorate.protocol.wire.WatchRequest;
 import org.quorate.testkit.simulation.DishonestClient;
 import org.quorate.testkit.simulation.DishonestClient.AttemptName;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -741,73 +744,5 @@ final class DishonestClientScenarioTest extends MemberScenario {
                             KeyChange.newBuilder()
                                 .setKey(attempt.getReceiptKey())
                                 .setChange(createPut(0, "")))));
-  }
-
-  private static Message.Builder createOutcome(AttemptName attempt, long commitTimestamp) {
-    return Message.newBuilder()
-        .setOutcomeAnnouncement(
-            Records.createOutcome(
-                    attempt.transactionId(),
-                    attempt.attemptId(),
-                    commitTimestamp == 0 ? Records.ABANDON : Records.createCommit(commitTimestamp))
-                .toBuilder()
-                .setAttemptNonce(attempt.nonce()));
-  }
-
-  private static Message.Builder createRelease(AttemptName attempt, ByteString key) {
-    Message.Builder release = createOutcome(attempt, 0);
-    return release.setOutcomeAnnouncement(
-        release.getOutcomeAnnouncement().toBuilder()
-            .addEntries(AttemptOutcome.Entry.newBuilder().setKey(key)));
-  }
-
-  private static OutcomeRequest.Builder createQuery(AttemptName attempt) {
-    return OutcomeRequest.newBuilder()
-        .setTransactionId(attempt.transactionId())
-        .setAttemptId(attempt.attemptId())
-        .setAttemptNonce(attempt.nonce())
-        .setEvidenceCopyCount(1);
-  }
-
-  private static Message.Builder createRead(ByteString key, long timestamp) {
-    return Message.newBuilder()
-        .setReadRequest(
-            ReadRequest.newBuilder()
-                .setTimestamp(timestamp)
-                .addEntries(ReadRequest.Entry.newBuilder().setKey(key)));
-  }
-
-  private static Message.Builder createWatch(String key, long watchId) {
-    return Message.newBuilder()
-        .setWatchRequest(
-            WatchRequest.newBuilder()
-                .setWatchId(watchId)
-                .setLeaseMillis(60_000)
-                .addEntries(
-                    WatchRequest.Entry.newBuilder()
-                        .setKey(encodeText(key))
-                        .setKnownTimestamp(Long.MAX_VALUE)));
-  }
-
-  private static Message.Builder createBarrier(String key, long barrierId) {
-    return Message.newBuilder()
-        .setBarrierRequest(
-            BarrierRequest.newBuilder()
-                .setBarrierId(barrierId)
-                .addKeys(encodeText(key))
-                .setLeaseMillis(20_000));
-  }
-
-  private static Change createPut(long expectedVersion, String value) {
-    return Change.newBuilder()
-        .setReplace(
-            Change.Replace.newBuilder()
-                .setExpectedVersion(expectedVersion)
-                .setValue(encodeText(value)))
-        .build();
-  }
-
-  private static ByteString encodeText(String text) {
-    return ByteString.copyFromUtf8(text);
   }
 }
