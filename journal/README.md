@@ -33,6 +33,7 @@ Each file records one design decision: the problem, every option with its number
 ## Owners, restarts and recovery
 
 - [Failure detection, choice of owners, and the number of shards](owners.md)
+- [Several cores](several-cores.md)
 - [Handoff and restart](handoff.md)
 - [Restored nodes](restart.md)
 - [Recovery: revival, leaving and mass departure](recovery.md)

@@ -121,7 +121,8 @@ final class OwnerSelection {
     }
     if (ownerCount == 1) {
       // The only copy of a shard stays on its machine.
-      return ImmutableList.of(Iterables.find(live, peer -> sharesMachine(peer, owners)));
+      Iterable<Candidate> machine = Iterables.filter(live, peer -> sharesMachine(peer, owners));
+      return selectFirstOfMachines(ownerCount, machine);
     }
     return moveOwners();
   }
