@@ -62,6 +62,7 @@ Each file records one design decision: the problem, every option with its number
 - [The baseline](baseline.md)
 - [Benchmark method](benchmark-method.md)
 - [The tail of a booking](booking-tail.md)
+- [The slowest 1%: orphans, old routes and slow links](slowest-percent.md)
 - [Start-up of the command](command-start-up.md)
 - [Node CPU and memory](cost.md)
 - [Default clients](default-clients.md)
