@@ -27,6 +27,7 @@ Each file records one design decision: the problem, every option with its number
 - [Breaking read locks, so that a booking takes two round trips](lock-breaks.md)
 - [A lock break survives a revival with any change that follows it](lost-breaks.md)
 - [The cost of messages, first contacts and garbage collection](message-cost.md)
+- [A flat data path at the owner](flat-data-path.md)
 - [The store's CPU time and disk writes](store-cost.md)
 - [Validation in place of the lock check](validation.md)
 
