@@ -8,10 +8,10 @@ started after b had ended, and was ordered before a, which was ordered before b.
 
 **Cause.** `FloorRound` did not compare its replies with the cached routes, although the route of the first shard showed that the root's epoch had not been resumed.
 
-**Fix.** The round fails if a cached route contradicts the origin of its replies, and looks up that shard. The append keeps waiting until a later round succeeds.
+**Fix.** Like every quorum call, the round ignores a reply that a cached route contradicts, and looks up that shard. The append keeps waiting until a later round succeeds.
 
 **Cost.** A round that resumed owners have answered fails if its client learns of their first handoff meanwhile. Not measured.
 
 **Left.** A client that knows no contradicting route [cannot tell a fork from the network](fork-deletes-commits.md).
 
-**Tests.** `ForkedFloorScenarioTest`, and its mutation.
+**Tests.** `ForkedFloorScenarioTest`.

@@ -71,7 +71,9 @@ class ForkedFloorScenarioTest extends Scenario {
     assertCommitted(callA);
     assertCommitted(callB);
 
-    assertThat(forkRequests).isNotEmpty();
+    assertThat(forkRequests)
+        .isNotEmpty()
+        .noneMatch(request -> request.message().getReadRequest().getTimestamp() > 0);
     assertThat(cluster.readRecords(List.of(KEY, keys.get(0))))
         .isEqualTo(Map.of(KEY, "10ab", keys.get(0), "cb"));
   }

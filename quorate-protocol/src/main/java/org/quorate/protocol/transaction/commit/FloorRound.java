@@ -56,15 +56,7 @@ final class FloorRound extends QuorumCall<Boolean> {
       addReply(target, entry.getVoter(), isExpected.test(entry.getLatestTimestamp()));
     }
     if (isComplete()) {
-      // R7: a fork has its own floor.
-      boolean isReplaced = context.routes().isReplaced(target.getTally().getOrigin());
-      if (isReplaced) {
-        context
-            .resolver()
-            .resolveRoute(
-                Keys.computePosition(Keys.FLOOR_KEY), target.getTally().getEpoch(), () -> {});
-      }
-      finishRound(!isReplaced);
+      finishRound(true);
     } else if (requestedFloor == 0 && target.getTally().hasQuorum(reply -> !reply)) {
       finishRound(false);
     }
