@@ -6,6 +6,7 @@ A model-run tester's function read a deposit with 3 additions a second, at 60 ms
 
 **Fix.** After a conflict, the client's reads name its ID and a hold time. The gateway starts an ordinary function call, and continues it with the commit's request.
 That request still names its versions, so a lost lock or another gateway costs only a rerun. A function that declines or throws on several such reads reruns on a snapshot.
+A locking read that is refused leaves the ID open, and the gateway reads a snapshot. The first version aborted the ID.
 
 | Rejected on paper | Why |
 |---|---|

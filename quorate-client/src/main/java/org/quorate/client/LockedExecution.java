@@ -119,6 +119,11 @@ final class LockedExecution implements TransactionBody {
   }
 
   @Override
+  public boolean keepsIdOpen() {
+    return request == null;
+  }
+
+  @Override
   public long getHoldMillis() {
     return holdMillis;
   }

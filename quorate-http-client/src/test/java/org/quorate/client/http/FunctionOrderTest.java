@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,6 +20,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.RecordClient;
+import org.quorate.client.RemoteFunctions;
 import org.quorate.client.Transaction;
 import org.quorate.protocol.wire.StatusReply;
 
@@ -103,6 +105,18 @@ class FunctionOrderTest extends NetworkTest {
     commitDuringFunction();
 
     assertThat(result.get().isCommitted()).isTrue();
+  }
+
+  /** The gateway then reads a snapshot, and the function continues under the same ID. */
+  @Test
+  void refusedLockingReadLeavesIdOpen() throws IOException {
+    QuorateClient member = network.addResource(QuorateClient.connect(network.createMember("ada")));
+    var id = member.createPortableTransactionId();
+
+    assertThat(new RemoteFunctions().lockRecords(member, id, 1, List.of("secret"), 1_000)).isNull();
+
+    assertThat(member.runTransaction(id, transaction -> transaction.put(FIRST_KEY, "1")))
+        .isInstanceOf(TransactionResult.Committed.class);
   }
 
   /** The second execution reads under the gateway's locks, whose loss it would not notice. */

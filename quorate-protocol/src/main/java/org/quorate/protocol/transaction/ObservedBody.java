@@ -63,6 +63,11 @@ final class ObservedBody implements TransactionBody {
   }
 
   @Override
+  public boolean keepsIdOpen() {
+    return body.keepsIdOpen();
+  }
+
+  @Override
   public long getHoldMillis() {
     return body.getHoldMillis();
   }

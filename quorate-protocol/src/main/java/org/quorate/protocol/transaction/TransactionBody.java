@@ -88,6 +88,11 @@ public interface TransactionBody {
     return Principal.ADMINISTRATOR;
   }
 
+  /** Returns whether a refusal should now end the call as unknown, without an aborted receipt. */
+  default boolean keepsIdOpen() {
+    return false;
+  }
+
   /** Returns how long the body expects to take between a read and its next request, or 0. */
   default long getHoldMillis() {
     return 0;

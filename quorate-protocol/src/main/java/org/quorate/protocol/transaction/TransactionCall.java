@@ -588,9 +588,10 @@ final class TransactionCall implements Attempt.Listener {
   /** Ends the call as refused or expired, after seeking an aborted receipt if R9 requires one. */
   private void refuseCall(TransactionResult refused) {
     attempts.releaseAttempt(/* isDeclined= */ false);
-    if (refused instanceof TransactionResult.Refused mismatch
-        && mismatch.kind() == RefusalKind.VERSION_MISMATCH
-        && body.acceptStaleRead(mismatch)) {
+    if (body.keepsIdOpen()
+        || (refused instanceof TransactionResult.Refused mismatch
+            && mismatch.kind() == RefusalKind.VERSION_MISMATCH
+            && body.acceptStaleRead(mismatch))) {
       finishCall(new TransactionResult.Unknown(id));
       return;
     }
