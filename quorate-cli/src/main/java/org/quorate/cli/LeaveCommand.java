@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
     description = "Retire a node for good, after it has handed off its shards.",
     footer = {
       "%nA running node exits once it has left. A stopped one is started for the handoffs.",
-      "The siblings in DIR leave first; DIR/sibling-N retires only that one.",
+      "The siblings in DIR leave first; DIR/sibling-N retires only that one, while DIR runs.",
       "%nExample:",
       "  quorate leave --data-directory node-1"
     })
@@ -50,6 +50,8 @@ final class LeaveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    new NodeRetirement(directory, listenAddress, timeout, spec.commandLine().getErr())
+        .waitForFirstNode();
     List<Path> directories = new ArrayList<>(List.of(directory));
     directories.addAll(SiblingDirectories.listDirectories(directory, /* firstIndex= */ 1));
     // The first node is last, because its retirement ends the process that runs its siblings.

@@ -142,7 +142,7 @@ final class NodeCommand implements Callable<Integer> {
         SiblingDirectories.listDirectories(nodeOptions.getDataDirectory(), nodeCount)) {
       checkArgument(
           DataDirectory.isRetired(surplus),
-          "--nodes %s leaves out a node that may own shards; raise it, or first run: quorate leave --data-directory %s",
+          "--nodes %s leaves out a node that may own shards; start with the previous --nodes and, while that process runs, run: quorate leave --data-directory %s",
           nodeCount,
           surplus);
     }

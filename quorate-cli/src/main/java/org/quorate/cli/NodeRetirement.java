@@ -11,10 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.Invite;
+import org.quorate.client.OperatorCalls;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.ControlFile;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.node.dht.PeerDirectory;
 import org.quorate.node.storage.DataDirectory;
 import org.quorate.node.storage.DataDirectory.TextFile;
 import org.quorate.protocol.Peer;
@@ -54,6 +56,56 @@ final class NodeRetirement {
         requestLeave(Invite.parse(inviteText), /* keepsRunning= */ startedNode == null);
       }
     }
+  }
+
+  /**
+   * For a sibling that leaves alone, waits until the first node of its machine can take its shards.
+   * Otherwise the machine would count as departed, and each of those shards could lose two owners.
+   */
+  void waitForFirstNode() throws IOException {
+    String machineId = isRetired() ? null : DataDirectory.readText(directory, TextFile.MACHINE);
+    if (machineId == null) {
+      return;
+    }
+    Path firstDirectory = directory.toAbsolutePath().resolve("..").normalize();
+    ControlFile control = ControlFile.readFile(firstDirectory);
+    if (control == null
+        || DataDirectory.isRetired(firstDirectory)
+        || !machineId.equals(Long.toString(control.getLocalPeer().computePosition()))) {
+      return;
+    }
+    Peer firstNode = control.getLocalPeer();
+    String advice =
+        "a sibling leaves alone only while the node of %s runs and is eligible; nothing was changed. Run that node with its previous --nodes, and repeat this command"
+            .formatted(firstDirectory);
+    Invite invite =
+        InviteOption.readInvite(firstDirectory.resolve("invite"))
+            .withBootstrapAddresses(List.of(firstNode.formatAddress()));
+    errors.println("Waiting for the node of " + firstDirectory + " to be eligible");
+    try (QuorateClient connected = QuorateClient.connect(invite)) {
+      OperatorCalls calls = connected.withTimeout(DISCOVERY_TIME).getOperatorCalls();
+      while (true) {
+        StatusReply first = calls.getNodeStatus(firstNode);
+        if (first == null || isPastDeadline()) {
+          throw new IOException(advice);
+        }
+        StatusReply sibling = calls.getNodeStatus(readControlFile().getLocalPeer());
+        if (isRetired()
+            || (first.getNode().getEligible()
+                && sibling != null
+                && hasSuccessor(sibling, firstNode))) {
+          return;
+        }
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** A full list of eligible neighbors may omit {@code firstNode} because of its distance. */
+  private static boolean hasSuccessor(StatusReply sibling, Peer firstNode) {
+    return sibling.getNeighborsCount() >= PeerDirectory.LOOKUP_SIZE - 1
+        || sibling.getNeighborsList().stream()
+            .anyMatch(peer -> Peer.decode(peer).computePosition() == firstNode.computePosition());
   }
 
   /** Returns the node that this call has started, or null if another process runs it. */

@@ -118,6 +118,18 @@ class SiblingProcessTest {
   }
 
   @Test
+  void refusesLeaveOfSiblingWhileFirstNodeIsStopped() throws Exception {
+    stopProcess(startNodes(2));
+
+    CommandResult refusal =
+        runCommand("leave", "--timeout=2s", "--data-directory=" + directory.resolve("sibling-1"));
+
+    assertThat(refusal.errors()).contains("Run that node with its previous --nodes");
+    assertThat(refusal.exitCode()).isNotZero();
+    assertThat(directory.resolve("sibling-1/retired")).doesNotExist();
+  }
+
+  @Test
   void rejectsNodeCountOutOfRange() {
     assertThat(runCommand(formatArguments(0)).errors()).contains("from 1 to 16, got 0");
     assertThat(runCommand(formatArguments(17)).errors()).contains("from 1 to 16, got 17");
