@@ -29,4 +29,7 @@ was written under a fork's lock. A record that a guarded update has written name
 **What it does not attribute.** Half of a transaction that has reached a fork of one shard and the real owners of another. That follows from the
 known issue, but the run fails, so that somebody reads it.
 
+**Seed 500156** failed at 4bf1e3c0 with no loss on the chosen chain. A fork's delegate had answered a member's read. Votes to a coordinator name no transaction, so the
+observer did not link them to that call. It now finds the ID through the attempt's lock request.
+
 **Tests.** `KnownIssuesTest` builds both issues, and adds violations that must not be attributed. `ConflictObserverTest` covers the outage.

@@ -28,3 +28,9 @@ The first guesses were wrong: no replica contested the revival, and `OVERLOAD_DE
 
 The changed timing exposed a third cause, in `LateAdoptionScenarioTest`. After `--keep`, a stale route of the other branch made an old pointer of the new owner count as a fork.
 That node then took no role in its own successor. A fork no longer keeps a node out of the successor of a configuration whose state it holds.
+
+That exception is not in a model. The rule keeps a fork's rows from reaching the chosen chain through the new role, and the exception adds no such path:
+
+1. `learnHandoff` has checked that neither the predecessor nor a successor is a known fork.
+2. `holdsState` means that the predecessor is activated here and not suspended. Exactly such a replica is a source of its successors' copies (`RevivalFences.findSourceReplica`).
+3. A node has one set of rows, and the successor's shard lies within the predecessor's. Every row that the new role could pass on is therefore one that the other new owners may already merge from this node.

@@ -51,6 +51,7 @@ final class RollbackObserver implements MessageObserver {
   private final List<Answer> answers = new ArrayList<>();
   private final Map<SimulatedHost, Reply> latestReplies = new HashMap<>();
   private final Map<ByteString, ByteString> memberIdsByDelegateId = new HashMap<>();
+  private final Map<Long, ByteString> transactionIdsByAttemptId = new HashMap<>();
   private final Map<Rollback, Long> replyCountsByRollback = new LinkedHashMap<>();
   private long triggerReplyIndex = Long.MAX_VALUE;
   private List<Route> stoppedRoutes = List.of();
@@ -81,6 +82,10 @@ final class RollbackObserver implements MessageObserver {
 
   @Override
   public void observeSend(SimulatedHost sender, Peer recipient, Message message) {
+    if (message.hasLockRequest()) {
+      transactionIdsByAttemptId.putIfAbsent(
+          message.getLockRequest().getAttemptId(), message.getLockRequest().getTransactionId());
+    }
     // A member's client may forge replies.
     if (sender.isOutboundOnly()) {
       return;
@@ -221,9 +226,11 @@ final class RollbackObserver implements MessageObserver {
     };
   }
 
-  private static ByteString getTransactionId(Message message) {
+  private ByteString getTransactionId(Message message) {
     return switch (message.getBodyCase()) {
-      case VOTES -> message.getVotes().getTransactionId();
+      case VOTES ->
+          transactionIdsByAttemptId.getOrDefault(
+              message.getVotes().getAttemptId(), ByteString.EMPTY);
       case REGISTER_REPLY -> message.getRegisterReply().getTransactionId();
       case OUTCOME_REPLY -> message.getOutcomeReply().getTransactionId();
       case OUTCOME_ANNOUNCEMENT -> message.getOutcomeAnnouncement().getTransactionId();
