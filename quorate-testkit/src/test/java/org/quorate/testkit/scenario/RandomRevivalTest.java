@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
@@ -64,6 +65,7 @@ class RandomRevivalTest extends Scenario {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(longs = {15, 16})
   void keepsEveryWriteThatSurvivesAndReusesNoVersion(long seed) {
     runRevivals(seed, /* losesBreaks= */ false);
   }
