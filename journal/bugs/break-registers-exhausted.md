@@ -5,10 +5,6 @@ A node that has 16,384 starts no further break. It still answers its co-owners' 
 The read lock of a vanished client then blocks its record until the decision shard has a quorum again. No data are lost.
 
 Only an outage of a decision shard creates registers, one for each key that a vanished client has read. A live client releases its own locks.
-**Narrowed:** once an owner's probe of a decision shard has failed, about 5 s after its first orphan there, that shard's attempts lock their receipts first. A long outage
-therefore leaves no more registers than a short one. The exception is a partition in which clients reach both shards.
-
 An earlier deletion gives two outcomes (`DeleteAfterAbandon` in `LockBreak.tla`). The fix is to keep chosen registers on disk alone, and to read them for each write.
-Untried: an acknowledgement two epochs after its read lock is no proof, so that an abandoned attempt's register can end after two handoffs.
 
 **Test.** `LockBreakScenarioTest.breaksLockAtRegisterLimit`, expected to fail. It passes with one register less.

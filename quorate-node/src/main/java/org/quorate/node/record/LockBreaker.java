@@ -5,13 +5,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
-import java.util.Map;
-import java.util.function.LongPredicate;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
-import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Epochs;
@@ -38,7 +35,6 @@ final class LockBreaker {
   private static final long RANK_DELAY_MILLIS = 400;
 
   private static final int MAX_RUNNING_COUNT = 128;
-  private static final int MAX_LOST_SHARD_COUNT = 1_024;
   private static final long SLICE_MILLIS = 10_000;
 
   /** With this many break registers on its node, a read lock waits for its decision shard. */
@@ -49,9 +45,6 @@ final class LockBreaker {
   private final QuorumProbes probes;
   private final JobWindow jobs;
   private final Table<Long, ByteString, Task> tasks = HashBasedTable.create();
-
-  /** For a decision shard, the latest attempt for which its probe has failed. */
-  private final Map<Long, Long> orphanIdsByLostShard = new BoundedMap<>(MAX_LOST_SHARD_COUNT);
 
   LockBreaker(OwnerContext context) {
     this.context = context;
@@ -71,23 +64,15 @@ final class LockBreaker {
 
   /**
    * Returns whether the read lock of {@code entry} has to wait for a quorum of its decision shard,
-   * because that shard is down or the key is close to its limit of breaks.
-   *
-   * @param lacksOutcome whether this node still asks for the outcome of an attempt ID
+   * because the key is close to its limit of breaks.
    */
-  boolean requiresReceipt(
-      LockRequest request, LockRequest.Entry entry, LongPredicate lacksOutcome) {
-    if (context.rows().getBreakRegisterCount() == 0
-        || !Records.isRecordRead(entry)
-        || request.getFollowsReceipt()) {
-      return false;
-    }
-    LiveRow row = context.rows().getRow(entry.getKey());
-    long shard = probes.estimateShard(Keys.getReceiptKey(request.getTransactionId()));
-    Long orphanId = orphanIdsByLostShard.get(shard);
-    return row.getLock(request.getAttemptId()) == null
-        && ((orphanId != null && lacksOutcome.test(orphanId))
-            || row.countUnsettledBreaks() >= BrokenLocks.MAX_UNSETTLED_COUNT / 4);
+  boolean requiresReceipt(LockRequest request, LockRequest.Entry entry) {
+    LiveRow row = context.rows().findPendingRow(entry.getKey());
+    return row != null
+        && Records.isRecordRead(entry)
+        && !request.getFollowsReceipt()
+        && row.getLock(request.getAttemptId()) == null
+        && row.countUnsettledBreaks() >= BrokenLocks.MAX_UNSETTLED_COUNT / 4;
   }
 
   /** Has a value chosen in the register whose promise blocks the write of {@code request}. */
@@ -129,9 +114,6 @@ final class LockBreaker {
     private final ByteString transactionId;
     private final long attemptId;
     private boolean hasBlockedWrite;
-    private boolean hasCoOwnerQuorum;
-    private boolean hasDecisionQuorum;
-    private int runningProbeCount;
     private Timer job = Timer.NONE;
 
     Task(ByteString key, ByteString transactionId, long attemptId) {
@@ -156,38 +138,29 @@ final class LockBreaker {
       } else if (isOverloaded()) {
         scheduleTry();
       } else {
-        probeShards(promisedBallot);
+        probes.probeShard(
+            Keys.getReceiptKey(transactionId),
+            hasQuorum -> {
+              if (hasQuorum || isOverloaded()) {
+                scheduleTry();
+              } else {
+                probeCoOwners(promisedBallot);
+              }
+            });
       }
-    }
-
-    private void probeShards(long promisedBallot) {
-      runningProbeCount = 2;
-      probes.probeShard(
-          key,
-          hasQuorum -> {
-            hasCoOwnerQuorum = hasQuorum;
-            finishProbe(promisedBallot);
-          });
-      probes.probeShard(
-          Keys.getReceiptKey(transactionId),
-          hasQuorum -> {
-            hasDecisionQuorum = hasQuorum;
-            finishProbe(promisedBallot);
-          });
     }
 
     /** An owner that is cut off itself would only store a register for each of its locks. */
-    private void finishProbe(long promisedBallot) {
-      if (--runningProbeCount > 0) {
-        return;
-      }
-      if (hasDecisionQuorum || !hasCoOwnerQuorum || isOverloaded()) {
-        scheduleTry();
-      } else {
-        orphanIdsByLostShard.put(
-            probes.estimateShard(Keys.getReceiptKey(transactionId)), attemptId);
-        submitBallot(promisedBallot);
-      }
+    private void probeCoOwners(long promisedBallot) {
+      probes.probeShard(
+          key,
+          hasQuorum -> {
+            if (hasQuorum) {
+              submitBallot(promisedBallot);
+            } else {
+              scheduleTry();
+            }
+          });
     }
 
     private void submitBallot(long promisedBallot) {

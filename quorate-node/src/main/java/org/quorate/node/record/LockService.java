@@ -153,8 +153,7 @@ final class LockService {
       // If the decision shard had no quorum, nobody could end the lock until it returned.
       boolean isUnlocked =
           !exceedsSenderLimit
-              && (request.getTentative()
-                  || breaker.requiresReceipt(request, entry, holders::containsAttempt))
+              && (request.getTentative() || breaker.requiresReceipt(request, entry))
               && !isWrite
               && !isDecisionShard(replica, request);
       if (isUnlocked

@@ -29,19 +29,16 @@ final class QuorumProbes {
 
   /** Passes, in a later task, whether a quorum of the shard of {@code key} has answered in time. */
   void probeShard(ByteString key, Consumer<Boolean> callback) {
-    ProbeId id = new ProbeId(estimateShard(key), Keys.isReceiptKey(key));
+    long position = context.rows().getPosition(key);
+    RouteCache routes = context.peer().routes();
+    ShardRoute route = routes.findRoute(position);
+    long shard =
+        route != null ? route.getShard() : Shards.getShardAt(position, routes.getMaxDepth());
+    ProbeId id = new ProbeId(shard, Keys.isReceiptKey(key));
     callbacks.put(id, callback);
     if (callbacks.get(id).size() == 1) {
       new Probe(id).start(key);
     }
-  }
-
-  /** Returns the shard of {@code key}, or its probable one if the route is unknown. */
-  long estimateShard(ByteString key) {
-    long position = context.rows().getPosition(key);
-    RouteCache routes = context.peer().routes();
-    ShardRoute route = routes.findRoute(position);
-    return route != null ? route.getShard() : Shards.getShardAt(position, routes.getMaxDepth());
   }
 
   private final class Probe {

@@ -93,35 +93,6 @@ class LostShardScenarioTest extends ShardedScenario {
     verifyRecord(2, "9");
   }
 
-  /** A long outage would otherwise leave a break register for each of its orphans. */
-  @Test
-  void laterOrphanOfLostShardLocksNoRecordUntilShardReturns() {
-    startShardedCluster(createSettings());
-    List<SimulatedClient> clients = addClients(2);
-    String neighbor = findNeighborKeys(1).get(0);
-    decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
-    SimulatedClient first = clients.get(0);
-    startTransaction(first, createRemoteId(first), createReadAndCommit(KEY, createBlindPut("0")));
-    awaitLocks(KEY, 1, keyOwners.toArray(SimulatedNode[]::new));
-    first.crash();
-    awaitLocks(KEY, 0, keyOwners.toArray(SimulatedNode[]::new));
-
-    SimulatedClient second = clients.get(1);
-    TransactionRequest put = TransactionRequest.newBuilder().put(neighbor, "0").build();
-    List<Envelope> grants =
-        watchMessages(Messages.matchVote(Vote.Kind.GRANTED).and(Messages.matchSenders(nodeA)));
-    Call call = startCommit(second, createRemoteId(second), put);
-    runSeconds(1);
-    assertThat(grants).isEmpty();
-
-    decisionOwners.subList(0, 4).forEach(SimulatedNode::resume);
-    assertCommitted(call);
-    runSeconds(10);
-    List<Envelope> refusals = watchMessages(Messages.matchVote(Vote.Kind.UNLOCKED));
-    assertCommitted(startCommit(second, createRemoteId(second), put));
-    assertThat(refusals).isEmpty();
-  }
-
   /** Each unsettled break enlarges the record, so later attempts lock their receipts first. */
   @Test
   void servesRecordAfterMoreOrphansThanItMayList() {
