@@ -56,6 +56,9 @@ public final class DelegatedCall implements TransactionBody {
    */
   private static final long READ_ONLY_HOLD_MILLIS = 1_000;
 
+  /** The member is silent while it downloads the records, at this rate on a slow link. */
+  private static final int MIN_BYTES_PER_MILLI = 32;
+
   private final PeerContext context;
   private final Coordinator coordinator;
   private final Listener listener;
@@ -68,9 +71,6 @@ public final class DelegatedCall implements TransactionBody {
 
   /** The member's number of the execution that {@link #execution} serves. */
   private int executionNumber;
-
-  /** The monotonic time of the member's latest step or keepalive. */
-  private long lastHeardMillis;
 
   private boolean isReading;
   private boolean hasValidatedReads;
@@ -104,7 +104,6 @@ public final class DelegatedCall implements TransactionBody {
     this.listener = listener;
     this.step = firstStep;
     this.executionNumber = firstStep.getExecutionNumber();
-    this.lastHeardMillis = context.getMonotonicMillis();
   }
 
   /** Runs the first step. Overloaded owners may reject it by its member's rank. */
@@ -132,7 +131,6 @@ public final class DelegatedCall implements TransactionBody {
   public void startStep(DelegatedStep next) {
     endTimer.cancel();
     step = next;
-    lastHeardMillis = context.getMonotonicMillis();
     phase = Phase.QUEUED;
     requireNonNull(call).restartTimeout(next.getTimeoutMillis());
     restartPollTimer();
@@ -238,7 +236,10 @@ public final class DelegatedCall implements TransactionBody {
   private void awaitNextStep(DelegationReply.Builder reply) {
     phase = Phase.ANSWERED;
     pollTimer.cancel();
-    restartSilenceTimer();
+    endTimer =
+        context.schedule(
+            step.getMaxSilenceMillis() + reply.build().getSerializedSize() / MIN_BYTES_PER_MILLI,
+            this::handleSilence);
     limitHoldTime();
     listener.handleReply(reply.setHoldsLocks(true));
   }
@@ -267,23 +268,12 @@ public final class DelegatedCall implements TransactionBody {
             });
   }
 
-  /** Notes that the member's function is still running, or waiting for its records. */
+  /** Notes that the member's function is still running. */
   public void postponeRelease() {
-    lastHeardMillis = context.getMonotonicMillis();
     if (phase == Phase.ANSWERED) {
-      restartSilenceTimer();
+      endTimer.cancel();
+      endTimer = context.schedule(step.getMaxSilenceMillis(), this::handleSilence);
     }
-  }
-
-  /** The silence may have begun during round 1, so that the locks end as soon as they are held. */
-  private void restartSilenceTimer() {
-    long remainingMillis =
-        lastHeardMillis + step.getMaxSilenceMillis() - context.getMonotonicMillis();
-    endTimer.cancel();
-    endTimer =
-        context.schedule(
-            Math.max(remainingMillis, 0) + context.environment().load().getDelayMillis(),
-            this::handleSilence);
   }
 
   private void handleSilence() {

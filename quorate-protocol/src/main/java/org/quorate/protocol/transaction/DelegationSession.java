@@ -186,12 +186,11 @@ final class DelegationSession {
       long nowMillis = context.getMonotonicMillis();
       long remainingMillis = Math.max(deadlineMillis - nowMillis, 0);
       long slowMillis = context.getSlowRoundTripMillis();
-      long jitterMillis = Math.max(slowMillis / 3, MIN_JITTER_MILLIS);
       header.setStepNumber(header.getStepNumber() + 1);
       step.mergeFrom(header.build())
           .setTimeoutMillis(
               Ints.saturatedCast(remainingMillis - Math.min(remainingMillis / 4, slowMillis)))
-          .setMaxSilenceMillis(Ints.saturatedCast(2 * KEEPALIVE_INTERVAL_MILLIS + jitterMillis));
+          .setMaxSilenceMillis(Ints.saturatedCast(slowMillis + 2 * KEEPALIVE_INTERVAL_MILLIS));
       Message.Builder envelope = Message.newBuilder().setRequestId(header.getDelegationId());
       if (header.getNonce() == 0) {
         envelope.setSheddingRank(step.getSheddingRank());
@@ -203,9 +202,7 @@ final class DelegationSession {
             LongMath.saturatedAdd(nowMillis + clockOffsetMillis, validityMillis));
       }
       message = envelope.setDelegationRequest(step).build();
-      if (step.getKind() == Kind.READ) {
-        scheduleKeepalive(deadlineMillis);
-      } else if (mayHoldLocks) {
+      if (isLarge && mayHoldLocks) {
         scheduleKeepalive(nowMillis + DelegatedStep.MAX_TIMEOUT_MILLIS);
       }
       mayHoldLocks = step.getKind() == Kind.READ;
@@ -283,9 +280,6 @@ final class DelegationSession {
         context.requester().getShardLatencies().addOwnerSample(delegate, replyMillis);
       }
       isAcknowledged = true;
-      if (step.getKind() != Kind.READ) {
-        keepaliveTimer.cancel();
-      }
       if (deferredCall != null && header.getNonce() != 0) {
         startCall(deferredCall);
       } else if (!isRunning) {
