@@ -82,6 +82,19 @@ Its commits of 125 calls after the step, for the test's seed and seeds 2 to 5:
 | And no break if the owner is overloaded after its probe | 125, 125, 90, 125, 121 |
 | The same before and after it (chosen) | 125, 125, 112, 125, 125 |
 
+## Time until a break
+
+Simulated seconds from the clients' crash until a quorum of each sampled key is free, on 40 nodes with seeds 1 to 3. A waiting call needs one more round trip.
+"After" probes both shards at once, and sends each request of a ballot twice. The copies alone gave 8.8 to 11.0 in the last row.
+
+| Delay in ms | Loss | Record owners down | Orphans | Before | After |
+|---|---|---|---|---|---|
+| 50 to 300 | 0 | 0 | 1 | 5.3 to 5.5 | Not run |
+| 50 to 300 | 1% | 0 | 12 on one key, or 2,000 | 6.0 to 6.5 | Not run |
+| 50 to 300 | 1% | 3 | 600 | 6.8 to 7.5 | 6.3 |
+| 240 to 300 | 0 | 0 | 1 | 7.3 | 6.5 to 6.8 |
+| 240 to 300 | 5% | 3 | 40 | 9.5 to 11.0 | 7.3 to 9.5 |
+
 ## What remains
 
 - [The limit of 16,384 registers](bugs/break-registers-exhausted.md).

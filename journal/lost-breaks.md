@@ -53,3 +53,4 @@ If they cannot be reached until then, the closed shard takes whichever of the tw
 
 `LostBreak.tla` has one key, one break and sequential rivals. It has no handoff, no concurrent updates and no limits.
 `LostBreakScenarioTest` crosses six kinds of rival with four states of the survivor. `RandomRevivalTest` hides breaks from the survivors under load on up to 24 nodes.
+Its first version passed without the lists too. With fewer orphans and more rivals, 6 of 12 seeds fail without them.

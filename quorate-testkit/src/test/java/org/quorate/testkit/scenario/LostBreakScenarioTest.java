@@ -169,6 +169,7 @@ class LostBreakScenarioTest extends MemberScenario {
     assertThat(cluster.getOwners(KEY))
         .allMatch(owner -> NodeState.getStoredRecord(owner, KEY).getBrokenLocksCount() == 1);
 
+    dropMessages(orphanOutcomes.and(matchMessage(Message::hasOutcomeAnnouncement)));
     writes.remove();
     runSeconds(20);
     assertCommitted(startRival(Rival.PUT, /* version= */ 2));

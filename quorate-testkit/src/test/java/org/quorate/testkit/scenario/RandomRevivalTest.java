@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,8 +70,12 @@ class RandomRevivalTest extends Scenario {
     runRevivals(seed, /* losesBreaks= */ false);
   }
 
+  static LongStream listBreakSeeds() {
+    return listSeeds().limit((listSeeds().count() + 3) / 4);
+  }
+
   @ParameterizedTest
-  @MethodSource("listSeeds")
+  @MethodSource("listBreakSeeds")
   void commitsNoBrokenAttemptBesideSurvivingRival(long seed) {
     runRevivals(seed, /* losesBreaks= */ true);
   }
@@ -142,16 +147,23 @@ class RandomRevivalTest extends Scenario {
     Predicate<Envelope> writes =
         Messages.matchMessage(
             message ->
-                message.getLockRequest().getAttemptId() % 2 == 0
-                    && message.getLockRequest().getEntriesList().stream()
-                        .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
-    dropMessages(Messages.PROBE.or(writes.and(Messages.matchRecipients(owners))));
+                message.getLockRequest().getEntriesList().stream()
+                    .anyMatch(entry -> entry.getMode() == LockRequest.Mode.WRITE));
+    Set<Long> orphanIds = new HashSet<>();
+    Predicate<Envelope> isOrphan =
+        envelope -> {
+          long attemptId = envelope.message().getLockRequest().getAttemptId();
+          return orphanIds.contains(attemptId)
+              || (orphanIds.size() < 4 && orphanIds.add(attemptId));
+        };
+    dropMessages(Messages.PROBE.or(writes.and(Messages.matchRecipients(owners)).and(isOrphan)));
     dropMessages(
         Messages.matchMessage(Message::hasBreakRequest)
             .or(Messages.RANGE_REPLY)
             .or(Messages.DELTA_REPLY)
             .and(Messages.matchRecipients(survivors)));
-    load.runTransactions(25, 3_000);
+    load.runTransactions(12, 4_000);
+    load.runTransactions(30, 1_000);
   }
 
   private void interruptRecoveries() {
