@@ -63,7 +63,6 @@ final class OpenAttempt implements Recovery.Listener {
     RECOVERING
   }
 
-  private static final long MIN_EARLY_PROMISE_MILLIS = 400;
   private static final int MAX_VOTER_COUNT = 2 * Shards.OWNER_COUNT * Records.MAX_KEY_COUNT;
   private static final long MAX_RANK_DELAY_MILLIS = 500;
 
@@ -101,7 +100,6 @@ final class OpenAttempt implements Recovery.Listener {
   private long observedAcceptBallot = -1;
 
   private Timer timer = Timer.NONE;
-  private Timer promiseTimer = Timer.NONE;
   private Timer recovery = Timer.NONE;
   private @Nullable Peer coordinator;
   private @Nullable Peer learner;
@@ -122,9 +120,6 @@ final class OpenAttempt implements Recovery.Listener {
   private boolean isAwaited;
 
   private boolean hasAccepted;
-
-  /** This owner has sent its unasked promise since the coordinator's latest progress. */
-  private boolean hasSentPromise;
 
   /** Another owner has accepted the first proposal, so its conditions are met. */
   private boolean hasSeenAccept;
@@ -158,12 +153,10 @@ final class OpenAttempt implements Recovery.Listener {
   void handleProgress(Peer sender, int requestedDelayMillis, ByteString encodedLearner) {
     coordinator = sender;
     activeMillis = peer.getMonotonicMillis() - startMillis;
-    hasSentPromise = false;
     if (!hasAccepted && conditionalRequest == null) {
       updateLearner(encodedLearner);
     }
     handleActivity(requestedDelayMillis);
-    scheduleEarlyPromise();
   }
 
   void publishMinTimestamp(long timestamp) {
@@ -247,10 +240,6 @@ final class OpenAttempt implements Recovery.Listener {
       // A quorum of copies can arrive before the proposal does.
       isAnnouncementPending |= isLearner();
       acceptIfConditionsMet();
-    } else if (reply.getKind() == RegisterReply.Kind.PROMISED && learner == null) {
-      // Promises go only to the learner. If it has no lock request, a quorum may have none either.
-      learner = context.replicas().getSelf();
-      isKnownOnlyByLock = true;
     }
     evaluateProof();
   }
@@ -269,7 +258,6 @@ final class OpenAttempt implements Recovery.Listener {
     acceptRecipients.addSubscriber(sender, message.getRequestId(), request);
     // Only coordinators ask for evidence.
     isAwaited |= request.getIsAwaited() || request.hasEvidenceCopyCount();
-    scheduleEarlyPromise();
     expediteIfAwaited();
   }
 
@@ -424,29 +412,6 @@ final class OpenAttempt implements Recovery.Listener {
     }
   }
 
-  /**
-   * Promises before the recovery delay ends, if a call waits. One lost progress message then costs
-   * this owner's accept, so it applies only to a young attempt, and it starts no recovery.
-   */
-  private void scheduleEarlyPromise() {
-    promiseTimer.cancel();
-    long limitMillis = Math.max(recoveryDelayMillis * 2L / 3, MIN_EARLY_PROMISE_MILLIS);
-    if (isAwaited
-        && coordinator != null
-        && activeMillis < limitMillis
-        && limitMillis < recoveryDelayMillis) {
-      long remainingMillis = startMillis + activeMillis + limitMillis - peer.getMonotonicMillis();
-      promiseTimer =
-          context.scheduleAfterBacklog(
-              Math.max(remainingMillis, 0),
-              () -> {
-                if (state == State.LIVE && !hasAccepted && conditionalRequest == null) {
-                  promiseRecovery();
-                }
-              });
-    }
-  }
-
   /** A member could otherwise keep its locks for good. */
   private boolean mayPostponeRecovery() {
     return !Keys.isMemberId(transactionId)
@@ -499,21 +464,9 @@ final class OpenAttempt implements Recovery.Listener {
         && learner.publicKey().equals(coordinator.publicKey())) {
       // The learner is as silent as the coordinator, so nobody counts the promises.
       scheduleTimeout(computeRankDelayMillis());
-    } else if (isLearner()) {
-      // The other promises take one network delay, unless their owners never got a lock request.
-      scheduleTimeout(recoveryDelayMillis * 2L / 3);
     } else {
       restartTimer();
     }
-    promiseRecovery();
-  }
-
-  private void promiseRecovery() {
-    if (hasSentPromise) {
-      return;
-    }
-    hasSentPromise = true;
-    isAnnouncementPending |= isLearner();
     updateRegister(
         Ballots.FIRST_RECOVERY,
         null,
@@ -633,7 +586,6 @@ final class OpenAttempt implements Recovery.Listener {
 
   void close() {
     timer.cancel();
-    promiseTimer.cancel();
     recovery.cancel();
     refusals.close();
   }

@@ -306,19 +306,11 @@ public abstract class QuorumCall<T> extends RetransmittedCall {
     if (networkMillis == 0 || isAmbiguous || !sampledPeers.add(sender)) {
       return;
     }
-    // A node's own reply says nothing of the round trip to the other owners.
-    if (!context.requester().isLocalNode(sender) || !hasSeveralOwners()) {
-      context.requester().getRoundTrip().addSample(roundTripMillis);
-    }
+    context.requester().getRoundTrip().addSample(roundTripMillis);
     context.requester().getShardLatencies().addOwnerSample(sender, roundTripMillis);
     if (sampledPeers.size() == 1 && getSendCount() == 1) {
       context.resolver().observeNetworkTime(sender, networkMillis, roundTripMillis);
     }
-  }
-
-  private boolean hasSeveralOwners() {
-    return Iterables.any(
-        targets.values(), target -> target.route != null && target.route.owners().size() > 1);
   }
 
   @Override

@@ -34,24 +34,12 @@ public final class Requester {
   private final Map<Long, Long> lookupTimesByShard = new BoundedMap<>(MAX_SILENT_SHARD_COUNT);
   private final Map<Long, MessageHandler> handlersByRequestId = new HashMap<>();
 
-  private final @Nullable Peer localNode;
-
-  /** Creates the requester of a client. */
+  /** Creates a requester with no request outstanding. */
   public Requester(Environment environment) {
-    this(environment, /* localNode= */ null);
-  }
-
-  /** Creates the requester of {@code localNode}, which may be among the owners that it calls. */
-  public Requester(Environment environment, @Nullable Peer localNode) {
-    this.localNode = localNode;
     this.environment = environment;
     this.uploads = new CallWindow(environment.scheduler(), MAX_UPLOAD_BYTES, MAX_UPLOAD_BYTES);
     this.calls = new CallWindow(environment.scheduler(), MIN_CALL_COUNT, INITIAL_CALL_COUNT);
     this.policy = new RetryPolicy(environment);
-  }
-
-  boolean isLocalNode(Peer peer) {
-    return localNode != null && localNode.publicKey().equals(peer.publicKey());
   }
 
   /** Returns the estimate that all of this peer's requests share. */
@@ -182,9 +170,7 @@ public final class Requester {
 
     private void handleReply(Message reply) {
       close();
-      if (getSendCount() == 1
-          && reply.getSerializedSize() <= MAX_SAMPLED_REPLY_BYTES
-          && !isLocalNode(peer)) {
+      if (getSendCount() == 1 && reply.getSerializedSize() <= MAX_SAMPLED_REPLY_BYTES) {
         getRoundTrip().addSample(getElapsedMillis());
       }
       callback.accept(reply);

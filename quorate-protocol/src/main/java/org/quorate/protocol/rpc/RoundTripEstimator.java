@@ -9,11 +9,6 @@ public final class RoundTripEstimator {
   private static final long MAX_MILLIS = 3_000;
   private static final int WINDOW_SAMPLE_COUNT = 32;
 
-  /** One shard's owners. Fewer samples are usually of the peers that have answered first. */
-  private static final int MIN_UNBIASED_SAMPLE_COUNT = 7;
-
-  private static final int MAX_BIAS_FACTOR = 4;
-
   private double meanMillis;
   private double deviationMillis;
   private int sampleCount;
@@ -37,13 +32,8 @@ public final class RoundTripEstimator {
 
   /** Returns a round trip that few replies exceed. */
   public long getSlowMillis() {
-    if (sampleCount == 0) {
-      return INITIAL_MILLIS;
-    }
-    double slowMillis = meanMillis + 3 * deviationMillis;
-    if (sampleCount < MIN_UNBIASED_SAMPLE_COUNT) {
-      slowMillis = Math.max(slowMillis, Math.min(MAX_BIAS_FACTOR * meanMillis, INITIAL_MILLIS));
-    }
-    return Longs.constrainToRange((long) slowMillis, MIN_MILLIS, MAX_MILLIS);
+    return sampleCount == 0
+        ? INITIAL_MILLIS
+        : Longs.constrainToRange((long) (meanMillis + 3 * deviationMillis), MIN_MILLIS, MAX_MILLIS);
   }
 }

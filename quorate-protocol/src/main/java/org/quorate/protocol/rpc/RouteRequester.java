@@ -200,8 +200,7 @@ public final class RouteRequester {
                   .getShardLatencies()
                   .selectNearestOwners(ImmutableList.copyOf(recentPeers), 1));
         }
-        peerCount =
-            peers.isEmpty() || !clock.isSynchronized() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
+        peerCount = peers.isEmpty() ? PEERS_PER_FIRST_REQUEST : peers.size() + 1;
       } else if (!recentPeers.isEmpty() && (retryCount == 0 || !isLarge)) {
         peers.add(Iterables.get(recentPeers, retryCount % recentPeers.size()));
       }

@@ -104,12 +104,8 @@ final class AttemptRequests {
   LockRequest.Builder createReadRequest(Set<ByteString> keys) {
     LockRequest.Builder request =
         createLockRequest(context.clock().getTimestamp() + 2 * getRoundTripMicros());
-    // A new client's mean is that of the nearest node, and a predecessor's may be far higher.
-    long roundTripMicros =
-        Math.max(
-            getRoundTripMicros(),
-            context.isWideArea() ? context.getSlowRoundTripMillis() * 1_000 / 2 : 0);
-    raiseReadBound(context.clock().getTimestamp() + READ_BOUND_ROUND_TRIP_COUNT * roundTripMicros);
+    raiseReadBound(
+        context.clock().getTimestamp() + READ_BOUND_ROUND_TRIP_COUNT * getRoundTripMicros());
     for (ByteString key : Sets.filter(keys, candidate -> !Keys.isReceiptKey(candidate))) {
       firstBoundsByKey.putIfAbsent(key, readBound);
     }

@@ -47,10 +47,8 @@ final class ProgressSender {
       return;
     }
     AttemptOwners owners = attempt.getOwners();
-    // R11: owners whose first grant is late may be too far behind even to reject the attempt.
-    isDue =
-        !owners.hasVoter()
-            && round.getElapsedMillis() >= context.requester().getRoundTrip().getMeanMillis();
+    // R11: owners that have granted nothing may be too far behind even to reject the attempt.
+    isDue = !owners.hasVoter();
     if (isDue) {
       return;
     }
