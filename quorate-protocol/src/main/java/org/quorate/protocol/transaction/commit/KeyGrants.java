@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Escrow;
+import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -31,7 +32,9 @@ final class KeyGrants {
   private final Map<Long, RecordLock> predecessorsByAttempt = new LinkedHashMap<>(2);
 
   private Record newest;
-  private boolean newestLacksValue;
+
+  /** The size of the value that {@link #newest} lacks, or 0. */
+  private int omittedValueBytes;
 
   /** The configuration of the grants so far. */
   private ConfigurationId configuration = ConfigurationId.NONE;
@@ -46,11 +49,11 @@ final class KeyGrants {
    * ignored, because it may be from a fork.
    */
   void addValue(Record record) {
-    if (newestLacksValue
+    if (lacksValue()
         && record.getVersion() == newest.getVersion()
         && record.getTimestamp() == newest.getTimestamp()) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      newestLacksValue = false;
+      omittedValueBytes = 0;
     }
   }
 
@@ -65,9 +68,9 @@ final class KeyGrants {
     }
     if (isNewConfiguration
         || record.getVersion() > newest.getVersion()
-        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
+        || (record.getVersion() == newest.getVersion() && lacksValue())) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      newestLacksValue = grant.getOmittedValueBytes() > 0;
+      omittedValueBytes = grant.getOmittedValueBytes();
     }
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
       RecordLock reported = RecordLock.decode(predecessor.getLock());
@@ -86,7 +89,12 @@ final class KeyGrants {
   }
 
   boolean lacksValue() {
-    return newestLacksValue;
+    return omittedValueBytes > 0;
+  }
+
+  /** Returns whether the missing value is one that only a minority of the owners omits. */
+  boolean lacksInlineValue() {
+    return lacksValue() && omittedValueBytes <= LargeValues.MAX_INLINE_BYTES;
   }
 
   /** Returns whether {@code vote} is a grant whose predecessors all have a known outcome. */
@@ -110,7 +118,7 @@ final class KeyGrants {
       return null;
     }
     Record record = newest;
-    boolean lacksValue = newestLacksValue;
+    boolean lacksValue = lacksValue();
     boolean isFolded = false;
     for (RecordLock commit : listUnappliedCommits()) {
       Change change = commit.getChange();
