@@ -48,7 +48,6 @@ Each file records one design decision: the problem, every option with its number
 
 - [Transport](transport.md)
 - [Datagrams per booking](datagrams.md)
-- [Values in grants](grant-values.md)
 - [One retransmission loop](retransmission.md)
 - [Discovery: finding the closest live peers, and the owners of a shard](discovery.md)
 - [Nodes behind home routers](home-networks.md)

@@ -162,7 +162,7 @@ final class LockVoter {
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);
       } else if (Records.isRecordRead(entry)) {
-        describeRecord(row, request, predecessors, vote);
+        describeRecord(row, predecessors, vote);
       }
     }
     return vote;
@@ -351,11 +351,9 @@ final class LockVoter {
         || locks.getByteCount() > (isLarge ? 2L : 3L) * MAX_LARGE_LOCK_BYTES / 2;
   }
 
-  private void describeRecord(
-      LiveRow row, LockRequest request, List<RecordLock> predecessors, Vote.Builder vote) {
+  private void describeRecord(LiveRow row, List<RecordLock> predecessors, Vote.Builder vote) {
     Record.Builder record = row.getRecord().toBuilder().clearKey();
-    if (GrantValues.omitsValue(
-        row.getRecord(), request, vote.getVoter(), !predecessors.isEmpty())) {
+    if (record.getValue().size() > LargeValues.MAX_INLINE_BYTES) {
       vote.setOmittedValueBytes(record.getValue().size());
       record.clearValue();
     }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.BrokenLocks;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Escrow;
-import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.QuorumTally;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -32,9 +31,7 @@ final class KeyGrants {
   private final Map<Long, RecordLock> predecessorsByAttempt = new LinkedHashMap<>(2);
 
   private Record newest;
-
-  /** The size of the value that {@link #newest} lacks, or 0. */
-  private int omittedValueBytes;
+  private boolean newestLacksValue;
 
   /** The configuration of the grants so far. */
   private ConfigurationId configuration = ConfigurationId.NONE;
@@ -49,11 +46,11 @@ final class KeyGrants {
    * ignored, because it may be from a fork.
    */
   void addValue(Record record) {
-    if (lacksValue()
+    if (newestLacksValue
         && record.getVersion() == newest.getVersion()
         && record.getTimestamp() == newest.getTimestamp()) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      omittedValueBytes = 0;
+      newestLacksValue = false;
     }
   }
 
@@ -68,9 +65,9 @@ final class KeyGrants {
     }
     if (isNewConfiguration
         || record.getVersion() > newest.getVersion()
-        || (record.getVersion() == newest.getVersion() && lacksValue())) {
+        || (record.getVersion() == newest.getVersion() && newestLacksValue)) {
       newest = record.toBuilder().setKey(newest.getKey()).build();
-      omittedValueBytes = grant.getOmittedValueBytes();
+      newestLacksValue = grant.getOmittedValueBytes() > 0;
     }
     for (Vote.Predecessor predecessor : grant.getPredecessorsList()) {
       RecordLock reported = RecordLock.decode(predecessor.getLock());
@@ -89,12 +86,7 @@ final class KeyGrants {
   }
 
   boolean lacksValue() {
-    return omittedValueBytes > 0;
-  }
-
-  /** Returns whether the missing value is one that only a minority of the owners omits. */
-  boolean lacksInlineValue() {
-    return lacksValue() && omittedValueBytes <= LargeValues.MAX_INLINE_BYTES;
+    return newestLacksValue;
   }
 
   /** Returns whether {@code vote} is a grant whose predecessors all have a known outcome. */
@@ -118,7 +110,7 @@ final class KeyGrants {
       return null;
     }
     Record record = newest;
-    boolean lacksValue = lacksValue();
+    boolean lacksValue = newestLacksValue;
     boolean isFolded = false;
     for (RecordLock commit : listUnappliedCommits()) {
       Change change = commit.getChange();

@@ -2,11 +2,9 @@ package org.quorate.protocol.transaction.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +14,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.protocol.ConfigurationId;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.LargeValues;
 import org.quorate.protocol.Peer;
 import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
@@ -37,8 +34,6 @@ import org.quorate.protocol.wire.Vote;
 final class ReadRound extends LockRound {
   private static final int EXPECTED_ENTRY_BYTES = 400;
 
-  private record ValueSource(Peer owner, Vote grant) {}
-
   private final LockRequest request;
   private final ReadPlan plan;
   private final Consumer<ReadRound> onComplete;
@@ -47,10 +42,6 @@ final class ReadRound extends LockRound {
   private final Set<ByteString> skippedKeys = new HashSet<>();
   private final OutcomeSubscriptions predecessors;
   private final ValueDownloads downloads;
-
-  /** The grants whose omitted value is expected in another grant of the quorum. */
-  private final ListMultimap<ByteString, ValueSource> deferredSources = ArrayListMultimap.create();
-
   private long startMillis;
   private long latestWriterMillis;
 
@@ -186,29 +177,19 @@ final class ReadRound extends LockRound {
       latestWriterMillis = context.getMonotonicMillis();
     }
     grants.addGrant(vote);
-    if (!grants.lacksInlineValue()) {
-      grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
-    }
-    if (vote.getOmittedValueBytes() == 0 || !grants.lacksValue()) {
-      return;
-    }
-    if (vote.getOmittedValueBytes() <= LargeValues.MAX_INLINE_BYTES) {
-      deferredSources.put(vote.getKey(), new ValueSource(sender, vote));
-    } else if (plan.needsValue(vote.getKey())
+    grants.addValue(plan.knownRecords().getOrDefault(vote.getKey(), Record.getDefaultInstance()));
+    if (vote.getOmittedValueBytes() > 0
+        && grants.lacksValue()
+        && plan.needsValue(vote.getKey())
         && attempt.getListener().admitValue(vote.getKey(), vote.getOmittedValueBytes())) {
-      startDownload(new ValueSource(sender, vote));
+      downloads.addSource(
+          sender,
+          ReadReply.Entry.newBuilder()
+              .setVoter(vote.getVoter())
+              .setRecord(vote.getRecord().toBuilder().setKey(vote.getKey()))
+              .setOmittedValueBytes(vote.getOmittedValueBytes())
+              .build());
     }
-  }
-
-  private void startDownload(ValueSource source) {
-    Vote grant = source.grant();
-    downloads.addSource(
-        source.owner(),
-        ReadReply.Entry.newBuilder()
-            .setVoter(grant.getVoter())
-            .setRecord(grant.getRecord().toBuilder().setKey(grant.getKey()))
-            .setOmittedValueBytes(grant.getOmittedValueBytes())
-            .build());
   }
 
   @Override
@@ -223,20 +204,12 @@ final class ReadRound extends LockRound {
         continue;
       }
       ByteString key = target.getKey();
-      KeyGrants grants = getGrants(key);
-      grants.addValue(downloads.getRecord(key));
-      LockedRecord locked = grants.findRecord(target.getTally());
+      getGrants(key).addValue(downloads.getRecord(key));
+      LockedRecord locked = getGrants(key).findRecord(target.getTally());
       if (locked == null) {
         subscribeToPredecessors(target);
-      } else if (!locked.lacksValue() || !(plan.needsValue(key) || grants.lacksInlineValue())) {
+      } else if (!locked.lacksValue() || !plan.needsValue(key)) {
         records.put(key, locked);
-        continue;
-      }
-      if (grants.lacksInlineValue() && target.getTally().hasQuorum(LockRound::isGrant)) {
-        // The owners that have sent a value are behind.
-        deferredSources.removeAll(key).stream()
-            .filter(source -> target.getTally().matchesConfiguration(source.grant().getVoter()))
-            .forEach(this::startDownload);
       }
     }
     if (Iterables.all(getTargets(), this::isSatisfied)) {
