@@ -46,10 +46,13 @@ final class LockBreaker {
   private final JobWindow jobs;
   private final Table<Long, ByteString, Task> tasks = HashBasedTable.create();
 
-  LockBreaker(OwnerContext context) {
+  /** For a decision shard, the latest attempt for which its probe has failed. */
+  private final Map<Long, Long> orphanIdsByLostShard = new BoundedMap<>(MAX_LOST_SHARD_COUNT);
+
+  LockBreaker(OwnerContext context, QuorumProbes probes) {
     this.context = context;
     this.peer = context.peer();
-    this.probes = new QuorumProbes(context);
+    this.probes = probes;
     this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
   }
 

@@ -69,9 +69,10 @@ public final class RecordOwner {
   public RecordOwner(OwnerContext context, BackgroundBudget budget) {
     this.context = context;
     locks = context.rows().getLockTable();
-    LockBreaker breaker = new LockBreaker(context);
+    QuorumProbes probes = new QuorumProbes(context);
+    LockBreaker breaker = new LockBreaker(context, probes);
     holders = new LockHolders(context, breaker, this::applyOutcome);
-    releases = new ReleaseReporter(context.peer(), context.store());
+    releases = new ReleaseReporter(context.peer(), context.store(), probes);
     reads = new ReadService(context, holders);
     listings = new ListService(context);
     changes = new ChangeService(context, budget);

@@ -144,7 +144,10 @@ public final class CopyServer {
     }
     DeltaReply.Builder reply =
         DeltaReply.newBuilder()
-            .setCursor(renewCursor(replica))
+            .setCursor(
+                renewCursor(replica).toBuilder()
+                    .setFirstEpochWithoutBarrier(
+                        request.hasHandoff() ? replica.getBarriers().getEpochForSuccessor() : 0))
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
       replica.startTerm(context.peer().clock().getMillis());

@@ -49,7 +49,8 @@ final class ReadRound extends LockRound {
   private long decisionMillis;
 
   // What the coordinator knew of the decision shard before it asked for any lock of this round.
-  private final ConfigurationId knownDecisionId;
+  // A later epoch is as good if no barrier lies in between.
+  private ConfigurationId knownDecisionId;
   private final ImmutableSet<Long> knownBarrierHashes;
 
   /** A revival's barrier may have passed between the start of this round and the receipt's lock. */
@@ -270,7 +271,14 @@ final class ReadRound extends LockRound {
       mayFollowBarrier = true;
       context.routes().addBarrierHash(hash);
     }
-    mayFollowBarrier |= !knownDecisionId.hasSameOwners(ConfigurationId.fromVoter(grant.getVoter()));
+    ConfigurationId id = ConfigurationId.fromVoter(grant.getVoter());
+    long firstEpoch = grant.getFirstEpochWithoutBarrier();
+    if (firstEpoch != 0
+        && firstEpoch <= knownDecisionId.epoch()
+        && knownDecisionId.hasSameBranch(id)) {
+      knownDecisionId = id;
+    }
+    mayFollowBarrier |= !knownDecisionId.hasSameOwners(id);
   }
 
   private KeyGrants getGrants(ByteString key) {
