@@ -43,7 +43,7 @@ owners, and its receipt only after the barrier.
 | A mark in memory, for one epoch | Chosen. A grant of a receipt has a hash of the barriers that its owner has answered. If the coordinator knew that hash and that epoch before it asked for its read locks, no barrier lies in between. Otherwise it repeats the round. |
 
 A route is known before its predecessor is sealed, so an owner that has accepted a successor answers no barrier. Each of the three conditions has a weakening in the model.
-The cost is one round trip, once, for a client that lacks a route of its decision shard, and after a revival. [Handoffs pass the mark on](renunciation.md#two-more-changes).
+The cost is one round trip, once, for a client that lacks the current route of its decision shard, and after a revival.
 The revival still waits 3 s, for another reason: without that, it opened beside a majority that had just returned (`PausedRevivalScenarioTest`).
 
 A survivor may miss a chosen break and still get the rival's commit. The closed shard then took the excluded write for one that had committed, and both rivals won.

@@ -18,8 +18,7 @@ VARIABLES lostVersion,  \* the key's version in the lost chain
           stage,        \* "lost", "taking" the lost chain's writes, "raising" or "open"
           barrier,      \* for each decision owner: "unasked", "waiting" or "clear"
           marked,       \* those that have answered the barrier in their current epoch
-          handoff,      \* of the decision shard: "none", "chosen", "active", or "continued"
-                        \* if a new owner has merged a majority that had answered no barrier
+          handoff,      \* of the decision shard: "none", "chosen" or "active"
           knowsHandoff, \* the coordinator had that route when it asked for the read lock
           receipt,      \* the attempt's receipt lock at each of them: "none", "held" or "ended"
           readVersion,  \* the version that the lost chain has granted, or None
@@ -148,11 +147,7 @@ ListReceiptLocks(owner) ==
 
 AdvanceHandoff ==
   \/ handoff = "none" /\ handoff' = "chosen" /\ UNCHANGED <<barrier, marked>>
-  \/ /\ handoff = "chosen" /\ marked' = {}
-     /\ handoff' = IF (Owners \ marked) \in Quorums \/ (marked # Owners /\ Weakening = "InheritFromOneOwner")
-                   THEN "continued" ELSE "active"
-     (* A quorum answers in one epoch. *)
-     /\ barrier' = IF IsPastBarrier THEN barrier ELSE [owner \in Owners |-> "unasked"]
+  \/ handoff = "chosen" /\ handoff' = "active" /\ marked' = {} /\ UNCHANGED barrier
 
 Next ==
   /\ UNCHANGED lostVersion

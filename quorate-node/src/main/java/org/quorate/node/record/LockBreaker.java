@@ -46,13 +46,10 @@ final class LockBreaker {
   private final JobWindow jobs;
   private final Table<Long, ByteString, Task> tasks = HashBasedTable.create();
 
-  /** For a decision shard, the latest attempt for which its probe has failed. */
-  private final Map<Long, Long> orphanIdsByLostShard = new BoundedMap<>(MAX_LOST_SHARD_COUNT);
-
-  LockBreaker(OwnerContext context, QuorumProbes probes) {
+  LockBreaker(OwnerContext context) {
     this.context = context;
     this.peer = context.peer();
-    this.probes = probes;
+    this.probes = new QuorumProbes(context);
     this.jobs = new JobWindow(peer, MAX_RUNNING_COUNT, SLICE_MILLIS);
   }
 

@@ -158,9 +158,6 @@ final class LockVoter {
       }
       if (Keys.isReceiptKey(row.getKey())) {
         vote.setBarrierHash(replica.getBarriers().getHash());
-        if (entry.getEpoch() < replica.getId().getEpoch()) {
-          vote.setFirstEpochWithoutBarrier(replica.getBarriers().getFirstEpochWithoutBarrier());
-        }
       }
       if (Records.isShared(entry.getChange())) {
         describeSharedLocks(row, request, entry.getChange(), vote);

@@ -69,10 +69,9 @@ public final class RecordOwner {
   public RecordOwner(OwnerContext context, BackgroundBudget budget) {
     this.context = context;
     locks = context.rows().getLockTable();
-    QuorumProbes probes = new QuorumProbes(context);
-    LockBreaker breaker = new LockBreaker(context, probes);
+    LockBreaker breaker = new LockBreaker(context);
     holders = new LockHolders(context, breaker, this::applyOutcome);
-    releases = new ReleaseReporter(context.peer(), context.store(), probes);
+    releases = new ReleaseReporter(context.peer(), context.store());
     reads = new ReadService(context, holders);
     listings = new ListService(context);
     changes = new ChangeService(context, budget);

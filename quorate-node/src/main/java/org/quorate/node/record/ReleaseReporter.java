@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.JobWindow;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
-import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.rpc.PeerContext;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.paxos.OutcomeQuery;
@@ -36,11 +35,9 @@ final class ReleaseReporter {
   private final UnreportedIds unreportedIds;
   private final DroppedIdLog droppedIds;
   private final JobWindow jobs;
-  private final QuorumProbes probes;
   private final Map<ByteString, Report> reportsByTransactionId = new HashMap<>();
 
-  ReleaseReporter(PeerContext peer, NodeStore store, QuorumProbes probes) {
-    this.probes = probes;
+  ReleaseReporter(PeerContext peer, NodeStore store) {
     this.unreportedIds = new UnreportedIds(store);
     this.peer = peer;
     this.droppedIds =
@@ -83,7 +80,6 @@ final class ReleaseReporter {
     private final ByteString receiptKey;
     private Timer job = Timer.NONE;
     private Timer call = Timer.NONE;
-    private boolean hasQuorum;
 
     Report(ByteString transactionId, long attemptId, long delayMillis) {
       request =
@@ -92,55 +88,34 @@ final class ReleaseReporter {
               .setAttemptId(attemptId)
               .build();
       receiptKey = Keys.getReceiptKey(transactionId);
-      peer.schedule(delayMillis, this::submitJob);
-    }
-
-    private void submitJob() {
-      job =
-          jobs.submitJob(
-              Keys.computePosition(receiptKey), peer.getMonotonicMillis(), this::startJob);
+      peer.schedule(
+          delayMillis,
+          () ->
+              job =
+                  jobs.submitJob(
+                      Keys.computePosition(receiptKey), peer.getMonotonicMillis(), this::startJob));
     }
 
     private Timer startJob() {
-      ShardRoute route = peer.routes().findRoute(Keys.computePosition(receiptKey));
-      if (hasQuorum) {
-        hasQuorum = false;
-        sendReport();
-      } else if (route != null
-          && peer.routes().hasRecentOutage(route.getShard(), peer.getMonotonicMillis())) {
-        awaitQuorum();
-      } else {
-        call = CommittedRead.fetchRecord(peer, receiptKey, this::handleReceipt)::close;
-      }
+      readReceipt();
       return () -> call.cancel();
     }
 
-    /** R11: reports accumulate during an outage, so they share one probe of their shard. */
-    private void awaitQuorum() {
-      job.cancel();
-      probes.probeShard(
-          receiptKey,
-          hasAnswered -> {
-            hasQuorum = hasAnswered;
-            submitJob();
-          });
+    private void readReceipt() {
+      call = CommittedRead.fetchRecord(peer, receiptKey, this::handleReceipt)::close;
     }
 
     private void handleReceipt(@Nullable Record receipt) {
       if (receipt == null) {
-        awaitQuorum();
+        readReceipt();
       } else if (receipt.getVersion() > 0) {
         finishReport();
       } else {
-        sendReport();
+        peer.countEvent("releases_reported");
+        OutcomeQuery query = new OutcomeQuery(peer, request, outcome -> finishReport());
+        call = query::close;
+        query.start();
       }
-    }
-
-    private void sendReport() {
-      peer.countEvent("releases_reported");
-      OutcomeQuery query = new OutcomeQuery(peer, request, outcome -> finishReport());
-      call = query::close;
-      query.start();
     }
 
     private void finishReport() {

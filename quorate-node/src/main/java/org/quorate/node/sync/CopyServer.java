@@ -144,10 +144,7 @@ public final class CopyServer {
     }
     DeltaReply.Builder reply =
         DeltaReply.newBuilder()
-            .setCursor(
-                renewCursor(replica).toBuilder()
-                    .setFirstEpochWithoutBarrier(
-                        request.hasHandoff() ? replica.getBarriers().getEpochForSuccessor() : 0))
+            .setCursor(renewCursor(replica))
             .setReadTimestamp(context.readMarks().getHighestMark());
     if (request.getIsRecovery()) {
       replica.startTerm(context.peer().clock().getMillis());

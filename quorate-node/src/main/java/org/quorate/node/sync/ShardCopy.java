@@ -297,29 +297,11 @@ final class ShardCopy {
     if (isBackfill) {
       context.replicas().finishBackfill(joiningReplica);
     } else {
-      inheritBarriers(joiningReplica);
       context
           .replicas()
           .activateReplica(
               joiningReplica, isWhole ? null : findMissingOutcomes(), missingOutcomeBytes);
     }
-  }
-
-  private void inheritBarriers(Replica replica) {
-    if (replica.isInherited()) {
-      return; // An earlier process may have answered a barrier in this role.
-    }
-    List<Long> epochs = new ArrayList<>();
-    for (SourceCopy source : Iterables.concat(sources, fallbacksByOwnerIndex.values())) {
-      if (source.isMerged()) {
-        epochs.add(source.getFirstEpochWithoutBarrier());
-      }
-    }
-    Replica own = context.replicas().findReplica(sourceReplica);
-    if (own != null && own.holdsState()) {
-      epochs.add(own.getBarriers().getEpochForSuccessor());
-    }
-    replica.getBarriers().inheritEpochs(epochs, replica.getId().getEpoch());
   }
 
   private boolean isMerged(boolean needsOutcomes) {

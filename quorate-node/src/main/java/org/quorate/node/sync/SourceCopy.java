@@ -81,11 +81,6 @@ final class SourceCopy {
     return mergedCursor != null;
   }
 
-  /** Returns the {@code first_epoch_without_barrier} of that final state. */
-  long getFirstEpochWithoutBarrier() {
-    return requireNonNull(mergedCursor).getFirstEpochWithoutBarrier();
-  }
-
   /** Returns the end of the periods whose outcomes that final state lacks, or 0. */
   int getMissingEndPeriod() {
     return mergedCursor == null ? 0 : mergedCursor.getMissing().getEndPeriod();

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quorate.api.Outcome;
 import org.quorate.api.TransactionRequest;
-import org.quorate.protocol.Keys;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReceiptLockRequest;
 import org.quorate.testkit.simulation.SimulatedClient;
@@ -69,14 +68,13 @@ class LateReceiptScenarioTest extends ShardedScenario {
     assertOneRepetition(addClient());
   }
 
-  /** The grants of the new epoch do not name the barrier. */
+  /** The new epoch would have forgotten a barrier. */
   @Test
-  void firstTransactionAfterBarrierAndHandoffsRepeatsItsReadRound() {
+  void onlyFirstTransactionAfterHandoffRepeatsItsReadRound() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
-    sendBarrier(addClient());
-
-    restartTwoDecisionOwners();
+    decisionOwners.get(0).restart();
+    runSeconds(20);
 
     assertOneRepetition(client);
   }
@@ -85,7 +83,6 @@ class LateReceiptScenarioTest extends ShardedScenario {
   void repetitionStartsBeforeRecordOwnersAnswer() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
-    sendBarrier(addClient());
     decisionOwners.get(0).restart();
     runSeconds(20);
     MessageRule recordVotes = holdMessages(Messages.VOTES.and(matchKey(KEY)));
@@ -103,7 +100,6 @@ class LateReceiptScenarioTest extends ShardedScenario {
   void roundRepeatsAtItsEndIfNewRouteIsLost() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();
-    sendBarrier(addClient());
     decisionOwners.get(0).restart();
     runSeconds(20);
     dropMessages(matchRecipients(client).and(matchMessage(Message::hasRouteUpdate)));
@@ -111,28 +107,6 @@ class LateReceiptScenarioTest extends ShardedScenario {
     assertCommitted(startCommit(client, createRemoteId(client), createBlindPut("9")));
 
     assertThat(NodeState.getCount(client, "read_rounds_repeated")).isOne();
-  }
-
-  @Test
-  void handoffsWithoutBarrierRepeatNoReadRound() {
-    startShardedCluster(createSettings());
-    SimulatedClient client = addClient();
-
-    restartTwoDecisionOwners();
-
-    assertCommitted(startCommit(client, createRemoteId(client), createBlindPut("9")));
-    assertThat(NodeState.getCount(client, "read_rounds_repeated")).isZero();
-  }
-
-  private void sendBarrier(SimulatedClient operator) {
-    countBarrierReplies(operator, Keys.computePosition(getReceiptKey(createRemoteId(operator))));
-  }
-
-  private void restartTwoDecisionOwners() {
-    for (SimulatedNode owner : decisionOwners.subList(0, 2)) {
-      owner.restart();
-      runSeconds(20);
-    }
   }
 
   private void assertOneRepetition(SimulatedClient client) {
@@ -147,16 +121,16 @@ class LateReceiptScenarioTest extends ShardedScenario {
   void ownerWithAcceptedSuccessorAnswersNoBarrier() {
     startCluster(3);
     SimulatedClient operator = addClient();
-    assertThat(countBarrierReplies(operator, /* position= */ 0)).isEqualTo(3);
+    assertThat(countBarrierReplies(operator)).isEqualTo(3);
     MessageRule handoffs = dropMessages(matchMessage(Message::hasHandoff));
     nodeC.restart();
     awaitMatches(handoffs, 1);
     dropMessages(FROM_NODE.and(TO_NODE));
 
-    assertThat(countBarrierReplies(operator, /* position= */ 0)).isZero();
+    assertThat(countBarrierReplies(operator)).isZero();
   }
 
-  private int countBarrierReplies(SimulatedClient operator, long position) {
+  private int countBarrierReplies(SimulatedClient operator) {
     List<Envelope> replies = watchMessages(matchMessage(Message::hasReceiptLockReply));
     for (SimulatedNode node : cluster.getNodes()) {
       operator
@@ -165,8 +139,7 @@ class LateReceiptScenarioTest extends ShardedScenario {
           .send(
               node.getHost().getPeer(),
               Message.newBuilder()
-                  .setReceiptLockRequest(
-                      ReceiptLockRequest.newBuilder().setBarrierId(1).setPosition(position)));
+                  .setReceiptLockRequest(ReceiptLockRequest.newBuilder().setBarrierId(1)));
     }
     runSeconds(1);
     return replies.size();

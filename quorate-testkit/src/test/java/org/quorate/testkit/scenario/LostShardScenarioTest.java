@@ -291,39 +291,6 @@ class LostShardScenarioTest extends ShardedScenario {
   }
 
   @Test
-  void reportsOfReleasedAttemptsShareOneProbe() {
-    startShardedCluster(createSettings());
-    SimulatedClient client = addClient();
-    List<SimulatedNode> victims = decisionOwners.subList(0, 4);
-    victims.forEach(SimulatedNode::pause);
-    List<Call> calls =
-        findNeighborKeys(20).stream()
-            .map(
-                key ->
-                    startCommit(
-                        client,
-                        createRemoteId(client),
-                        TransactionRequest.newBuilder().put(key, "1").build()))
-            .toList();
-    runSeconds(25);
-    List<Envelope> reads =
-        watchMessages(
-            Messages.PROBE
-                .and(Messages.matchSenders(nodeA))
-                .and(Messages.matchRecipients(victims.get(0))));
-
-    runSeconds(5);
-
-    assertThat(reads.stream().map(read -> read.message().getRequestId()).distinct().count())
-        .isBetween(1L, 5L);
-    victims.forEach(SimulatedNode::resume);
-    runSeconds(30);
-    assertThat(calls)
-        .extracting(call -> client.startPeekOutcome(call.id()).awaitResult())
-        .containsOnly(Outcome.ABORTED);
-  }
-
-  @Test
   void ownerOfManyOrphansRepeatsEachQueryEveryFourSeconds() {
     startShardedCluster(createSettings());
     SimulatedClient client = addClient();

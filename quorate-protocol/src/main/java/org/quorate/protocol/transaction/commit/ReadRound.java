@@ -49,8 +49,7 @@ final class ReadRound extends LockRound {
   private long decisionMillis;
 
   // What the coordinator knew of the decision shard before it asked for any lock of this round.
-  // A later epoch is as good if no barrier lies in between.
-  private ConfigurationId knownDecisionId;
+  private final ConfigurationId knownDecisionId;
   private final ImmutableSet<Long> knownBarrierHashes;
 
   /** A revival's barrier may have passed between the start of this round and the receipt's lock. */
@@ -271,14 +270,7 @@ final class ReadRound extends LockRound {
       mayFollowBarrier = true;
       context.routes().addBarrierHash(hash);
     }
-    ConfigurationId id = ConfigurationId.fromVoter(grant.getVoter());
-    long firstEpoch = grant.getFirstEpochWithoutBarrier();
-    if (firstEpoch != 0
-        && firstEpoch <= knownDecisionId.epoch()
-        && knownDecisionId.hasSameBranch(id)) {
-      knownDecisionId = id;
-    }
-    mayFollowBarrier |= !knownDecisionId.hasSameOwners(id);
+    mayFollowBarrier |= !knownDecisionId.hasSameOwners(ConfigurationId.fromVoter(grant.getVoter()));
   }
 
   private KeyGrants getGrants(ByteString key) {
