@@ -85,6 +85,11 @@ final class KeyGrants {
                 !predecessorsByAttempt.containsKey(predecessor.getLock().getAttemptId()));
   }
 
+  /** Returns the timestamp of the newest record in any grant, or 0. */
+  long getNewestTimestamp() {
+    return newest.getTimestamp();
+  }
+
   boolean lacksValue() {
     return newestLacksValue;
   }
