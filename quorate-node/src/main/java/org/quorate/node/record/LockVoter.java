@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.node.owner.OwnerContext;
 import org.quorate.node.owner.RequestGate;
@@ -13,6 +15,7 @@ import org.quorate.node.replica.Replica;
 import org.quorate.node.state.LiveRow;
 import org.quorate.node.state.LockTable;
 import org.quorate.protocol.Ballots;
+import org.quorate.protocol.BoundedMap;
 import org.quorate.protocol.Escrow;
 import org.quorate.protocol.HeapLimits;
 import org.quorate.protocol.Keys;
@@ -50,20 +53,21 @@ final class LockVoter {
 
   private static final int MAX_LOCK_COUNT = 2_048;
   private static final int MAX_LARGE_LOCK_BYTES = HeapLimits.scaleBytes(20 << 20);
+  private static final int MAX_DECLINED_KEY_COUNT = 1_024;
 
   private final OwnerContext context;
   private final LockTable locks;
   private final LockHolders holders;
   private final BreakAcceptor breaks;
 
-  private final DeclinedVersions declines;
+  /** The timestamp of the version that a transaction last read from a key without writing. */
+  private final Map<ByteString, Long> declinedTimestamps = new BoundedMap<>(MAX_DECLINED_KEY_COUNT);
 
   LockVoter(OwnerContext context, LockHolders holders, BreakAcceptor breaks) {
     this.breaks = breaks;
     this.context = context;
     this.locks = context.rows().getLockTable();
     this.holders = holders;
-    this.declines = new DeclinedVersions(context.peer());
     context.peer().environment().load().setSaturationCheck(() -> isFull(/* isLarge= */ false));
   }
 
@@ -90,7 +94,7 @@ final class LockVoter {
 
   /** Notes that a transaction has read the record of {@code row} and will not write. */
   void recordDecline(LiveRow row) {
-    declines.addDecline(row);
+    declinedTimestamps.put(row.getKey(), row.getRecord().getTimestamp());
   }
 
   /**
@@ -143,8 +147,6 @@ final class LockVoter {
       locks.acknowledgeWrite(row, request, entry);
       vote.setMayLackBreak(
           mayLackBreak(replica, row.getBreakRegister(request.getAttemptId()), entry));
-    } else if (kind == Vote.Kind.DECLINED) {
-      vote.setRecord(Record.newBuilder().setTimestamp(row.getRecord().getTimestamp()));
     } else if (kind == Vote.Kind.GRANTED) {
       List<RecordLock> predecessors =
           listBlockingLocks(replica, row, request.getAttemptId(), entry);
@@ -289,15 +291,15 @@ final class LockVoter {
   }
 
   private Vote.Kind classifyReadLock(LiveRow row, LockRequest request, boolean hasOlderWaiter) {
-    if (row.getLock(request.getAttemptId()) != null) {
+    int exclusiveCount = row.countExclusiveLocks();
+    if (row.getLock(request.getAttemptId()) != null
+        || (exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter)) {
       return Vote.Kind.GRANTED;
     }
-    int exclusiveCount = Iterables.size(Iterables.filter(row.getLocks(), lock -> !lock.isShared()));
-    boolean hasRoom = exclusiveCount <= Records.MAX_PREDECESSOR_COUNT && !hasOlderWaiter;
-    if (declines.divertRequest(row, request, hasRoom)) {
+    long timestamp = row.getRecord().getTimestamp();
+    if (declinedTimestamps.getOrDefault(row.getKey(), -1L) == timestamp
+        && timestamp >= request.getSnapshotTimestamp()) {
       return Vote.Kind.DECLINED;
-    } else if (hasRoom) {
-      return Vote.Kind.GRANTED;
     }
     return request.getMayQueue() ? Vote.Kind.WAITING : Vote.Kind.DENIED;
   }

@@ -205,10 +205,9 @@ final class ReadService {
   /** Returns an answer that the reader can complete by following {@code locks}, or null. */
   private ReadReply.@Nullable Entry describeHold(
       Replica replica, LiveRow row, List<RecordLock> locks, long timestamp) {
-    boolean isSmall = row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
-    boolean namesLocks =
-        areFewReadLocks(locks) ? isSmall || hasLongLock(locks) : isSmall && locks.size() == 1;
-    if (row.isBusy() || !namesLocks) {
+    boolean isSoleSmallLock =
+        locks.size() == 1 && row.getRecord().getValue().size() <= LargeValues.MAX_INLINE_BYTES;
+    if (row.isBusy() || !(isSoleSmallLock || areLongReadLocks(locks))) {
       return null;
     }
     List<Lock> descriptions =
@@ -223,13 +222,10 @@ final class ReadService {
   /**
    * A function may hold such locks until its timeout, and a reader passes them by their progress.
    */
-  private static boolean areFewReadLocks(List<RecordLock> locks) {
+  private boolean areLongReadLocks(List<RecordLock> locks) {
     return locks.size() <= Records.MAX_PREDECESSOR_COUNT + 1
-        && !Iterables.any(locks, RecordLock::hasChange);
-  }
-
-  private boolean hasLongLock(List<RecordLock> locks) {
-    return Iterables.any(
+        && !Iterables.any(locks, RecordLock::hasChange)
+        && Iterables.any(
             locks, lock -> holders.getHeldMillis(lock.getAttemptId()) > LONG_READ_LOCK_MILLIS);
   }
 

@@ -26,7 +26,6 @@ public final class Requester {
   private static final int INITIAL_CALL_COUNT = 256;
   private static final int MAX_SILENT_SHARD_COUNT = 1_024;
 
-  private final KnownVersions knownVersions = new KnownVersions();
   private final Environment environment;
   private final CallWindow uploads;
   private final CallWindow calls;
@@ -58,10 +57,6 @@ public final class Requester {
 
   CallWindow getUploads() {
     return uploads;
-  }
-
-  public KnownVersions getKnownVersions() {
-    return knownVersions;
   }
 
   /** Returns the monotonic time of the next route lookup of each shard that answers no query. */

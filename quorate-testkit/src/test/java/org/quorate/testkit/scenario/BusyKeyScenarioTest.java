@@ -52,27 +52,6 @@ final class BusyKeyScenarioTest extends MemberScenario {
     verifyChanges(Map.of());
   }
 
-  /** The second function finds the first one's lock, and the adds that have queued behind it. */
-  @Test
-  void functionsCommitAmongFortyAddsEachSecond() {
-    TransactionRequest increment =
-        TransactionRequest.newBuilder().add(COUNTER, 1, 0, Long.MAX_VALUE).build();
-    TransactionRequest reset = TransactionRequest.newBuilder().put(COUNTER, "0").build();
-    SimulatedClient client = addClient();
-    List<Call> calls = new ArrayList<>();
-
-    for (int index = 0; index < 200; index++) {
-      calls.add(startCommit(rival, increment));
-      if (index == 40 || index == 88 || index == 136) {
-        calls.add(startTransaction(client, createFunction(client, List.of(COUNTER), 1_000, reset)));
-      }
-      cluster.runFor(Duration.ofMillis(25));
-    }
-
-    calls.forEach(Scenario::assertCommitted);
-    cluster.checkHistory();
-  }
-
   @Test
   void queuedFunctionWaitsUntilMembersTimeout() {
     ada.setTimeout(Duration.ofSeconds(60));

@@ -85,11 +85,6 @@ final class KeyGrants {
                 !predecessorsByAttempt.containsKey(predecessor.getLock().getAttemptId()));
   }
 
-  /** Returns the timestamp of the newest record in any grant, or 0. */
-  long getNewestTimestamp() {
-    return newest.getTimestamp();
-  }
-
   boolean lacksValue() {
     return newestLacksValue;
   }

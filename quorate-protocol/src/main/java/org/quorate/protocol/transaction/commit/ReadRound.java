@@ -19,7 +19,6 @@ import org.quorate.protocol.RecordLock;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.Shards;
 import org.quorate.protocol.routing.ShardRoute;
-import org.quorate.protocol.rpc.KnownVersions;
 import org.quorate.protocol.transaction.commit.AttemptFailure.Kind;
 import org.quorate.protocol.transaction.paxos.OutcomeSubscriptions;
 import org.quorate.protocol.transaction.value.ValueDownloads;
@@ -166,11 +165,6 @@ final class ReadRound extends LockRound {
   protected void observeVote(Peer sender, Vote vote) {
     if (vote.getKind() == Vote.Kind.SKIPPED) {
       skippedKeys.add(vote.getKey());
-    } else if (vote.getKind() == Vote.Kind.DECLINED) {
-      // The snapshot that follows needs no validation if these versions are still current.
-      KnownVersions versions = context.requester().getKnownVersions();
-      versions.addVersion(vote.getKey(), vote.getRecord().getTimestamp());
-      grantsByKey.forEach((key, grants) -> versions.addVersion(key, grants.getNewestTimestamp()));
     }
     if (!isGrant(vote) || isSatisfied(getTarget(vote.getKey()))) {
       return;

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,9 +53,6 @@ public final class OrderedRead {
 
   /** For each key, the timestamp of a commit that an owner had reported before {@link #start}. */
   private Map<ByteString, Long> reportedTimestamps = ImmutableMap.of();
-
-  /** For each key, the version that other calls had seen before the current read began. */
-  private Map<ByteString, Long> knownTimestamps = ImmutableMap.of();
 
   private Map<ByteString, Record> previousRecords = ImmutableMap.of();
 
@@ -185,7 +183,6 @@ public final class OrderedRead {
   private void startRead(long minTimestamp) {
     requiredVersions.clear();
     requiredTimestamp = 0;
-    knownTimestamps = context.requester().getKnownVersions().copyTimestamps(keys);
     read.start(minTimestamp);
   }
 
@@ -195,12 +192,7 @@ public final class OrderedRead {
       return;
     }
     Map<ByteString, Record> recent =
-        Maps.filterValues(
-            records,
-            record -> !read.precedesStart(record) && !isReported(record) && !isKnown(record));
-    records.forEach(
-        (key, record) ->
-            context.requester().getKnownVersions().addVersion(key, record.getTimestamp()));
+        Maps.filterValues(records, record -> !read.precedesStart(record) && !isReported(record));
     previousRecords = records;
     Set<ByteString> validatedKeys =
         recent.size() == 1 && Iterables.all(recent.values(), this::precedesLaterCommits)
@@ -218,11 +210,6 @@ public final class OrderedRead {
     context.countEvent("read_validations");
     validation = new Validation(validatedKeys, records);
     validation.start();
-  }
-
-  /** A higher timestamp proves nothing, because it may be from a fork (R7). */
-  private boolean isKnown(Record record) {
-    return record.getTimestamp() == knownTimestamps.getOrDefault(record.getKey(), 0L);
   }
 
   /** The commit of a guarded update, which names no writer, says nothing of the earlier ones. */
@@ -281,13 +268,18 @@ public final class OrderedRead {
     long delayMillis = 0;
     if (needsBarrier()) {
       requestBarrier();
-      delayMillis = barrier.computeReadDelayMillis(minTimestamp);
+      // The keys keep changing until the timestamps of new attempts reach the barrier.
+      delayMillis =
+          (barrier.getTimestamp() - Math.max(minTimestamp, context.clock().getTimestamp())) / 1_000;
     }
     if (baseRecords.isEmpty()) {
       baseRecords = previousRecords;
     }
     retryCount++;
-    retryTimer = context.schedule(delayMillis, () -> startRead(minTimestamp));
+    retryTimer =
+        context.schedule(
+            Longs.constrainToRange(delayMillis, 0, context.getSlowRoundTripMillis()),
+            () -> startRead(minTimestamp));
   }
 
   /** A barrier delays writers, so it is for keys that are unlikely to pause by themselves. */

@@ -1,7 +1,6 @@
 package org.quorate.protocol.transaction.read;
 
 import com.google.common.math.LongMath;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -34,19 +33,9 @@ public final class ReadBarrier {
     this.context = context;
   }
 
-  /**
-   * Returns the delay of the next read of keys whose latest write is at {@code latestTimestamp}.
-   * They keep changing until the timestamps of new attempts reach the barrier. On a busy key the
-   * last attempts then need a confirmation, which each read would force them to repeat.
-   */
-  long computeReadDelayMillis(long latestTimestamp) {
-    long startMillis =
-        (request.getTimestamp() - Math.max(latestTimestamp, context.clock().getTimestamp()))
-            / 1_000;
-    if (periodMillis == 0 || startMillis > 3 * context.getSlowRoundTripMillis()) {
-      return Longs.constrainToRange(startMillis, 0, context.getSlowRoundTripMillis());
-    }
-    return Math.max(startMillis + getLeadMillis(), 0);
+  /** Returns the timestamp above which the latest lease defers attempts. */
+  long getTimestamp() {
+    return request.getTimestamp();
   }
 
   /** Repeats the request for the current lease, or starts a new lease if that has expired. */

@@ -22,14 +22,10 @@ import org.quorate.testkit.simulation.runtime.SimulationFailure;
  * Checks the real-time order of additions, which the history checker cannot tell apart. In each
  * round, one client adds 1 and appends "a" in one transaction, over uneven links. Another adds 10,
  * and then a third appends "b". If a snapshot has the 1 without the 10, "a" must precede "b".
- *
- * <p>Some runs also have a chain of appends that grows faster than its waits end, and needs the
- * floor.
  */
 final class OrderWorkload {
   private static final int ROUND_COUNT = 4;
   private static final int SNAPSHOT_COUNT = 3;
-  private static final int CHAIN_LEDGER_COUNT = 30;
   private static final long MAX_DELAY_MILLIS = 2_000;
 
   private record Round(String counter, String ledger, Set<String> observedNumbers) {}
@@ -38,7 +34,6 @@ final class OrderWorkload {
   private final RunPlan plan;
   private final Choices choices;
   private final List<Round> rounds = new ArrayList<>();
-  private final List<String> chainLedgers = new ArrayList<>();
   private int unfinishedCount;
 
   OrderWorkload(SimulatedCluster cluster, RunPlan plan) {
@@ -62,37 +57,6 @@ final class OrderWorkload {
           .scheduleMillis(
               choices.drawInteger(0, (int) plan.faultPhaseMillis()), () -> prepareRound(round));
     }
-    if (plan.workload().ledgerCount() > 1 && plan.maxDelayMillis() >= 100) {
-      startChain();
-    }
-  }
-
-  /** Each commit is followed by an append to an earlier ledger, which could close a cycle. */
-  private void startChain() {
-    List<SimulatedClient> clients = Stream.generate(cluster::addClient).limit(3).toList();
-    for (int index = 0; index < CHAIN_LEDGER_COUNT; index++) {
-      chainLedgers.add(TransactionGenerator.LEDGER_PREFIX + "chain-" + index);
-    }
-    long startMillis = choices.drawInteger(0, (int) plan.faultPhaseMillis());
-    for (int index = 1; index < CHAIN_LEDGER_COUNT; index++) {
-      TransactionRequest.Builder link =
-          TransactionRequest.newBuilder()
-              .append(chainLedgers.get(index - 1), index + ";")
-              .append(chainLedgers.get(index), index + ";");
-      TransactionRequest.Builder follower =
-          TransactionRequest.newBuilder()
-              .append(choices.drawElement(chainLedgers.subList(0, index)), "after " + index + ";");
-      unfinishedCount++;
-      cluster
-          .getQueue()
-          .scheduleMillis(
-              startMillis + (long) index * plan.maxDelayMillis() / 3,
-              () ->
-                  startCommit(
-                      choices.drawElement(clients),
-                      link,
-                      () -> startCommit(choices.drawElement(clients), follower, this::endWriter)));
-    }
   }
 
   /** Returns whether both writers of every round have ended. */
@@ -101,10 +65,7 @@ final class OrderWorkload {
   }
 
   List<String> getKeys() {
-    return Stream.concat(
-            chainLedgers.stream(),
-            rounds.stream().flatMap(round -> Stream.of(round.counter(), round.ledger())))
-        .toList();
+    return rounds.stream().flatMap(round -> Stream.of(round.counter(), round.ledger())).toList();
   }
 
   void checkFinalState() {
