@@ -57,6 +57,7 @@ final class UdpSubscription implements ClientTransport.Subscription {
               }
             });
     keyWatch.limitValueBytes(maxValueBytes);
+    keyWatch.setReadWindow(connection.findReadWindow());
     connection.getSubscriptions().add(this);
   }
 

@@ -29,6 +29,8 @@ final class CredentialExchange {
   private static final ByteString ROUTED_NODE_CLAIMS =
       CredentialClaims.newBuilder().setKind(CredentialClaims.Kind.NODE).build().toByteString();
 
+  private static final Principal ROUTED_NODE = Credentials.decodeClaims(ROUTED_NODE_CLAIMS);
+
   /** A node's credential with an endorsement and a typical subject. */
   private static final int EXPECTED_CREDENTIAL_BYTES = 320;
 
@@ -143,7 +145,7 @@ final class CredentialExchange {
    */
   static Principal decodePrincipal(ByteString claims) {
     try {
-      return Credentials.decodeClaims(claims);
+      return claims.equals(ROUTED_NODE_CLAIMS) ? ROUTED_NODE : Credentials.decodeClaims(claims);
     } catch (IllegalArgumentException exception) {
       return Principal.ANONYMOUS;
     }

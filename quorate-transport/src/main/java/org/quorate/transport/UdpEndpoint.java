@@ -67,7 +67,8 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     counters = context.counters();
     inbound = new FairQueue<>(counters);
     transport =
-        new DatagramTransport(context, membership, this::sendDatagram, this::deliverMessage);
+        new DatagramTransport(
+            context, membership, this::sendDatagram, this::deliverMessage, loop.datagramBuffers);
     sourceSockets = new SourceSockets(loop, this::handleReadable);
     channel = openChannel(bindAddress);
     localPeer =
