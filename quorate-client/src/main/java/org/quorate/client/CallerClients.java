@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -20,14 +18,9 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
-import org.quorate.client.ClientConnection.SharedResources;
 import org.quorate.protocol.IdScope;
-import org.quorate.protocol.Peer;
-import org.quorate.protocol.Shards;
-import org.quorate.protocol.runtime.Counters;
 import org.quorate.protocol.transaction.Coordinator;
 import org.quorate.protocol.transaction.RequestFingerprint;
-import org.quorate.protocol.transaction.watch.ReadWindow;
 import org.quorate.transport.Authority;
 import org.quorate.transport.EventLoop;
 import org.quorate.transport.Membership;
@@ -41,10 +34,9 @@ public final class CallerClients implements AutoCloseable {
   public static final int MAX_CALL_TAG = RequestFingerprint.MAX_CALL_TAG;
 
   private static final int MAX_LOOP_COUNT = 8;
-  private static final int MAX_WATCH_READ_COUNT = 1_024;
 
   private final QuorateClient serverClient;
-  private final List<SharedResources> loopResources = new ArrayList<>();
+  private final List<EventLoop> loops = new ArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   /**
@@ -65,13 +57,7 @@ public final class CallerClients implements AutoCloseable {
     this.serverClient = serverClient;
     int loopCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_LOOP_COUNT);
     for (int index = 0; index < loopCount; index++) {
-      EventLoop loop = EventLoop.start("quorate-callers-" + index);
-      loopResources.add(
-          new SharedResources(
-              loop,
-              serverClient.getConnection().getBootstrapAddresses(),
-              new Counters(),
-              new ReadWindow(loop, MAX_WATCH_READ_COUNT / loopCount)));
+      loops.add(EventLoop.start("quorate-callers-" + index));
     }
   }
 
@@ -96,13 +82,13 @@ public final class CallerClients implements AutoCloseable {
           /* transactionId= */ null);
     }
     ClientOptions options = ClientOptions.DEFAULT.withTimeout(serverClient.getTimeout());
+    EventLoop loop = loops.get(Math.floorMod(connectionCount.getAndIncrement(), loops.size()));
     ClientConnection connection =
         new ClientConnection(
             converted,
             options,
             server.getInstrumentation(),
-            loopResources.get(
-                Math.floorMod(connectionCount.getAndIncrement(), loopResources.size())));
+            new ClientConnection.SharedResources(loop, server.getBootstrapAddresses()));
     server.copyRoutesTo(connection);
     return new QuorateClient(new UdpTransport(connection), options);
   }
@@ -132,15 +118,6 @@ public final class CallerClients implements AutoCloseable {
               + "; restart the gateway with a converted invite");
     }
     return converted.withBootstrapAddresses(own.getBootstrapAddresses());
-  }
-
-  /**
-   * Returns about how many nodes own {@code keyCount} keys, by the routes that callers have got.
-   */
-  public static int estimateOwnerCount(QuorateClient serverClient, int keyCount) {
-    Set<Peer> owners = new HashSet<>();
-    serverClient.getConnection().getCopiedRoutes().forEach(route -> owners.addAll(route.owners()));
-    return Math.max(Shards.OWNER_COUNT, Math.min(owners.size(), keyCount * Shards.OWNER_COUNT));
   }
 
   /** Returns whether nodes have rejected the credential of {@code client}, which ends it. */
@@ -208,7 +185,7 @@ public final class CallerClients implements AutoCloseable {
 
   @Override
   public void close() {
-    loopResources.forEach(resources -> resources.loop().close());
+    loops.forEach(EventLoop::close);
   }
 
   /**

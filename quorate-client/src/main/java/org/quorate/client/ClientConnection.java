@@ -39,7 +39,6 @@ import org.quorate.protocol.runtime.Environment;
 import org.quorate.protocol.runtime.Scheduler;
 import org.quorate.protocol.runtime.Timer;
 import org.quorate.protocol.transaction.ClientSession;
-import org.quorate.protocol.transaction.watch.ReadWindow;
 import org.quorate.protocol.wire.CredentialRejection;
 import org.quorate.protocol.wire.Route;
 import org.quorate.transport.BootstrapAddresses;
@@ -63,17 +62,13 @@ final class ClientConnection {
     void start(ClientSession session, Consumer<T> callback);
   }
 
-  /** What the connections of a server's callers on one {@code loop} have in common. */
-  record SharedResources(
-      EventLoop loop,
-      BootstrapAddresses bootstrapAddresses,
-      Counters counters,
-      ReadWindow readWindow) {}
+  /** What the connections of a server's callers have in common. */
+  record SharedResources(EventLoop loop, BootstrapAddresses bootstrapAddresses) {}
 
   private final Invite invite;
   private final ClientInstrumentation instrumentation;
   private final EventLoop loop;
-  private final @Nullable SharedResources shared;
+  private final boolean ownsLoop;
   private final Scheduler scheduler = new ClosableScheduler();
   private final BootstrapAddresses bootstrapAddresses;
   private final long retentionMillis;
@@ -86,7 +81,7 @@ final class ClientConnection {
 
   /** For each operation in flight, the task that ends it at close. Used on the loop. */
   private final IdentityHashMap<CompletableFuture<?>, Runnable> closeTasks =
-      new IdentityHashMap<>(/* expectedMaxSize= */ 2);
+      new IdentityHashMap<>();
 
   /** Used on the loop. */
   private final Set<UdpSubscription> subscriptions = new HashSet<>();
@@ -96,7 +91,6 @@ final class ClientConnection {
 
   private final AtomicLong arrivalCount = new AtomicLong();
 
-  private volatile List<ShardRoute> copiedRoutes = ImmutableList.of();
   private volatile boolean mayAwaitOwners;
   private volatile boolean isClosed;
 
@@ -131,9 +125,9 @@ final class ClientConnection {
         shared == null
             ? new BootstrapAddresses(invite.getBootstrapAddresses())
             : shared.bootstrapAddresses();
-    this.shared = shared;
+    ownsLoop = shared == null;
     loop = shared == null ? EventLoop.start("quorate-client") : shared.loop();
-    Counters counters = shared == null ? new Counters() : shared.counters();
+    Counters counters = new Counters();
     try {
       endpoint =
           UdpEndpoint.open(
@@ -292,15 +286,9 @@ final class ClientConnection {
           List<ShardRoute> routes =
               ImmutableList.copyOf(
                   Iterables.limit(session.getRouteCache().getRoutes(), MAX_COPIED_ROUTE_COUNT));
-          copiedRoutes = routes;
           target.executeTask(
               () -> routes.forEach(route -> target.session.getRouteCache().addRoute(route.wire())));
         });
-  }
-
-  /** Returns the routes of the latest {@link #copyRoutesTo}. */
-  List<ShardRoute> getCopiedRoutes() {
-    return copiedRoutes;
   }
 
   /** Takes every route of {@code predecessor}, which is closed, so that no loop uses its cache. */
@@ -442,13 +430,6 @@ final class ClientConnection {
     return loop;
   }
 
-  /**
-   * Returns the window for the reads of watches, if this is the connection of a server's caller.
-   */
-  @Nullable ReadWindow findReadWindow() {
-    return shared == null ? null : shared.readWindow();
-  }
-
   Scheduler getScheduler() {
     return scheduler;
   }
@@ -520,7 +501,7 @@ final class ClientConnection {
   }
 
   private void releaseLoop() {
-    if (shared == null) {
+    if (ownsLoop) {
       loop.close();
     }
   }

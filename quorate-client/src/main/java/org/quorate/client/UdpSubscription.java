@@ -57,7 +57,6 @@ final class UdpSubscription implements ClientTransport.Subscription {
               }
             });
     keyWatch.limitValueBytes(maxValueBytes);
-    keyWatch.setReadWindow(connection.findReadWindow());
     connection.getSubscriptions().add(this);
   }
 

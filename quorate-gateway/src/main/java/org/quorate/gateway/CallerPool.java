@@ -2,8 +2,6 @@ package org.quorate.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,10 +39,10 @@ final class CallerPool implements AutoCloseable {
   }
 
   private final CallerClients connections;
-  private final Map<HashCode, SharedClient> clientsInUse = new HashMap<>();
+  private final Map<String, SharedClient> clientsInUse = new HashMap<>();
 
   /** Least recently used first. */
-  private final Map<HashCode, QuorateClient> idleClients = new LinkedHashMap<>();
+  private final Map<String, QuorateClient> idleClients = new LinkedHashMap<>();
 
   private boolean isClosed;
 
@@ -54,8 +52,7 @@ final class CallerPool implements AutoCloseable {
 
   /** Runs {@code endpoint} with a client of {@code invite}. */
   void serveRequest(Exchange exchange, Invite invite, ClientEndpoint endpoint) throws IOException {
-    HashCode key =
-        Hashing.sha256().hashUnencodedChars(invite.withBootstrapAddresses(List.of()).encode());
+    String key = invite.withBootstrapAddresses(List.of()).encode();
     QuorateClient client = acquireClient(key);
     if (client == null) {
       // Connecting verifies a signature, so it must not hold the lock.
@@ -105,7 +102,7 @@ final class CallerPool implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable QuorateClient acquireClient(HashCode key) {
+  private synchronized @Nullable QuorateClient acquireClient(String key) {
     QuorateClient idle = idleClients.remove(key);
     if (idle != null) {
       clientsInUse.put(key, new SharedClient(idle));
@@ -119,7 +116,7 @@ final class CallerPool implements AutoCloseable {
   }
 
   /** Acquires {@code connected}, or the client that a concurrent request has added meanwhile. */
-  private synchronized QuorateClient addClient(HashCode key, QuorateClient connected) {
+  private synchronized QuorateClient addClient(String key, QuorateClient connected) {
     if (clientsInUse.containsKey(key) || idleClients.putIfAbsent(key, connected) != null) {
       connected.close();
     }
@@ -127,7 +124,7 @@ final class CallerPool implements AutoCloseable {
   }
 
   /** Returns a client that is to be closed, or null. */
-  private synchronized @Nullable QuorateClient releaseClient(HashCode key) {
+  private synchronized @Nullable QuorateClient releaseClient(String key) {
     SharedClient shared = requireNonNull(clientsInUse.get(key));
     if (--shared.userCount > 0) {
       return null;

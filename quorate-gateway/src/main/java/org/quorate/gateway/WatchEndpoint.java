@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.quorate.client.CallerClients;
 import org.quorate.client.QuorateClient;
 import org.quorate.gateway.http.Exchange;
 
@@ -21,8 +20,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
 
   // Bytes of heap, as measured in journal/gateway-watches.md.
   private static final int STREAM_BYTES = 13_000;
-  private static final int CALLER_CLIENT_BYTES = 5_000;
-  private static final int CALLER_OWNER_BYTES = 1_100;
+  private static final int CALLER_CLIENT_BYTES = 28_000;
   private static final int KEY_BYTES = 3_000;
 
   /** The request has up to 3 bytes for each byte of a key, and the watch has several copies. */
@@ -36,10 +34,8 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
           new MemoryBudget(/* heapDivisor= */ 16, "events"));
   private final Set<WatchStream> streams = ConcurrentHashMap.newKeySet();
   private final AccessGuard guard;
-  private final QuorateClient gatewayClient;
 
-  WatchEndpoint(AccessGuard guard, QuorateClient gatewayClient) {
-    this.gatewayClient = gatewayClient;
+  WatchEndpoint(AccessGuard guard) {
     this.guard = guard;
   }
 
@@ -53,7 +49,7 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
     streams.add(stream);
     try {
       reservation.setSize(
-          estimateBytes(keys) + (guard.hasInvite(exchange) ? estimateCallerBytes(keys.size()) : 0),
+          estimateBytes(keys) + (guard.hasInvite(exchange) ? CALLER_CLIENT_BYTES : 0),
           Duration.ZERO);
       stream.startWatch();
     } finally {
@@ -71,11 +67,6 @@ final class WatchEndpoint implements CallerPool.ClientEndpoint, AutoCloseable {
     streams.forEach(WatchStream::abortWatch);
     resources.workers().shutdown();
     resources.readers().shutdownNow();
-  }
-
-  private long estimateCallerBytes(int keyCount) {
-    return CALLER_CLIENT_BYTES
-        + (long) CALLER_OWNER_BYTES * CallerClients.estimateOwnerCount(gatewayClient, keyCount);
   }
 
   private static long estimateBytes(List<String> keys) {

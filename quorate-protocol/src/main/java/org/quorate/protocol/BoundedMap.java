@@ -11,7 +11,7 @@ public final class BoundedMap<K, V> extends LinkedHashMap<K, V> {
 
   /** Creates a map of at most {@code maxSize} entries. */
   public BoundedMap(int maxSize) {
-    super(/* initialCapacity= */ 2, 0.75f, /* accessOrder= */ true);
+    super(16, 0.75f, /* accessOrder= */ true);
     this.maxSize = maxSize;
   }
 

@@ -29,8 +29,6 @@ final class CredentialExchange {
   private static final ByteString ROUTED_NODE_CLAIMS =
       CredentialClaims.newBuilder().setKind(CredentialClaims.Kind.NODE).build().toByteString();
 
-  private static final Principal ROUTED_NODE = Credentials.decodeClaims(ROUTED_NODE_CLAIMS);
-
   /** A node's credential with an endorsement and a typical subject. */
   private static final int EXPECTED_CREDENTIAL_BYTES = 320;
 
@@ -145,7 +143,7 @@ final class CredentialExchange {
    */
   static Principal decodePrincipal(ByteString claims) {
     try {
-      return claims.equals(ROUTED_NODE_CLAIMS) ? ROUTED_NODE : Credentials.decodeClaims(claims);
+      return Credentials.decodeClaims(claims);
     } catch (IllegalArgumentException exception) {
       return Principal.ANONYMOUS;
     }

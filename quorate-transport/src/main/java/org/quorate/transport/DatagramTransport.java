@@ -62,27 +62,19 @@ public final class DatagramTransport implements Network {
   /** Creates the transport of {@code membership}. */
   public DatagramTransport(
       TransportContext context, Membership membership, DatagramSink sink, MessageHandler handler) {
-    this(context, membership, sink, handler, new DatagramBuffers());
-  }
-
-  DatagramTransport(
-      TransportContext context,
-      Membership membership,
-      DatagramSink sink,
-      MessageHandler handler,
-      DatagramBuffers buffers) {
     this.context = context;
     this.handler = handler;
     localKey = membership.identity.getPublicKey();
     localPrincipal = membership.invite.getPrincipal();
     KeyRing keyRing =
         new KeyRing(membership, context.options().maxCachedKeys(), context.counters());
-    DatagramWriter writer = new DatagramWriter(keyRing, buffers, sink, context);
+    DatagramCipher cipher = new DatagramCipher();
+    DatagramWriter writer = new DatagramWriter(keyRing, cipher, sink, context);
     outbox = new Outbox(context, writer, this::requestFlush);
     credentials = new CredentialExchange(membership, keyRing, outbox, context.counters());
     connections = new ConnectionTable(context, keyRing, outbox::discardQueued);
     versions = new WireVersions(context, keyRing, sink);
-    reader = new DatagramReader(context, keyRing, buffers.cipher, connections, versions);
+    reader = new DatagramReader(context, keyRing, cipher, connections, versions);
     bulkState = new BulkSender.Shared(context, outbox);
     reassembler = new Reassembler(context, outbox);
   }

@@ -11,15 +11,17 @@ import org.quorate.protocol.runtime.Counters;
 /** Collects frames into a payload, then seals it and passes the datagram to the sink. */
 final class DatagramWriter {
   private final KeyRing keyRing;
-  private final DatagramBuffers buffers;
+  private final DatagramCipher cipher;
   private final DatagramSink sink;
   private final Counters counters;
   private final int wireVersion;
+  private final ByteBuffer payload = ByteBuffer.allocate(DatagramTransport.MAX_DATAGRAM_BYTES);
+  private final byte[] datagram = new byte[DatagramTransport.MAX_DATAGRAM_BYTES];
 
   DatagramWriter(
-      KeyRing keyRing, DatagramBuffers buffers, DatagramSink sink, TransportContext context) {
+      KeyRing keyRing, DatagramCipher cipher, DatagramSink sink, TransportContext context) {
     this.keyRing = keyRing;
-    this.buffers = buffers;
+    this.cipher = cipher;
     this.sink = sink;
     counters = context.counters();
     wireVersion = context.options().wireVersion();
@@ -30,16 +32,15 @@ final class DatagramWriter {
   }
 
   int getPayloadBytes() {
-    return buffers.getPayload(this).position();
+    return payload.position();
   }
 
   void addFrame(Frame frame) {
-    frame.writeTo(buffers.getPayload(this));
+    frame.writeTo(payload);
   }
 
   /** Extends the payload with zeros to at least {@code payloadBytes}. */
   void addPadding(int payloadBytes) {
-    ByteBuffer payload = buffers.getPayload(this);
     if (payloadBytes > payload.position()) {
       Arrays.fill(payload.array(), payload.position(), payloadBytes, (byte) 0);
       ((Buffer) payload).position(payloadBytes);
@@ -48,8 +49,6 @@ final class DatagramWriter {
 
   /** Sends the payload and starts an empty one. Returns the length of the datagram. */
   int sendDatagram(Connection connection, int connectionFlags) {
-    ByteBuffer payload = buffers.getPayload(this);
-    byte[] datagram = buffers.datagram;
     Peer remote = connection.remote;
     int flags =
         connectionFlags | (remote.publicKey().equals(Peer.UNKNOWN_KEY) ? Header.ANY_NODE : 0);
@@ -69,7 +68,7 @@ final class DatagramWriter {
       System.arraycopy(Ints.toByteArray(tag), 0, datagram, Header.TAGGED_BYTES, Integer.BYTES);
     }
     int length =
-        buffers.cipher.sealPayload(
+        cipher.sealPayload(
             connection.pairing.sendKey,
             datagram,
             Header.getLength(flags),

@@ -41,9 +41,6 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   /** Dividing by a constant is cheaper than the conversion of {@link TimeUnit}. */
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  /** Shared by the endpoints of this loop, and used only on it. */
-  final DatagramBuffers datagramBuffers = new DatagramBuffers();
-
   private final Selector selector;
   private final Thread thread;
   private final long originNanos = System.nanoTime();

@@ -58,8 +58,8 @@ public final class FairQueue<T> {
 
   private final Counters counters;
   private final Map<InetSocketAddress, Source<T>> sources = new HashMap<>();
-  private final ArrayDeque<Source<T>> serviceOrder = new ArrayDeque<>(1);
-  private final ArrayDeque<Source<T>> priorityOrder = new ArrayDeque<>(1);
+  private final ArrayDeque<Source<T>> serviceOrder = new ArrayDeque<>();
+  private final ArrayDeque<Source<T>> priorityOrder = new ArrayDeque<>();
   private final Set<InetSocketAddress> priorityAddresses =
       Collections.newSetFromMap(new BoundedMap<>(MAX_PRIORITY_SOURCE_COUNT));
   private int totalBytes;

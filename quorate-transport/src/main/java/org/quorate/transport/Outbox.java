@@ -26,7 +26,7 @@ final class Outbox {
   private final TransportContext context;
   private final DatagramWriter writer;
   private final Runnable requestFlush;
-  private final ArrayDeque<Connection> pendingConnections = new ArrayDeque<>(1);
+  private final ArrayDeque<Connection> pendingConnections = new ArrayDeque<>();
   private int totalQueuedBytes;
 
   Outbox(TransportContext context, DatagramWriter writer, Runnable requestFlush) {

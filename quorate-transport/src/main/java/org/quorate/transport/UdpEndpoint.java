@@ -67,8 +67,7 @@ public final class UdpEndpoint implements Network, AutoCloseable {
     counters = context.counters();
     inbound = new FairQueue<>(counters);
     transport =
-        new DatagramTransport(
-            context, membership, this::sendDatagram, this::deliverMessage, loop.datagramBuffers);
+        new DatagramTransport(context, membership, this::sendDatagram, this::deliverMessage);
     sourceSockets = new SourceSockets(loop, this::handleReadable);
     channel = openChannel(bindAddress);
     localPeer =

@@ -3,8 +3,6 @@ package org.quorate.protocol.routing;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
@@ -35,9 +33,6 @@ public final class RouteCache {
   private static final int DISTANT_ANCESTOR_LEVEL_COUNT = 7;
   private static final int MAX_BARRIER_HASH_COUNT = 256;
   private static final long OUTAGE_MEMORY_MILLIS = 60_000;
-
-  /** The clients of a gateway cache the same routes. */
-  private static final Interner<ShardRoute> SHARED_ROUTES = Interners.newWeakInterner();
 
   private final Map<Long, ShardRoute> routesByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
   private final Map<Long, Long> outageMillisByShard = new BoundedMap<>(MAX_ROUTE_COUNT);
@@ -168,7 +163,7 @@ public final class RouteCache {
                   Shards.containsShard(route.getShard(), inner.getShard())
                       && Epochs.getGeneration(inner.getEpoch()) < generation);
     }
-    storeRoute(SHARED_ROUTES.intern(decoded));
+    storeRoute(decoded);
     return true;
   }
 

@@ -67,7 +67,7 @@ public final class KeyWatch {
   private final List<String> keys;
   private final Set<ByteString> encodedKeys;
   private final Listener listener;
-  private final Runnable readStarter = this::synchronizeClock;
+  private final OrderedRead read;
   private final OwnerRotation rotation;
   private final DeferredResults deferredResults;
   private final long watchId;
@@ -98,11 +98,6 @@ public final class KeyWatch {
   /** See {@link #isSuperseded}. */
   private volatile boolean isSuperseded;
 
-  /** Null before the first read, and while a watch with a {@link #window} is idle. */
-  private @Nullable OrderedRead read;
-
-  private @Nullable ReadWindow window;
-  private int maxValueBytes = Integer.MAX_VALUE;
   private WatchState state = WatchState.CONNECTING;
   private long stateChangeMillis;
   private @Nullable SubscriptionCall subscriptionCall;
@@ -126,8 +121,10 @@ public final class KeyWatch {
     this.keys = keys;
     this.encodedKeys = new LinkedHashSet<>(Coordinator.encodeKeys(keys));
     this.listener = listener;
+    this.read = new OrderedRead(context, encodedKeys, this::handleSnapshot);
     this.rotation = new OwnerRotation(context.routes());
     this.deferredResults = new DeferredResults(context);
+    read.setOvertakenListener(deferredResults::restartDeferral);
     registry.addWatch(this);
     this.watchId = context.requester().registerHandler(this::handleNotice);
   }
@@ -135,8 +132,7 @@ public final class KeyWatch {
   /** Ends the watch. The owners drop its subscriptions when their leases end. */
   public void close() {
     isClosed = true;
-    getRead().cancel();
-    leaveWindow();
+    read.cancel();
     renewalTimer.cancel();
     cancelRetry();
     closeSubscriptionCall();
@@ -155,16 +151,7 @@ public final class KeyWatch {
    * that starts after that call of the listener has the change.
    */
   public void limitValueBytes(int byteCount) {
-    maxValueBytes = byteCount;
-    getRead().limitValueBytes(byteCount);
-  }
-
-  /**
-   * Makes this one of a server's many watches. Its further reads wait for {@code sharedWindow}, and
-   * it frees their state while it is idle, which can cost the next read a validation round.
-   */
-  public void setReadWindow(@Nullable ReadWindow sharedWindow) {
-    window = sharedWindow;
+    read.limitValueBytes(byteCount);
   }
 
   DeferredResults getDeferredResults() {
@@ -192,7 +179,7 @@ public final class KeyWatch {
   /** Keeps the watch from delivering a version of {@code key} below {@code version}. */
   void requireVersion(String key, long version) {
     ByteString encodedKey = Keys.encodeKey(key);
-    getRead().requireVersion(encodedKey, version);
+    read.requireVersion(encodedKey, version);
     if (isDelivering && version > requireNonNull(records.get(encodedKey)).getVersion()) {
       isSuperseded = true;
     }
@@ -200,9 +187,9 @@ public final class KeyWatch {
 
   /** Keeps the watch from delivering a snapshot that lacks a commit up to {@code timestamp}. */
   void requireTimestamp(long timestamp) {
-    getRead().requireTimestamp(timestamp);
+    read.requireTimestamp(timestamp);
     // No read runs during a delivery.
-    if (isDelivering && timestamp > getRead().getTimestamp()) {
+    if (isDelivering && timestamp > read.getTimestamp()) {
       isSuperseded = true;
     }
   }
@@ -265,37 +252,12 @@ public final class KeyWatch {
     if (isOutdated()) {
       if (!isDelivering) {
         isReading = true;
-        if (window == null) {
-          synchronizeClock();
-        } else {
-          window.addRead(readStarter);
-        }
+        context.resolver().synchronizeClock(keys, CLOCK_TIMEOUT_MILLIS, this::startRead);
       }
     } else if (subscriptionCall == null && !unsubscribedKeys.isEmpty()) {
       subscriptionCall = new SubscriptionCall();
       unsubscribedKeys.clear();
       subscriptionCall.start();
-    } else if (window != null && subscriptionCall == null && !isDelivering) {
-      read = null;
-    }
-  }
-
-  private OrderedRead getRead() {
-    if (read == null) {
-      read = new OrderedRead(context, encodedKeys, this::handleSnapshot);
-      read.setOvertakenListener(deferredResults::restartDeferral);
-      read.limitValueBytes(maxValueBytes);
-    }
-    return read;
-  }
-
-  private void synchronizeClock() {
-    context.resolver().synchronizeClock(keys, CLOCK_TIMEOUT_MILLIS, this::startRead);
-  }
-
-  private void leaveWindow() {
-    if (window != null) {
-      window.removeRead(readStarter);
     }
   }
 
@@ -316,7 +278,7 @@ public final class KeyWatch {
       return;
     }
     if (isSynchronized) {
-      getRead().start(Admission.createExempt(context), reportedTimestamps);
+      read.start(Admission.createExempt(context), reportedTimestamps);
     } else {
       handleSnapshot(null);
     }
@@ -324,7 +286,6 @@ public final class KeyWatch {
 
   private void handleSnapshot(@Nullable Map<ByteString, Record> snapshot) {
     isReading = false;
-    leaveWindow();
     deferredResults.scheduleStop();
     closeSubscriptionCall();
     if (snapshot == null) {
@@ -333,8 +294,8 @@ public final class KeyWatch {
     }
     Map<ByteString, Record> next = snapshot.isEmpty() ? describeReportedVersions() : snapshot;
     isReplaced |= origins.values().removeIf(context.routes()::isReplaced);
-    snapshot.keySet().forEach(key -> origins.put(key, getRead().getOrigin(key)));
-    getRead().releaseReplies();
+    snapshot.keySet().forEach(key -> origins.put(key, read.getOrigin(key)));
+    read.releaseReplies();
     if (isReplaced) {
       unsubscribedKeys.addAll(encodedKeys);
     }

@@ -24,7 +24,7 @@ public final class WatchRegistry {
 
   /** By position, which a key shares with the hashed key of its tombstone in an export. */
   private final SetMultimap<Long, WatchedKey> keysByPosition =
-      MultimapBuilder.linkedHashKeys(2).linkedHashSetValues(1).build();
+      MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
 
   private final KeyLayout layout;
 
