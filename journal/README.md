@@ -24,6 +24,8 @@ Each file records one design decision: the problem, every option with its number
 - [The change feed](change-feed.md)
 - [Early delegation](early-delegation.md)
 - [Containing a regional failure](failure-containment.md)
+- [Freeing the records of a commit whose other shard is lost](renunciation.md)
+- [Grants without values](grant-values.md)
 - [Breaking read locks, so that a booking takes two round trips](lock-breaks.md)
 - [A lock break survives a revival with any change that follows it](lost-breaks.md)
 - [The cost of messages, first contacts and garbage collection](message-cost.md)

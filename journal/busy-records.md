@@ -62,3 +62,14 @@ and their barriers defer the writers for up to 4 s of every 8.
 The wrong guess was that the hot record's own validation alone causes the barriers. Probably the other 7 records change while the reader waits for the
 pending adds: at this scale they are four times as busy as at full scale. In the second and third rows the readers then took barriers of their own, which [overlap](bugs/hot-record-snapshots-fail.md).
 The first version of the rule for ledgers had that defect. A busy ledger now postpones the periodic barrier by one retry, and no more.
+
+## Built and removed: shorter reads
+
+4907d551 has this work, and the next commit removes it, because its mutations and two scenarios had not been run. It passed 200 random seeds.
+
+| Seconds | Without | With |
+|---|---|---|
+| A ledger with quiet keys, p99, three seeds | 2.9–3.2 | 1.74–1.87 |
+| Declines after a sell-out | 1.36 / 3.17, one seed | 0.81 / 1.75–2.40, three seeds |
+| Snapshots of the guarded hot record, p99, one seed | 18.4, with timeouts | 14.6, with none |
+| Its bookings, p99, one seed | 6.06 | 5.92 |

@@ -46,3 +46,29 @@ The guess was that a few buffers would dominate, and none does. The JVM took abo
 | Share ciphers and buffers, and shrink small maps | About 5 kB, which is not enough |
 | Watch with the gateway's own invite | About 16 kB and 1 descriptor, but the gateway needs every right, and must enforce revocations in place of the owners |
 | Use that watch only as a trigger, and read each event with a new client of the member | The owners still enforce rights, but each event costs a key agreement with every owner |
+
+## A smaller client
+
+Not in the product. 78f422af has it, and the next commit removes it, because `WatchScenarioTest` had not finished with it.
+
+A second dump, of 600 members on 7 nodes, attributed each object to the nearest field of a client, a watch or a connection.
+A member took 44.0 kB before these changes, and 32.9 kB after them. Of both, about 3 kB are first connections that expire.
+
+| Change | kB saved |
+|---|---|
+| Ciphers and datagram buffers belong to the event loop | 5.2 |
+| An idle watch frees its read. The next one may need a validation round | 2.6 |
+| Shared counters, routes and principals, and small initial capacities (measured together) | 3.3 |
+
+One commit could also start a read in every watch at once, so `ReadWindow` admits 1,024. Its own gain was not measured.
+The ciphers were first thread-local. Two seeded tests on one thread then sealed with the same key and nonce, which the library refuses.
+
+**Rejected: a heap of 3/4 of the memory, of which watches get 3/4.** That admits 10,000 members in 512 MiB. In one run on 4 busy cores,
+9,900 members peaked at 533 MiB resident with events of 200 bytes, and at 549 MiB with 4,000. About 300 of the heap's 377 MiB stayed in use, so full
+collections of 1 to 3 s followed each other, and the three events took 41, 16 and 72 s. The budgets are therefore unchanged.
+
+**Replay windows are in no budget.** A client keeps one of about 110 bytes for each session of a node that has sent it a long header, up to 16,384.
+By the code, an event after 16 s of silence adds one for each owner, so a long watch can grow by 0.8 kB an event, up to 1.8 MB. That was not
+measured. A lower limit for a gateway's callers would bound it, and let older replays through as duplicates.
+
+What remains is spread over Jetty (6 kB), the transport (9 kB) and the session with its watch (9 kB). The target probably needs one of the two designs above that keep no client for each member.

@@ -1,5 +1,16 @@
 # The slowest 1%: orphans, old routes and slow links
 
+**Three of these changes were removed,** so the figures below are not those of the product. Only b79662ac, 166d56c0 and d8974271 remain.
+
+| Removed | Test that failed with it |
+|---|---|
+| 399923bc | `BusyKeyScenarioTest`: a member's call that reads a busy key and breaks a guard timed out. Adding the download time to its silence did not help. |
+| 5c973c3f | `overdraftWithLargeReadsIsReportedAfterReadOfBusyKey`, and `learnerAnnouncesAbortWhoseProposalItHasMissed` |
+| 577a4de1 | `learnerAnnouncesAbortWhoseProposalItHasMissed` |
+
+That last test already failed with 7 of 8 other seeds. A node samples its replies to itself, so its slow round trip can be 100 ms on a wide-area network.
+1e52f5b9 omits those samples, and the test then passed with 6 of 6 seeds. It was removed too, because three tests of overload failed with it. Their causes were not traced.
+
 ## Problem
 
 On 50 real nodes, the p99 of `standard` was 1.57 to 1.73 s and that of `lending-rights` 2.07 s. The targets are 1.5 and 1.8 s.

@@ -1,7 +1,8 @@
 # Bookings are refused after the nodes of a regional failure return
 
-Open. In [simulated kills of 30% of 50 nodes](../failure-containment.md) that are 40% busy, 1 to 9% of the bookings from 10 to 30 s after the restart were refused, most as overloaded.
-With a slowdown of 4 in place of 10, none was.
+Open. In [simulated kills of 30% of 50 nodes](../renunciation.md#runs) that are 40% busy and lose 3 to 5 of 21 shards, 10 to 31% of the bookings from 10 to 40 s after the restart failed.
+None did on 400 lightly loaded nodes, or when no shard was lost.
 
-Lock requests and votes double just before. The untested guess is the aborts of the IDs that accumulated at the lost shards:
-their timers all end 8 s after their report, and the wait of such jobs limits admission. No test shows it.
+The nodes' message cost grows to three times the normal one during the outage, and peaks at nearly four times just after it. Copies are little of that peak.
+Most of the excess is reads of receipts, route lookups and questions about overdue locks: every owner of every record of an open ID sends its own.
+[One probe for each shard](../renunciation.md#two-more-changes) halved the reads. No test shows it.

@@ -2,19 +2,14 @@
 
 **Found by** [attributing the failed bookings](../failure-containment.md) of `regional` in the simulator.
 
-**How it shows.** While a shard has no quorum, 3 to 7% of the bookings on other shards fail.
+**How it shows.** While a shard has no quorum, up to 4% of the bookings on other shards fail.
 
-**Cause.** An attempt has its read locks when one of its record shards is lost. Its COMMIT is chosen, but `WriteDelivery` announces no outcome until every write has a quorum.
-Its other records, most of them hot, stay locked until that shard returns.
+**Cause.** An attempt has sent its writes when one of its shards is lost. It may have committed, so its other records, most of them hot, stay locked until that shard returns.
 
-**Status.** Open. The two options exclude each other:
+**Partly fixed** by [renunciation](../renunciation.md). The locks still stay in these cases:
 
-| Option | Frees | Failed bookings that met such a lock, in three runs |
-|---|---|---|
-| A chosen COMMIT is applied on the shards that have its writes | These locks | 25, 44 and 28 |
-| Record owners fence an attempt whose decision shard is lost, so a chosen COMMIT is conditional on its writes | Read locks whose decision shard is lost | 5, 3 and 3 |
+- The lost shard has the attempt's decision record.
+- The coordinator, the learner, a backup or a waiter that has the accepts is gone, or the coordinator has met an overload.
+- The decision shard has changed its epoch since it granted the receipt.
 
-Fences also save every booking a round trip, and the booking's p99 ranks first, so the first option was neither modelled nor built.
-A shorter time between an attempt's grants and its writes leaves fewer such locks.
-
-**Test.** `LostShardScenarioTest#servesRecordOfChosenCommitWhoseOtherRecordShardIsLost`, an expected failure.
+**Test.** `LostShardScenarioTest#servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost`, an expected failure.
