@@ -47,6 +47,10 @@ class ForkedBreakScenarioTest extends ShardedScenario {
     writes.release();
     waitUntil(() -> acknowledgements.stream().map(Envelope::sender).distinct().count() >= 4);
     runSeconds(1);
+    assertThat(acknowledgements)
+        .flatMap(envelope -> envelope.message().getVotes().getVotesList())
+        .as("acknowledgements that are no proof")
+        .anyMatch(Vote::getMayLackBreak);
     boolean hasSeenCommit = call.result().isDone() && countCommits(List.of(call)) == 1;
     client.crash();
 

@@ -64,6 +64,7 @@ class LoadStepScenarioTest extends Scenario {
 
     assertThat(countCommits(calls.subList(earlierCount, calls.size())))
         .isEqualTo(STEP_SECONDS * SERVED_RATE);
+    assertThat(cluster.getNodes()).allMatch(node -> NodeState.getCount(node, "locks_broken") == 0);
   }
 
   /**

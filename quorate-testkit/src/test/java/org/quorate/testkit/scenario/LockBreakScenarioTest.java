@@ -282,9 +282,14 @@ class LockBreakScenarioTest extends Scenario {
                 message ->
                     message.getRegisterRequest().getProposal().getWritesList().stream()
                         .anyMatch(KeyChange::getIrrevocable)));
+    List<Envelope> acknowledgements = watchMessages(Messages.matchVote(Vote.Kind.ACKNOWLEDGED));
     writes.remove();
     assertThat(resolveOutcome(call.id())).isEqualTo(Outcome.COMMITTED);
     assertThat(confirmations).isNotEmpty();
+    assertThat(acknowledgements)
+        .flatMap(envelope -> envelope.message().getVotes().getVotesList())
+        .as("acknowledgements that are no proof")
+        .anyMatch(Vote::getMayLackBreak);
     verifyRecord(2, "7");
   }
 
