@@ -74,3 +74,14 @@ Each row includes those above it. Other commits landed between the rows, and som
 - **The benchmark's "locks gone"** stays at a p99 of 1.7 to 2.2 s. It times a validated snapshot that starts 250 ms after the silence, and snapshots pass read locks.
   A read lock with no waiter ends when its owner asks, after two recovery delays.
 - **A node samples its own replies** as round trips. In a burst of aborts, one node retransmitted after 100 ms on links of 50 to 300 ms.
+
+## On real nodes, before the removals
+
+`bench --scale 0.05 --warm-up 20s --duration 30s`, 50 nodes on 32 cores, three runs in turn, none with a violation. d08444d0 has all six changes.
+
+| Profile | Commit | p50, ms | p99, ms | p99.9, ms | Node CPU, ms |
+|---|---|---|---|---|---|
+| `standard` | a37714e0 | 1,609, 1,682, 1,608 | 2,547, 2,649, 2,550 | 3,064, 3,246, 3,070 | 63.7, 78.5, 66.1 |
+| | d08444d0 | 929, 921, 918 | 1,540, 1,489, 1,495 | 3,284, 1,990, 2,882 | 60.3, 58.2, 58.3 |
+| `lending-rights` | a37714e0 | 1,833, 1,859, 1,865 | 3,790, 3,938, 3,727 | 5,748, 5,388, 5,347 | 75.2, 74.5, 69.8 |
+| | d08444d0 | 1,133, 1,151, 1,144 | 1,696, 1,684, 1,662 | 2,437, 2,654, 2,145 | 63.5, 63.6, 64.6 |
