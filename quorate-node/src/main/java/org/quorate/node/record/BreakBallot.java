@@ -110,5 +110,7 @@ final class BreakBallot {
     BreakCall call = new BreakCall(context, key, origin, request, onQuorum, onEnd);
     phase = call::close;
     call.start();
+    // The outage has often taken co-owners too, and then each lost message delays the quorum.
+    call.sendDuplicates();
   }
 }

@@ -114,6 +114,9 @@ final class LockBreaker {
     private final ByteString transactionId;
     private final long attemptId;
     private boolean hasBlockedWrite;
+    private boolean hasCoOwnerQuorum;
+    private boolean hasDecisionQuorum;
+    private int runningProbeCount;
     private Timer job = Timer.NONE;
 
     Task(ByteString key, ByteString transactionId, long attemptId) {
@@ -138,29 +141,36 @@ final class LockBreaker {
       } else if (isOverloaded()) {
         scheduleTry();
       } else {
-        probes.probeShard(
-            Keys.getReceiptKey(transactionId),
-            hasQuorum -> {
-              if (hasQuorum || isOverloaded()) {
-                scheduleTry();
-              } else {
-                probeCoOwners(promisedBallot);
-              }
-            });
+        probeShards(promisedBallot);
       }
     }
 
-    /** An owner that is cut off itself would only store a register for each of its locks. */
-    private void probeCoOwners(long promisedBallot) {
+    private void probeShards(long promisedBallot) {
+      runningProbeCount = 2;
       probes.probeShard(
           key,
           hasQuorum -> {
-            if (hasQuorum) {
-              submitBallot(promisedBallot);
-            } else {
-              scheduleTry();
-            }
+            hasCoOwnerQuorum = hasQuorum;
+            finishProbe(promisedBallot);
           });
+      probes.probeShard(
+          Keys.getReceiptKey(transactionId),
+          hasQuorum -> {
+            hasDecisionQuorum = hasQuorum;
+            finishProbe(promisedBallot);
+          });
+    }
+
+    /** An owner that is cut off itself would only store a register for each of its locks. */
+    private void finishProbe(long promisedBallot) {
+      if (--runningProbeCount > 0) {
+        return;
+      }
+      if (hasDecisionQuorum || !hasCoOwnerQuorum || isOverloaded()) {
+        scheduleTry();
+      } else {
+        submitBallot(promisedBallot);
+      }
     }
 
     private void submitBallot(long promisedBallot) {

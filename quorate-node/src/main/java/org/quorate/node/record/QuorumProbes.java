@@ -52,9 +52,10 @@ final class QuorumProbes {
 
     void start(ByteString key) {
       timeout = context.scheduleAfterBacklog(TIMEOUT_MILLIS, () -> finishProbe(false));
-      read =
-          CommittedRead.verifyApplied(context.peer(), ImmutableMap.of(key, 0L), this::finishProbe)
-              ::close;
+      CommittedRead call =
+          CommittedRead.verifyApplied(context.peer(), ImmutableMap.of(key, 0L), this::finishProbe);
+      read = call::close;
+      call.sendDuplicates();
     }
 
     private void finishProbe(boolean hasQuorum) {

@@ -23,9 +23,11 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
+import org.quorate.testkit.simulation.network.LinkModel;
 import org.quorate.testkit.simulation.network.MessageRule;
 
 /** Records of healthy shards while another shard of some attempts has no quorum. */
@@ -91,6 +93,34 @@ class LostShardScenarioTest extends ShardedScenario {
     runSeconds(30);
     assertThat(addClient().startPeekOutcome(id).awaitResult()).isEqualTo(Outcome.ABORTED);
     verifyRecord(2, "9");
+  }
+
+  /** Each quorum of the record needs all four remaining owners. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void freesRecordsWithinTenSecondsOnLossyLinksWithThreeOwnersDown(long seed) {
+    LinkModel links = LinkModel.createUniform(Duration.ofMillis(240), Duration.ofMillis(300));
+    startShardedCluster(ClusterSettings.createDefault(seed).withLinks(links.withLoss(0.05)));
+    SimulatedClient client = addClient();
+    List<String> keys = findNeighborKeys(40);
+    List<SimulatedNode> survivors = keyOwners.subList(0, 4);
+    for (String key : keys) {
+      startTransaction(
+          client,
+          createRemoteId(client),
+          transaction -> transaction.read(List.of(key), records -> {}, () -> {}));
+    }
+    runSeconds(1);
+    Predicate<String> isLocked =
+        key -> survivors.stream().anyMatch(owner -> countStoredLocks(owner, key) > 0);
+    assertThat(keys).allMatch(isLocked);
+
+    client.crash();
+    decisionOwners.subList(0, 4).forEach(SimulatedNode::pause);
+    keyOwners.subList(4, 7).forEach(SimulatedNode::pause);
+    runSeconds(10);
+
+    assertThat(keys).noneMatch(isLocked);
   }
 
   /** Each unsettled break enlarges the record, so later attempts lock their receipts first. */
