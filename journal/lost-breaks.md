@@ -47,7 +47,8 @@ T still commits in three histories. Each has a twin without any break, which is 
 | `--open` skips the barrier, and T's decision shard returns later. | T is undelivered, and U commits after the opening. T commits without its write in both. |
 
 In the first history, U's proposal may still be undelivered too. Its recovery retransmits the write, so survivors that it can reach have the list before the revival.
-If they cannot be reached until then, the closed shard takes whichever of the two writes arrives first.
+If they cannot be reached until then, the closed shard takes whichever of the two writes arrives first. That case has no twin, because U's surviving proposal lists the break.
+It is a separate bug, [`revival-prefers-broken-orphan`](bugs/revival-prefers-broken-orphan.md).
 
 ## Checks
 

@@ -8,6 +8,7 @@ import static org.quorate.testkit.scenario.Messages.matchSenders;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
 import org.quorate.testkit.simulation.network.MessageRule;
@@ -105,6 +108,45 @@ class LostBreakScenarioTest extends MemberScenario {
     runSeconds(1);
 
     assertRevivalKeepsRecord();
+  }
+
+  @Test
+  void revivalKeepsRivalWhoseWritePrecedesOrphanWrite() {
+    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ false))
+        .containsExactly("rival", "rival", null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = AssertionError.class)
+  void revivalKeepsRivalWhoseWriteFollowsOrphanWrite() {
+    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ true))
+        .containsExactly("rival", "rival", null);
+  }
+
+  /**
+   * A accepts both proposals, and receives neither write until its shard is closed. Returns the
+   * values of the shared key, the rival's other key and the orphan's other key.
+   */
+  private List<@Nullable String> reviveWithUndeliveredRival(boolean isOrphanFirst) {
+    String rivalKey = "note";
+    breakLock(Orphan.WRITE);
+    dropCommitsAtSurvivor();
+    dropMessages(Messages.LOCK_REQUEST.and(matchRecipients(nodeA)));
+    assertCommitted(
+        startCommit(
+            TransactionRequest.newBuilder().put(KEY, "rival").put(rivalKey, "rival").build()));
+    runSeconds(1);
+    crashMajority();
+    MessageRule laterWrites =
+        dropMessages(isOrphanFirst ? WRITE.and(orphanWrites.negate()) : orphanWrites);
+    runSeconds(15);
+
+    PendingResult<?> revival = cluster.addClient().startRecovery();
+    String firstKey = isOrphanFirst ? ORPHAN_KEY : rivalKey;
+    waitUntil(() -> NodeState.getStoredRecord(nodeA, firstKey).getVersion() > 0);
+    laterWrites.remove();
+    revival.awaitResult();
+    return Arrays.asList(readValue(KEY), readValue(rivalKey), readValue(ORPHAN_KEY));
   }
 
   /** The rival's outcome is lost. With the orphan's lock, A has not even stored the rival's. */
@@ -258,11 +300,15 @@ class LostBreakScenarioTest extends MemberScenario {
     assertThat(NodeState.getCount(nodeA, "broken_commits_abandoned")).isPositive();
   }
 
-  private void reviveSurvivor() {
+  private void crashMajority() {
     nodeB.crash();
     nodeC.crash();
     removeNetworkFaults();
     cluster.setBootstrapNodes(List.of(nodeA));
+  }
+
+  private void reviveSurvivor() {
+    crashMajority();
     runSeconds(15);
     recoverShards();
   }
