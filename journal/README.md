@@ -20,7 +20,10 @@ Each file records one design decision: the problem, every option with its number
 - [Wrong clocks](clocks.md)
 - [Watch](watch.md)
 - [Explicit states for a call, an attempt, a lock, a replica and a handoff](explicit-states.md)
+- [The size of the core](core-size.md)
+- [Can a newcomer explain and change the protocol?](reader-check.md)
 - [Reading busy records](busy-records.md)
+- [Busy records in release 0.3.0](release-busy-records.md)
 - [The change feed](change-feed.md)
 - [Early delegation](early-delegation.md)
 - [Containing a regional failure](failure-containment.md)
@@ -30,6 +33,7 @@ Each file records one design decision: the problem, every option with its number
 - [A lock break survives a revival with any change that follows it](lost-breaks.md)
 - [The cost of messages, first contacts and garbage collection](message-cost.md)
 - [A flat data path at the owner](flat-data-path.md)
+- [Capacity at release 0.3.0](release-capacity.md)
 - [The store's CPU time and disk writes](store-cost.md)
 - [Validation in place of the lock check](validation.md)
 

@@ -213,6 +213,37 @@ This driver had no partitions, full disks or floods, which only the fault test c
 the gateway, imports, `recover`, export options or stores of 0.1.0. Its check of the 30 s bound finds
 only a late *commit*, since a client cannot see whether an ID without an outcome holds a lock.
 
+## Independent check of 0.3.0
+
+A model that wrote none of the product recorded histories of unchanged release builds, and checked them against the
+[promises](promises.md). The scripts are not in this repository.
+
+- **Network.** 12 node processes in 2 shards, 2 gateways behind TLS proxies and 4 client processes share 5 cores. Each has its own
+  network namespace. Links have 16 to 48 ms of delay and 1% loss, and 0.5% of the packets are up to 20 s late.
+- **Load.** For 300 s, 32 threads run functions with puts, deletes, adds, appends, declines, forbidden writes and same-ID retries. Others
+  read snapshots, watch, list and follow the change feed. Each call draws a transport (UDP, `QuorateHttpClient`, `FallbackClient`), and
+  except for the feed an invite (full, or one of five members, four of them with partial rights).
+- **Faults.** Kills of a minority, half and all of the nodes; pauses; partitions; one-way cuts; a replaced node; a shard that becomes
+  silent during commits; killed and paused clients and gateways; blocked UDP. Three nodes return with files that are 8 s old, restored in place
+  or as a copy, or with none; once in a partition.
+- **Checks.** One outcome for each ID; final versions, numbers and ledgers equal the commits; no cycle of version and real-time edges among
+  commits, snapshots, watch events, pages and discarded executions; complete listings; a mirror from the feed equals the final state;
+  no forbidden commit. An administrator's UDP ID whose read had returned needs an outcome 30 s after the load ends.
+
+| Commit | Seed | Commits: UDP / HTTP / fallback | Reads | Listings | IDs checked for settlement | Broken promises |
+|---|---|---|---|---|---|---|
+| e081b48a | 1 | 4,031 / 0 / 0 | 11,850 | 600 | 9 | 0 |
+| 868b7993 | 3 | 1,798 / 1,629 / 860 | 18,867 | 860 | 0 | 0 |
+| ff39d4ca | 4 | 1,312 / 1,228 / 645 | 14,476 | 610 | 1 | 0 |
+
+Seed 1 failed the check that each transport commits, because the script used plain HTTP off loopback, which the client refuses.
+Seed 2 had the same error and was stopped. The checker reported each of 12 anomalies that were planted in the history of seed 3: four stale reads,
+omitted records, an omitted change, a refused, a lost and a forbidden commit, a lost and a repeated append, and a commit without an outcome.
+
+The 30 s bound is checked only at the end, so a late settlement during the run would pass. The feed is compared only with the final state.
+These did not run: revivals, adoptions, exports and imports, `node --nodes`, the right `own`, revocations, the TypeScript client, wrong clocks,
+disk faults and lost unsynced writes.
+
 ## Not covered
 
 Wrong clocks, block-level rollbacks, retention, and more than a few shards are left to the

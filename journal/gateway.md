@@ -93,3 +93,29 @@ stays, so such a node would never have become ready again.
 
 SLF4J's simple logger cannot write JSON or escape control characters. The command now binds SLF4J
 to java.util.logging, which is already in the JDK, with one small handler.
+
+## Overhead of HTTP on loopback
+
+Median milliseconds of one operation on 3 records, through the Java client and then added by HTTP,
+in three runs. A booking is a snapshot, a new ID and a commit, which are three requests in turn. A
+watch is timed from the start of a commit to its event. Each run began with a cold gateway.
+
+| Operation | Value | Java | Added by HTTP |
+|---|---|---|---|
+| Snapshot | 200 B | 0.7, 0.8, 0.6 | 0.6, 0.8, 0.4 |
+| ID and commit | 200 B | 7.7, 7.2, 7.4 | 3.8, 3.4, 3.0 |
+| Booking | 200 B | 5.4, 5.8, 5.3 | 1.3, 1.5, 1.3 |
+| Watch | 200 B | 9.7, 8.2, 8.2 | 0.4, 0.8, 1.2 |
+| Snapshot | 256 KiB | 15, 21, 22 | 5.1, 4.3, 5.2 |
+| ID and commit | 256 KiB | 46, 55, 52 | 9.8, 6.2, 3.7 |
+| Booking | 256 KiB | 43, 46, 49 | 17.9, 7.0, 11.7 |
+| Watch | 256 KiB | 70, 82, 62 | 15.9, 4.0, 8.6 |
+
+The network was 7 nodes of commit d8d470d on loopback, on 16 AMD EPYC cores, under OpenJDK 17.
+With a gateway running, and after `mvn package`:
+
+```sh
+java -XX:+UseSerialGC -Xms96m -Xmn64m \
+  -cp quorate-gateway/target/test-classes:quorate-cli/target/quorate.jar \
+  org.quorate.gateway.GatewayBenchmark network/invite http://127.0.0.1:8080/
+```

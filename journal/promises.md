@@ -2,7 +2,7 @@
 
 This is a model-compiled list of what the project's requirements and the documents promise; a `.java` source means that class's Javadoc.
 The source CHANGELOG.md means its text at commit a37714e0.
-The README's [known issues](../README.md#known-issues) are the open bugs that break them. Labels are stable, so their numbers have gaps.
+The [known issues](../docs/known-issues.md) are the open bugs that break them. Labels are stable, so their numbers have gaps.
 
 ## The requirements
 
@@ -29,6 +29,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - T7 `decline` or an exception writes nothing; the exception is rethrown. (docs/java-api.md)
 - T8 A contended call whose turn would come too late is refused with `conflict`; a function of a few seconds does not starve against guarded updates. (docs/java-api.md, CHANGELOG.md)
 - T9 `guard` is reported only if the update really breaks its guard. (docs/protocol/transactions.md)
+- T10 The reads behind a decline, an exception, or a refusal for a guard, a version or a right are strictly serializable; otherwise the function reruns or the call is `unavailable` or `conflict`. (docs/guarantees.md)
 
 ## IDs and retries
 
@@ -98,7 +99,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 
 ## Command line
 
-- C1 Exit codes: 0 success; 1 error, unwritable output or unavailable read; 2 bad input, with no lock; 3 refused; 4 unknown or expired. (docs/command-line.md)
+- C1 Exit codes: 0 success; 1 error, unwritable output or unavailable read; 2 bad input, with no lock; 3 refused; 4 unknown or expired; 5 only nodes of another wire version answered. (docs/command-line.md)
 - C2 Results go to stdout, logs to stderr; `--json` is one line; absent is null; non-UTF-8 is `value_base64`. (docs/command-line.md)
 - C3 `txn` takes a BOM; unknown fields, duplicate keys, fractions and trailing content are errors naming line and field. It needs 1+ records, one write per key. (docs/command-line.md)
 - C4 `node` never creates a network; on SIGINT or SIGTERM it hands off for up to 5 s and exits 0. An interrupted `init` can be rerun. (docs/command-line.md)
@@ -123,6 +124,9 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - H10 The gateway works behind nginx with the supplied configuration. If its heap is exhausted, it says so and exits. (docs/http-api.md)
 - H11 A `/v1` client works with every later release. A listed origin may call with an invite, and gets 401 without one. (docs/http-api.md)
 - H12 `FallbackClient` uses HTTP after 3 s without a compatible node, and a change of transport never applies an ID twice. (docs/java-api.md)
+- H13 With `function=true`, a stale `expect` gets 412 and the ID stays open. A repeat with the same `call_tag` has `by_earlier_call` false. No commit starts after `deadline_ms`. (docs/http-api.md)
+- H14 A busy key does not starve a function through a gateway, which holds the read locks of up to 64 functions. (docs/http-api.md)
+- H15 After a restore or an adoption, an earlier invite gets 401 `generation_changed`, and `GET /v1/invite` converts it; an ended one stays ended. (docs/http-api.md)
 
 ## Export and import
 
@@ -146,10 +150,13 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - L5 A `--create-empty` shard stays closed until a full import or `--open`. Lost owners that return set their records aside and rejoin. (docs/recovery.md)
 - L6 Without a terminal or `--yes`, `recover` changes nothing and exits 1. (docs/recovery.md)
 - L7 One node with a lost or restored directory just starts, and loses no data. (docs/recovery.md)
+- L8 `init --restore` starts a new generation with the export's revocations, and refuses a foreign, truncated or partial export. Calls are `unavailable` until the import ends, and every earlier ID is expired. (docs/recovery.md)
+- L9 After a revival, every version in the shard is above a floor, expected version 0 still passes for an absent key, and earlier IDs without an outcome are expired. (docs/recovery.md)
+- L10 After `recover --keep-invites` and a revival, clients keep running with their invites. (docs/recovery.md)
 
 ## Upgrade and compatibility
 
-- U1 0.2.0 starts on directories of 0.1.0 and da1d1ec; invites, outcomes, outboxes and exports stay valid. (docs/operations.md, CHANGELOG.md)
+- U1 0.3.0 starts on directories of 0.1.0 and 0.2.0; invites, outcomes and outboxes stay valid, and earlier exports import. (docs/operations.md, docs/import-export.md)
 - U2 An interrupted migration starts over. An unknown store, invite or export version is refused, naming both versions. (docs/storage.md)
 - U3 Differing wire versions are named in both logs, the client's error and `status` (not with 0.1.0). (docs/operations.md)
 - U4 A rolling restart that waits for `at_target` between nodes is supported within one wire version. (docs/operations.md)
@@ -166,7 +173,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 ## Limits and bad input
 
 - Z1 Keys 1 to 512 bytes, values 256 KiB, 64 records per call, 1 MiB of writes per transaction; more is refused before any lock. (docs/limits-and-trust.md)
-- Z2 A client has at most 4,096 watches; Java input past a limit throws `IllegalArgumentException`. (QuorateClient.java)
+- Z2 A client has at most 20,000 watches; Java input past a limit throws `IllegalArgumentException`. (docs/limits-and-trust.md, QuorateClient.java)
 - Z3 JSON input is at most 8 MiB, durations `36500d`, imported versions 2^62 + 2^61 + 1. (docs/command-line.md, docs/import-export.md)
 - Z4 No faulty minority hangs a large value's transfer. (CHANGELOG.md)
 - Z5 An invite has a checksum, up to 64 addresses and 32,768 characters; whitespace and BOMs are ignored. (docs/transport.md)
@@ -182,7 +189,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 
 ## Credentials
 
-- D1 A full, node's or member's invite works wherever a client takes an invite. Existing invites keep full access. (docs/credentials.md, CHANGELOG.md)
+- D1 A full or member's invite works wherever a client takes an invite. A node's invite runs nodes, `status`, `locate`, `leave` and `recover`; its calls on records are forbidden. (docs/credentials.md)
 - D2 Issuing contacts no node and stores nothing. A subject has up to 256 bytes, and with its permissions up to 1,024. Members and nodes share one set of subjects. (docs/credentials.md)
 - D3 `revoke` ends every credential issued to the subject so far; a later one is valid. It returns once a quorum's worth of nodes has stored it; every reachable node follows within 60 s. A node that was offline fetches what it lacks. (docs/credentials.md)
 - D4 One full invite can revoke 250,000 subjects, at about 110 bytes each on every node. (docs/credentials.md)
@@ -195,7 +202,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - D11 A node's invite cannot issue or revoke credentials, learn the full invite, or pass as a member. Revocation cuts it off from other nodes. (docs/limits-and-trust.md)
 - D12 A gateway serves `Authorization: Bearer INVITE` with that invite's rights and no token. A missing right, status and metrics get 403. An expired, revoked or forged invite gets 401, and ends a watch with `event: error`. Other callers get the gateway's own access, which may be a member's. (docs/http-api.md)
 - D13 A gateway keeps 256 idle callers' clients (one socket each), and closes the least recently used. Without a token it answers 401 to a bearer value that is no invite. TypeScript takes `invite`. (docs/http-api.md, CHANGELOG.md)
-- D14 After an adoption, credentials are issued again from the new invite. An export has every revocation made 60 s before it, and an import into that network applies them; `recover` says from what time to repeat the others. (docs/recovery.md)
+- D14 After an adoption or a restore, credentials stay valid once their invites are converted. An export has every revocation made 60 s before it, and an import into that network applies them; `recover` says from what time to repeat the others. (docs/recovery.md)
 
 ## Members' rights and delegation
 
@@ -207,6 +214,30 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - G6 Whatever a member sends, the promises hold for every key on which it lacks `read` or `write`, and no other transaction is split, lost or repeated there. On other keys it can hold a lock for about 40 s at a time. (docs/guarantees.md)
 - G7 A delegated transaction commits once: a changed version reruns the function, a silent delegate is replaced, the receipt lets only one commit, and a duplicate never overturns a refusal. (docs/protocol/members.md)
 - G8 Limits for each subject on each node: locks 3 MiB and 1,024 attempts (`unavailable`); lock age 20 s; 4,096 attempts without outcome; delegations 2 MiB (32 KiB each plus request and records), 12 s for each step; a delegate's locks last 5 s while the function runs, one at a time on a key that the member may not overwrite; uploads 4 MiB in 2 s; 512 held reads, 2,048 watched keys (then polling); 16 barriers. (docs/protocol/members.md)
+
+## Owned records
+
+- O1 With `own`, a member puts or deletes only a record that is absent, names it, or has expired in network time, whatever its client sends. Others are refused as `owned_by_other`, and a value that does not name it as `invalid_owner_line`. (docs/credentials.md)
+- O2 `own` needs `read`, and permits no `add` or `append`. An expired hold stays readable. (docs/credentials.md)
+
+## Listing
+
+- P1 A page shows each transaction wholly or not at all, and has every commit acknowledged before the call. Of two unrelated commits during the call, it may have only the later one. (docs/listing.md, docs/guarantees.md)
+- P2 A key that exists throughout a listing appears exactly once, any other at most once, in hash order and without deleted ones. A page may be empty although more follow. (docs/listing.md)
+- P3 A cursor does not expire. A member needs `read` on the whole partition. A bad partition, limit (1 to 1,000) or cursor is bad input, as is a listing in an upgraded network. (docs/listing.md)
+
+## Change feed
+
+- E1 Each commit's keys are reported at least once, in no order, and a snapshot that follows the report includes the commit. A deleted key is reported by its hash. (docs/changes.md)
+- E2 A cursor does not expire, survives restarts, handoffs and splits, and works with every client and gateway of its network. A damaged or foreign one is bad input. (docs/changes.md)
+- E3 A shard without a quorum is reported and keeps its part of the cursor; the others advance. A poll takes no lock, and needs the full invite. (docs/changes.md)
+- E4 After a revival, or for a fork's cursor, `reset` precedes all keys of the shard. (docs/changes.md)
+- E5 `--cursor-file` is replaced atomically after each page is flushed. (docs/changes.md)
+
+## Several nodes in one process
+
+- K1 No two nodes of one `node --nodes N` (up to 16) own the same shard. Each gets 1/N of the disk and bandwidth limits. (docs/operations.md)
+- K2 A start that would leave out a sibling is refused. `leave` and `recover --data-directory` include the siblings. (docs/operations.md)
 
 ## Other promises
 
@@ -235,7 +266,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs that br
 - N10 (B4) The 30 s run from the coordinator's last message, while quorums are reachable. An ID with no receipt lock at a quorum and no surviving lock may have no outcome until resolved. (docs/guarantees.md)
 - N11 (B4, F4) After regional faults on 400 nodes, 13 of 311,270 IDs settled late. (docs/performance.md)
 - N12 (B6, T6) 100 guarded bookings/s on one record have not passed on real nodes since the correctness fixes. (docs/performance.md)
-- N13 (B4, X9) Expired is a third outcome. Where a revival has lost its outcome, a retry before an import, or of an ID dated after it, can apply again. (docs/guarantees.md)
+- N13 (B4, X9) Expired is a third outcome. Where a revival has lost the outcome of an ID that is dated after it, a retry can apply again. (docs/guarantees.md, docs/known-issues.md)
 - N14 (B5) Without a quorum, portable IDs (`--id`, the gateway's) give unknown. (docs/guarantees.md)
 - N16 (B6) Snapshots with a busy key may time out. (docs/java-api.md)
 - N17 (B9) After a step to 20 times the capacity, little commits for about 12 s. (README.md)
