@@ -5,6 +5,7 @@ import { EventEmitter, once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { computeKeyDigest, type Snapshot, type Transaction } from "../src/index.js";
+import { testKnownBug } from "./known-bug.js";
 import { stopService, TestNetwork } from "./network.js";
 
 function createIncrement(key: string) {
@@ -171,22 +172,29 @@ describe("the client against three nodes", { timeout: 600_000 }, () => {
     assert.deepEqual(await readValues("rake", "fee"), [null, null]);
   });
 
-  test("commits nothing if an unawaited callback outlasts its read and the function", {
-    todo: "typescript-partial-commit",
-  }, async () => {
-    const result = network.createClient().runTransaction(async (transaction) => {
-      await new Promise((onRead) => {
-        void (async () => {
-          onRead(await transaction.get("spade"));
-          await result;
-          transaction.put("spade", "ada");
-        })().catch(() => {});
+  testKnownBug(
+    "commits nothing if an unawaited callback outlasts its read and the function",
+    {
+      name: "typescript-partial-commit",
+      correctResult: [null, null],
+      knownWrongResult: [null, "40"],
+    },
+    async () => {
+      const result = network.createClient().runTransaction(async (transaction) => {
+        await new Promise((onRead) => {
+          void (async () => {
+            onRead(await transaction.get("spade"));
+            await result;
+            transaction.put("spade", "ada");
+          })().catch(() => {});
+        });
+        transaction.put("spade/fee", "40");
       });
-      transaction.put("spade/fee", "40");
-    });
 
-    await assert.rejects(result, /await each/);
-  });
+      await result.catch((error) => assert.match(String(error), /await each/));
+      return readValues("spade", "spade/fee");
+    },
+  );
 
   test("commits a function that awaits concurrent reads", async () => {
     const keys = ["nail", "screw", "bolt"];

@@ -27,10 +27,12 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionIdReusedException;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.ClientOptions;
 import org.quorate.client.QuorateClient;
 import org.quorate.client.Watch;
 import org.quorate.testcluster.TestCluster;
+import org.quorate.testing.KnownBugError;
 
 /** The Java client's calls beside its own threads, listeners and outbox. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -198,7 +200,7 @@ class ConcurrentClientCallsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nested-transaction-on-thread", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "nested-transaction-on-thread", withExceptions = KnownBugError.class)
   void rejectsTransactionThatFunctionStartsOnAnotherThread() {
     Runnable chargeFee = () -> client.runTransaction(nested -> nested.add("savings", -1, -99, 0));
 
@@ -209,7 +211,9 @@ class ConcurrentClientCallsTest {
           transaction.decline("the test has ended");
         });
 
-    assertThat(client.getRecord("savings").isPresent()).isFalse();
+    VersionedValue savings = client.getRecord("savings");
+    KnownBugError.throwIf("-1".equals(savings.getString()));
+    assertThat(savings.isPresent()).isFalse();
   }
 
   @Test

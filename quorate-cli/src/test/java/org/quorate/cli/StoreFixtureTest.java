@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quorate.cli.CommandResult.runCommand;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.client.UnfinishedTransaction;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.cluster.ClusterLayout;
 
 /**
@@ -139,14 +142,18 @@ class StoreFixtureTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = KnownBugError.class)
   void rejectsOtherRequestUnderIdWhoseReceiptHasNoFingerprint() throws IOException {
     assumeTrue(fixture.endsWith("0.1.0"));
     TransactionId id = readId("logged");
     TransactionRequest request = TransactionRequest.newBuilder().put("other", "1").build();
 
-    assertThatThrownBy(() -> client.commit(id, request))
-        .isInstanceOf(TransactionIdReusedException.class);
+    List<TransactionResult> results = new ArrayList<>();
+    Throwable rejection = catchThrowable(() -> results.add(client.commit(id, request)));
+
+    assertThat(client.getRecord("other").isPresent()).isFalse();
+    KnownBugError.throwIf(results.stream().anyMatch(TransactionResult::isCommitted));
+    assertThat(rejection).isInstanceOf(TransactionIdReusedException.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -43,6 +45,7 @@ import org.quorate.client.UnfinishedTransaction;
 import org.quorate.gateway.Gateway;
 import org.quorate.gateway.GatewayConfig;
 import org.quorate.testcluster.TestCluster;
+import org.quorate.testing.KnownBugError;
 
 /** What the Java client, the command and the gateway report, against embedded nodes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -112,13 +115,19 @@ class TransactionResultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "reused-id-reported-committed", withExceptions = KnownBugError.class)
   void rejectsOtherFunctionUnderCommittedId() {
     TransactionId id = client.createPortableTransactionId();
     client.runTransaction(id, transaction -> transaction.put("ladder", "ada"));
 
-    assertThatThrownBy(() -> client.runTransaction(id, other -> other.put("rake", "ben")))
-        .isInstanceOf(TransactionIdReusedException.class);
+    List<TransactionResult> results = new ArrayList<>();
+    Throwable rejection =
+        catchThrowable(
+            () -> results.add(client.runTransaction(id, other -> other.put("rake", "ben"))));
+
+    assertThat(client.getRecord("rake").isPresent()).isFalse();
+    KnownBugError.throwIf(results.stream().anyMatch(TransactionResult::isCommitted));
+    assertThat(rejection).isInstanceOf(TransactionIdReusedException.class);
   }
 
   @Test

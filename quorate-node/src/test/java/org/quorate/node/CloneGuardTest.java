@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.Invite;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testing.KnownBugError;
 
 /** A copy of a node's directory that starts at another address, without an adoption. */
 @Timeout(120)
@@ -56,9 +57,9 @@ class CloneGuardTest {
 
   /** Such a copy looks like a node that was restored on a new machine, which has to rejoin. */
   @Test
-  @ExpectedToFail(value = "copy-reaches-original", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "copy-reaches-original", withExceptions = KnownBugError.class)
   void copyOfStoppedNodeStaysOutOfRunningNetwork() throws Exception {
-    assertThat(joinsNetwork("copy")).isFalse();
+    KnownBugError.throwIf(joinsNetwork("copy"));
   }
 
   private boolean joinsNetwork(String name) throws Exception {

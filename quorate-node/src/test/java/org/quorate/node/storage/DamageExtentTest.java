@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.protocol.runtime.Storage;
+import org.quorate.testing.KnownBugError;
 
 /** What a stopped store loses with damaged bytes, and whether it notices. */
 class DamageExtentTest {
@@ -54,7 +55,7 @@ class DamageExtentTest {
   }
 
   @Test
-  @ExpectedToFail(value = "disjoint-damage-stops-shard", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "disjoint-damage-stops-shard", withExceptions = KnownBugError.class)
   void keepsIntactRecordBesideRecordWithThreeDamagedBytes() throws IOException {
     writeRecords(CHECKPOINT_ALWAYS_BYTES);
     damageValue("rows.db");
@@ -62,7 +63,9 @@ class DamageExtentTest {
     TestFiles.flipBitsOfText(directory.resolve("rows.db"), "aged value");
 
     try (SqliteStorage storage = openStorage(CHECKPOINT_NEVER_BYTES)) {
-      assertThat(storage.get(NEIGHBOR_KEY)).isEqualTo(NEIGHBOR_VALUE);
+      ByteString value = storage.get(NEIGHBOR_KEY);
+      KnownBugError.throwIf(value == null);
+      assertThat(value).isEqualTo(NEIGHBOR_VALUE);
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.testing.KnownBugError;
 
 /** Another process holds the lock, and has read the lock file as a backup would. */
 class DirectoryLockTest {
@@ -97,12 +98,12 @@ class DirectoryLockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "directory-lock-across-containers", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "directory-lock-across-containers", withExceptions = KnownBugError.class)
   void staysLockedByPausedHolderInAnotherPidNamespace() throws IOException {
     pauseHolder();
     Files.writeString(directory.resolve("lock"), "1 pid:[1]\n");
 
-    assertThat(canLock(directory)).isFalse();
+    KnownBugError.throwIf(canLock(directory));
   }
 
   @Test

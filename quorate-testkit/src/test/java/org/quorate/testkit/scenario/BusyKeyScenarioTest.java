@@ -15,6 +15,7 @@ import org.quorate.api.Limits;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.TransactionBody;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.LinkModel;
 
@@ -109,12 +110,14 @@ final class BusyKeyScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-function-starves", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "slow-function-starves", withExceptions = KnownBugError.class)
   void slowFunctionOfReadOnlyMemberCommitsOnBusyKey() {
     SimulatedClient reader = cluster.addClient(createMember("eve", "read:ban/*"));
 
-    assertCommitted(
-        runAmongUpdates(reader, createFunction(reader, List.of(COUNTER), 2_000, EMPTY)));
+    Call call = runAmongUpdates(reader, createFunction(reader, List.of(COUNTER), 2_000, EMPTY));
+
+    KnownBugError.throwIf(isRefused(call, RefusalReason.CONFLICT));
+    assertCommitted(call);
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -37,9 +38,11 @@ class ClonedNodeScenarioTest extends ConflictScenario {
 
   /** The clone and C see what they would if B had changed its address, and A were down. */
   @Test
-  @ExpectedToFail(value = "cloned-volume", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "cloned-volume", withExceptions = KnownBugError.class)
   void cloneWithIdenticalHardwareInPartitionDoesNotResume() {
-    assertThat(countCommits(commitOnBothSides(stopClusterAndCloneNodeB()))).isOne();
+    long commitCount = countCommits(commitOnBothSides(stopClusterAndCloneNodeB()));
+    KnownBugError.throwIf(commitCount == 2);
+    assertThat(commitCount).isOne();
   }
 
   @Test
@@ -160,14 +163,16 @@ class ClonedNodeScenarioTest extends ConflictScenario {
   @Test
   @ExpectedToFail(
       value = "one-lost-owner-stops-recreated-containers",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugError.class)
   void relocatedNodeResumesWithOneUnmovedOwner() {
     List<SimulatedNode> relocated =
         restartWithRelocatedOwners(
             /* ownerCount= */ 3, /* relocatedCount= */ 1, /* lostCount= */ 1);
 
-    assertThat(relocated.get(0).getStatus().getRolesList())
-        .anyMatch(role -> role.getPhase() == RolePhase.ROLE_ACTIVE);
+    List<RolePhase> phases =
+        relocated.get(0).getStatus().getRolesList().stream().map(role -> role.getPhase()).toList();
+    KnownBugError.throwIf(phases.equals(List.of(RolePhase.ROLE_SUSPENDED)));
+    assertThat(phases).contains(RolePhase.ROLE_ACTIVE);
   }
 
   @Test

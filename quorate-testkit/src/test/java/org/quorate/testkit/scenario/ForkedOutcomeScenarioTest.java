@@ -26,6 +26,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -104,12 +105,12 @@ class ForkedOutcomeScenarioTest extends ShardedScenario {
 
   /** The receipt is part of the chosen value, so it cannot show the refusal. */
   @Test
-  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "fork-commits-refused-write", withExceptions = KnownBugError.class)
   void idWithRefusedWriteDoesNotResolveAsCommitted() {
     Call call = recoverRefusedWrite();
     call.awaitResult();
 
-    assertThat(resolveOutcome(call.id())).isNotEqualTo(Outcome.COMMITTED);
+    KnownBugError.throwIf(resolveOutcome(call.id()) == Outcome.COMMITTED);
   }
 
   /** The real decision shard chooses the COMMIT, and delivers its write to the chosen chain. */

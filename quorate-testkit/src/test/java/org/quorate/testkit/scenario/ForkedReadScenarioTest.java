@@ -26,6 +26,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.watch.KeyWatch;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Route;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedClient.ExportResult;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -136,7 +137,7 @@ class ForkedReadScenarioTest extends ForkScenario {
 
   /** The request is the same as that of a caller who has read version 2 in the network. */
   @Test
-  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = KnownBugError.class)
   void versionFromForkIsNoExpectedVersionInNetwork() {
     informedClient = commitAndRollBackTwoOwners();
     forkClient = cluster.addClient();
@@ -147,6 +148,7 @@ class ForkedReadScenarioTest extends ForkScenario {
         informedClient.commit(
             TransactionRequest.newBuilder().expect(KEY, version).put(KEY, "bob").build());
 
+    KnownBugError.throwIf(result.isCommitted());
     assertThat(result).isInstanceOf(TransactionResult.Refused.class);
   }
 

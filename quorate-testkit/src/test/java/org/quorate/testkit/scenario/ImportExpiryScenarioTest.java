@@ -22,6 +22,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.TransactionIdTag.TimeSource;
 import org.quorate.protocol.transaction.ImportReadiness;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** An import expires the IDs that may be older than it, and no others. */
@@ -172,7 +173,7 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "future-export-expires-new-id", withExceptions = KnownBugError.class)
   void firstCallOfIdleClientIsNotExpiredAfterImportOfFutureExport() {
     startCluster(3);
     SimulatedClient idleClient = addClient();
@@ -181,8 +182,8 @@ final class ImportExpiryScenarioTest extends ShardedScenario {
     markImport((nowMillis + Duration.ofHours(1).toMillis()) * 1_000);
     runSeconds(15);
 
-    assertThat(startCommit(idleClient, APPEND).awaitResult())
-        .isNotInstanceOf(TransactionResult.Expired.class);
+    KnownBugError.throwIf(
+        startCommit(idleClient, APPEND).awaitResult() instanceof TransactionResult.Expired);
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.NetworkClock;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -125,13 +126,14 @@ class InterruptedHandoffScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "interrupted-handoff-resumes-twice",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "interrupted-handoff-resumes-twice", withExceptions = KnownBugError.class)
   void resumesWithinBoundIfGrowthWithManyLocksIsInterruptedOnSlowestLinks() {
     interruptGrowthWithManyLocks(Duration.ofMillis(300));
 
-    assertCommitWithinBound();
+    Duration delay = measureFirstCommitDelay();
+
+    assertThat(delay).isLessThan(SETTLE_BOUND.plusSeconds(15));
+    KnownBugError.throwIf(delay.compareTo(SETTLE_BOUND) > 0);
   }
 
   private void interruptGrowthWithManyLocks(Duration minDelay) {
@@ -250,14 +252,19 @@ class InterruptedHandoffScenarioTest extends Scenario {
   }
 
   private void assertCommitWithinBound() {
+    assertThat(measureFirstCommitDelay())
+        .as("the simulated time until the first commit")
+        .isLessThanOrEqualTo(SETTLE_BOUND);
+  }
+
+  /** Returns the simulated time until the first commit, and ends the scenario. */
+  private Duration measureFirstCommitDelay() {
     long startMillis = cluster.getQueue().getMillis();
     SimulatedClient client = cluster.addClient();
     cluster.pollUntil(() -> tryCommit(client), Duration.ofSeconds(1), SETTLE_BOUND.multipliedBy(2));
-
-    assertThat(Duration.ofMillis(cluster.getQueue().getMillis() - startMillis))
-        .as("the simulated time until the first commit")
-        .isLessThanOrEqualTo(SETTLE_BOUND);
+    Duration delay = Duration.ofMillis(cluster.getQueue().getMillis() - startMillis);
     verifyRecord(2, "11");
+    return delay;
   }
 
   private static boolean tryCommit(SimulatedClient client) {

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.quorate.api.RefusalReason;
 import org.quorate.protocol.wire.Heartbeat;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -40,7 +42,7 @@ class LateWitnessScenarioTest extends Scenario {
 
   /** The witnessed start is not in C's store, so C cannot tell which of its starts are later. */
   @Test
-  @ExpectedToFail(value = "late-witness-stops-shard", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "late-witness-stops-shard", withExceptions = KnownBugError.class)
   void resumesIfRollbackOfWholeStartIsWitnessedAfterRestart() {
     startCluster(3);
     long epoch = getRoute().getEpoch();
@@ -57,7 +59,10 @@ class LateWitnessScenarioTest extends Scenario {
 
     rejoinAndRestart(image, epoch + 1);
 
-    assertResumption();
+    Call call = startCommitAfterWitnessedRollback();
+    KnownBugError.throwIf(isRefused(call, RefusalReason.UNAVAILABLE));
+    assertCommitted(call);
+    verifyRecord(3, "8");
   }
 
   /**
@@ -111,11 +116,15 @@ class LateWitnessScenarioTest extends Scenario {
   }
 
   private void assertResumption() {
+    assertCommitted(startCommitAfterWitnessedRollback());
+    verifyRecord(3, "8");
+  }
+
+  private Call startCommitAfterWitnessedRollback() {
     cluster.runFor(SETTLE_BOUND.minus(Duration.ofSeconds(5)));
 
     assertThat(NodeState.getCount(nodeC, "rollbacks_witnessed")).isOne();
-    assertCommitted(startCommit(cluster.addClient(), createBlindPut("8")));
-    verifyRecord(3, "8");
+    return startCommit(cluster.addClient(), createBlindPut("8"));
   }
 
   private static Predicate<Envelope> matchEntry(Predicate<Heartbeat.Entry> predicate) {

@@ -1,7 +1,6 @@
 package org.quorate.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quorate.testkit.scenario.CheckedSteps.runSteps;
 
 import com.google.common.collect.Iterators;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 
 /** A step to 20 times a load that the nodes serve, from clients that have met no limit yet. */
@@ -30,10 +30,9 @@ class LoadStepScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-collapse", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "overload-collapse", withExceptions = KnownBugError.class)
   void keepsCommittingAfterStepFromManyClients() {
-    assertThat(runSteps(() -> countCommitsAfterStep(4_000, 2)))
-        .isGreaterThan(STEP_SECONDS * SERVED_RATE / 2);
+    KnownBugError.throwIf(countCommitsAfterStep(4_000, 2) <= STEP_SECONDS * SERVED_RATE / 2);
   }
 
   /**

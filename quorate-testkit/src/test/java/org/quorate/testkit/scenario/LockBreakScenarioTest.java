@@ -25,6 +25,7 @@ import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Register;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -361,17 +362,20 @@ class LockBreakScenarioTest extends Scenario {
 
   @Test
   void breaksLockBelowRegisterLimit() {
-    assertLockIsBroken(/* registerCount= */ 16_383);
+    assertThat(countLocksAfterBreak(/* registerCount= */ 16_383)).isZero();
   }
 
   @Test
-  @ExpectedToFail(value = "break-registers-exhausted", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "break-registers-exhausted", withExceptions = KnownBugError.class)
   void breaksLockAtRegisterLimit() {
-    assertLockIsBroken(/* registerCount= */ 16_384);
+    long lockCount = countLocksAfterBreak(/* registerCount= */ 16_384);
+
+    KnownBugError.throwIf(lockCount == 1);
+    assertThat(lockCount).isZero();
   }
 
   /** Each owner first gets {@code registerCount} chosen breaks, as from an earlier outage. */
-  private void assertLockIsBroken(int registerCount) {
+  private long countLocksAfterBreak(int registerCount) {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
     LockBreak.Builder state =
@@ -397,8 +401,7 @@ class LockBreakScenarioTest extends Scenario {
     dropMessages(PROBE.or(Messages.CHANGE));
     startOrphan();
     runSeconds(10);
-
-    assertThat(NodeState.countStoredLocks(nodeA, KEY)).isZero();
+    return NodeState.countStoredLocks(nodeA, KEY);
   }
 
   /** B and C break the lock of the returned call, and A gets only the commits that follow. */

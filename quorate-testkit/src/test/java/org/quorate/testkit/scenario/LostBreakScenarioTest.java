@@ -22,6 +22,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.LockRequest;
 import org.quorate.protocol.wire.Message;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.network.Envelope;
@@ -117,10 +118,11 @@ class LostBreakScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "revival-prefers-broken-orphan", withExceptions = KnownBugError.class)
   void revivalKeepsRivalWhoseWriteFollowsOrphanWrite() {
-    assertThat(reviveWithUndeliveredRival(/* isOrphanFirst= */ true))
-        .containsExactly("rival", "rival", null);
+    List<@Nullable String> values = reviveWithUndeliveredRival(/* isOrphanFirst= */ true);
+    KnownBugError.throwIf(values.equals(Arrays.asList("7", null, "7")));
+    assertThat(values).containsExactly("rival", "rival", null);
   }
 
   /**

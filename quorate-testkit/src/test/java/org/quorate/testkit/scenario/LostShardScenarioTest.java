@@ -23,6 +23,7 @@ import org.quorate.protocol.Shards;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -373,13 +374,15 @@ class LostShardScenarioTest extends ShardedScenario {
   @Test
   @ExpectedToFail(
       value = "undelivered-commit-locks-healthy-records",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBugError.class)
   void servesRecordOfVanishedCoordinatorWhoseOtherRecordShardIsLost() {
     startTransferAndLoseOtherShard().client().crash();
 
     runSeconds(5);
 
-    assertCommitted(startTransactionOnKey(getRoute().getShard(), "9"));
+    Call call = startTransactionOnKey(getRoute().getShard(), "9");
+    KnownBugError.throwIf(isRefused(call, RefusalReason.UNAVAILABLE));
+    assertCommitted(call);
   }
 
   private Call startTransferAndLoseOtherShard() {

@@ -18,6 +18,7 @@ import org.quorate.api.TransactionId;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.transaction.commit.CommitStep;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -59,14 +60,18 @@ class OrphanOverloadScenarioTest extends Scenario {
 
   /** The two fast owners have admitted the calls, and every later quorum needs the slow one. */
   @Test
-  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "slow-quorum-inherits-orphans", withExceptions = KnownBugError.class)
   void settlesOrphansAfterFastOwnerFails() {
     startOrphansBesideSlowOwner();
 
     cluster.getNodes().get(0).crash();
     cluster.runFor(SETTLE_BOUND);
 
-    assertThat(unsettledHosts).isEmpty();
+    assertThat(
+            cluster.pollUntil(
+                () -> cluster.countLocks() == 0, Duration.ofSeconds(5), Duration.ofMinutes(5)))
+        .isTrue();
+    KnownBugError.throwIf(!unsettledHosts.isEmpty());
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.RefusalReason;
 import org.quorate.api.TransactionRequest;
-import org.quorate.api.TransactionResult;
 import org.quorate.node.state.NodeStore;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Shards;
@@ -29,6 +28,7 @@ import org.quorate.protocol.routing.ShardRoute;
 import org.quorate.protocol.wire.Lineage;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedCluster;
@@ -309,15 +309,15 @@ class ReplacedConfigurationScenarioTest extends ForkScenario {
 
   /** The restored nodes and the new client see what they would after a power cut. */
   @Test
-  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "fork-deletes-commits", withExceptions = KnownBugError.class)
   void forkAcknowledgesNoRivalToNewClient() {
     commitAndRollBackTwoOwners();
     SimulatedClient forkClient = cluster.addClient();
     cluster.isolatePeers(List.of(nodeA, nodeB, forkClient));
     startFork(/* handoffCount= */ 1);
 
-    assertThat(startCommit(forkClient, createCheckedPut("bob")).awaitResult())
-        .isNotInstanceOf(TransactionResult.Committed.class);
+    KnownBugError.throwIf(
+        startCommit(forkClient, createCheckedPut("bob")).awaitResult().isCommitted());
   }
 
   private static ClusterSettings createSingleNodeSettings() {

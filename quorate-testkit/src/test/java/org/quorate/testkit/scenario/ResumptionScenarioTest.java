@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionResult;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -119,7 +120,7 @@ class ResumptionScenarioTest extends Scenario {
 
   /** A and C see what they would if B had failed before the commit, and no disk were restored. */
   @Test
-  @ExpectedToFail(value = "unwitnessed-rollback", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "unwitnessed-rollback", withExceptions = KnownBugError.class)
   void commitSurvivesRollbackOfOneVoterWhileOtherIsDown() {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
@@ -134,8 +135,7 @@ class ResumptionScenarioTest extends Scenario {
     nodeC.start();
     runSeconds(20);
 
-    assertThat(startCommit(createCheckedPut("bob")).awaitResult())
-        .isNotInstanceOf(TransactionResult.Committed.class);
+    KnownBugError.throwIf(startCommit(createCheckedPut("bob")).awaitResult().isCommitted());
   }
 
   /**

@@ -29,6 +29,7 @@ import org.quorate.protocol.wire.CommitListReply;
 import org.quorate.protocol.wire.CommitListRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -196,7 +197,7 @@ class RevivalScenarioTest extends ShardedScenario {
 
   /** No survivor has the write, and a receipt has neither keys nor values. */
   @Test
-  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = KnownBugError.class)
   void revivalKeepsTransferWhole() {
     startShardedCluster(createSettings().withoutInvariantChecks());
     Partition partition = cluster.isolatePeers(keyOwners.subList(4, 7));
@@ -208,13 +209,14 @@ class RevivalScenarioTest extends ShardedScenario {
 
     reviveShards();
 
-    assertThat(cluster.readRecords(List.of(KEY, otherKey)))
-        .isIn(Map.of(KEY, "10", otherKey, "10"), Map.of(KEY, "7", otherKey, "13"));
+    Map<String, String> values = cluster.readRecords(List.of(KEY, otherKey));
+    KnownBugError.throwIf(values.equals(Map.of(KEY, "10", otherKey, "13")));
+    assertThat(values).isIn(Map.of(KEY, "10", otherKey, "10"), Map.of(KEY, "7", otherKey, "13"));
   }
 
   /** To the survivors and the operator, these owners look like dead ones. */
   @Test
-  @ExpectedToFail(value = "revival-half-applies", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "revival-half-applies", withExceptions = KnownBugError.class)
   void majorityThatIsCutOffDoesNotCommitBesideRevivedShard() {
     startCluster(3, createSettings().withoutInvariantChecks());
     SimulatedClient client = addClient();
@@ -225,7 +227,9 @@ class RevivalScenarioTest extends ShardedScenario {
     List<Call> rivals =
         List.of(startCommit(client, createCheckedPut("ada")), startCommit(createRevivedPut("bob")));
 
-    assertThat(countCommits(rivals)).isOne();
+    long commitCount = countCommits(rivals);
+    KnownBugError.throwIf(commitCount == 2);
+    assertThat(commitCount).isOne();
   }
 
   private void reviveShardWithMarkOfEarlierRelease() {

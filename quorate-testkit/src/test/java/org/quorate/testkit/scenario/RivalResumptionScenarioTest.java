@@ -20,6 +20,7 @@ import org.quorate.protocol.wire.ConflictReport;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveRequest;
 import org.quorate.protocol.wire.Vote;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.SimulatedPeer;
@@ -88,7 +89,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
         .contains(keepsFork ? "ada" : "eve");
   }
 
-  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "independent-fork-stops-shard", withExceptions = KnownBugError.class)
   @Test
   void forkWithMajorityOfNewNodesDoesNotStopNetwork() {
     growNetworkAndCommit(5);
@@ -97,6 +98,10 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     removeNetworkFaults();
     runSeconds(30);
 
+    assertThat(listArchivedValues(realNodes)).doesNotContain("ada");
+    KnownBugError.throwIf(
+        realNodes.stream().noneMatch(ConflictScenario::isServing)
+            && cluster.addClient().getNetworkStatus().findConflictingBranches().size() == 2);
     assertThat(realNodes).anyMatch(ConflictScenario::isServing);
   }
 
@@ -149,7 +154,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
    * The nodes see what they see in {@link #clonedFoundersDoNotStopNetwork}, with the sides swapped.
    */
   @Test
-  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
   void clonedMajorityWithNewNodesDoesNotReplaceNetwork() {
     growNetworkAndCommit(3);
     startFork(cluster.cloneNode(nodeA), cluster.cloneNode(nodeB), 3);
@@ -157,12 +162,12 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     removeNetworkFaults();
     runSeconds(60);
 
-    assertThat(listArchivedValues(realNodes)).doesNotContain("ada");
+    KnownBugError.throwIf(listArchivedValues(realNodes).contains("ada"));
   }
 
   /** The network sees what a fork of its founders would see. */
   @Test
-  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "larger-fork-replaces-chain", withExceptions = KnownBugError.class)
   void forkThatHasSplitDoesNotReplaceNetwork() {
     growNetworkAndCommit(5);
     startFork(nodeA, nodeB, 10);
@@ -170,7 +175,7 @@ class RivalResumptionScenarioTest extends ConflictScenario {
     removeNetworkFaults();
     runSeconds(60);
 
-    assertThat(listArchivedValues(realNodes)).doesNotContain("ada");
+    KnownBugError.throwIf(listArchivedValues(realNodes).contains("ada"));
   }
 
   @Test

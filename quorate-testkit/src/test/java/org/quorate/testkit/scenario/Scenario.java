@@ -390,6 +390,11 @@ abstract class Scenario {
     assertThat(call.awaitResult()).isInstanceOf(TransactionResult.Unknown.class);
   }
 
+  static boolean isRefused(Call call, RefusalReason reason) {
+    return call.awaitResult() instanceof TransactionResult.Refused refused
+        && refused.reason() == reason;
+  }
+
   static void assertRefused(Call call, RefusalReason reason) {
     assertThat(call.awaitResult())
         .isInstanceOfSatisfying(

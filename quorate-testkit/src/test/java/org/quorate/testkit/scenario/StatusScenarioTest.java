@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
+import org.quorate.api.TransactionResult;
 import org.quorate.client.status.NetworkStatus;
 import org.quorate.client.status.NodeStatus;
 import org.quorate.protocol.wire.StatusReply;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedCluster;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -90,7 +93,8 @@ class StatusScenarioTest extends Scenario {
   @Test
   void reportsShareOfTombstonesNearDiskLimit() {
     startCluster(3);
-    writeAndDeleteKeys(/* batchIndex= */ 0);
+    assertCommitted(startWrites(/* batchIndex= */ 0));
+    deleteKeys(/* batchIndex= */ 0);
     nodeA.restart();
     cluster.waitUntilSettled();
     StatusReply status = nodeB.getStatus();
@@ -108,13 +112,19 @@ class StatusScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "tombstones-exhaust-disk-limit", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "tombstones-exhaust-disk-limit", withExceptions = KnownBugError.class)
   void acceptsWritesAfterAnyNumberOfDeletedKeys() {
     startCluster(3, createExpiringSettings());
     cluster.getNodes().forEach(node -> node.getStorage().setDiskLimitBytes(50_000));
 
     for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
-      writeAndDeleteKeys(batchIndex);
+      Call writes = startWrites(batchIndex);
+      KnownBugError.throwIf(
+          batchIndex >= 5
+              && writes.awaitResult() instanceof TransactionResult.Refused refused
+              && refused.detail().contains("disk"));
+      assertCommitted(writes);
+      deleteKeys(batchIndex);
     }
   }
 
@@ -123,17 +133,21 @@ class StatusScenarioTest extends Scenario {
         .withGenesis(genesis -> genesis.setEligibilityMillis(ELIGIBILITY_MILLIS));
   }
 
-  private void writeAndDeleteKeys(int batchIndex) {
+  private Call startWrites(int batchIndex) {
     TransactionRequest.Builder writes = TransactionRequest.newBuilder();
+    listBatchKeys(batchIndex).forEach(key -> writes.put(key, "item"));
+    return startCommit(writes.build());
+  }
+
+  private void deleteKeys(int batchIndex) {
     TransactionRequest.Builder deletions = TransactionRequest.newBuilder();
-    for (int index = 0; index < 64; index++) {
-      String key = "queue/" + batchIndex + "/" + index;
-      writes.put(key, "item");
-      deletions.delete(key);
-    }
-    assertCommitted(startCommit(writes.build()));
+    listBatchKeys(batchIndex).forEach(deletions::delete);
     assertCommitted(startCommit(deletions.build()));
     cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private static List<String> listBatchKeys(int batchIndex) {
+    return IntStream.range(0, 64).mapToObj(index -> "queue/" + batchIndex + "/" + index).toList();
   }
 
   private static String formatAddress(SimulatedNode node) {

@@ -23,6 +23,7 @@ import org.quorate.api.TransactionResult;
 import org.quorate.protocol.TransactionIdTag;
 import org.quorate.protocol.transaction.ImportReadiness;
 import org.quorate.protocol.transaction.TransactionContext;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -316,7 +317,7 @@ class TransactionIdScenarioTest extends ShardedScenario {
    * whose receipt a revival has lost.
    */
   @Test
-  @ExpectedToFail(value = "postdated-id-passes-import", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "postdated-id-passes-import", withExceptions = KnownBugError.class)
   void importExpiresOwnOlderIdThatIsDatedAfterIt() {
     startCluster(3);
     SimulatedClient client = addClient();
@@ -327,7 +328,9 @@ class TransactionIdScenarioTest extends ShardedScenario {
 
     markImport(client);
 
-    assertThat(resolveOutcome(id)).isEqualTo(Outcome.EXPIRED);
+    Outcome outcome = resolveOutcome(id);
+    KnownBugError.throwIf(outcome == Outcome.ABORTED);
+    assertThat(outcome).isEqualTo(Outcome.EXPIRED);
   }
 
   @Test

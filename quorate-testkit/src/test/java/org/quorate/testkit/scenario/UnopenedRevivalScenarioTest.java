@@ -27,6 +27,7 @@ import org.quorate.protocol.wire.Configuration;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.ClusterSettings;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -258,20 +259,30 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
 
   @Test
   void ownerWithItsFloorStaysClosedAfterCommandHasFailed() {
-    partitionOwnerWhen(() -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty());
+    assertOneChainServes(
+        partitionOwnerWhen(
+            () -> !findOwners(held -> held.getRoute().getVersionFloor() > 0).isEmpty()));
   }
 
   @Test
-  @ExpectedToFail(value = "failed-revival-returns", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "failed-revival-returns", withExceptions = KnownBugError.class)
   void replyToLastRequestIsLost() {
-    partitionOwnerWhen(
-        () ->
-            !findOwners(held -> held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival())
-                .isEmpty());
+    String expectedValue =
+        partitionOwnerWhen(
+            () ->
+                !findOwners(
+                        held -> held.getRoute().getVersionFloor() > 0 && !held.hasPendingRevival())
+                    .isEmpty());
+
+    KnownBugError.throwIf(
+        expectedValue.equals("later")
+            && cluster.readRecords(List.of(KEY)).equals(Map.of(KEY, "10")));
+    assertOneChainServes(expectedValue);
   }
 
   /** Asserts that the lost owners' commits survive if the command fails. */
-  private void partitionOwnerWhen(BooleanSupplier condition) {
+  /** Returns the value of {@link #KEY} that the reported results imply. */
+  private String partitionOwnerWhen(BooleanSupplier condition) {
     loseMajority(3, createSettings());
     var recovery = cluster.addClient().startRecovery();
     cluster.waitUntil(condition, Duration.ofMinutes(5));
@@ -281,7 +292,7 @@ class UnopenedRevivalScenarioTest extends ConflictScenario {
     endFault(Fault.PARTITION, survivors);
 
     keepLostChains();
-    assertOneChainServes(hasFailed && committedKeys.contains(KEY) ? "later" : "10");
+    return hasFailed && committedKeys.contains(KEY) ? "later" : "10";
   }
 
   /** The nodes that keep running may spread the revived routes, or may never have learned them. */

@@ -29,6 +29,7 @@ import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.Repair;
 import org.quorate.protocol.wire.ReviveRequest;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.PendingResult;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
@@ -352,7 +353,7 @@ class VersionFloorScenarioTest extends MemberScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "restore-lowers-versions", withExceptions = KnownBugError.class)
   void secondRestoreOnSlowClockRaisesVersions() {
     startWithoutNodeA();
     nodeB.crash();
@@ -361,7 +362,10 @@ class VersionFloorScenarioTest extends MemberScenario {
     runSeconds(600);
     long version = reviveFromBackup(backup);
 
-    assertThat(reviveFromBackup(backup, Duration.ofMinutes(-5))).isGreaterThan(version);
+    long secondVersion = reviveFromBackup(backup, Duration.ofMinutes(-5));
+
+    assertThat(secondVersion).isGreaterThan(VersionFloors.MIN_GAP);
+    KnownBugError.throwIf(secondVersion <= version);
   }
 
   private void startWithTwoSurvivors() {
