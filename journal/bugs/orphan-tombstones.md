@@ -18,8 +18,7 @@ The wrong guess was that an orphan is harmless once the export's layout is known
 
 **Costs.** Every import with hashed deletions scans the store. A batch with `/~/` keys takes one more read. An export spools deletions and `/~/` keys.
 
-**Limits.** The write and the retirement are two transactions. Between them the sum is too high, so a later line can be reported as skipped, and an export has that sum.
-A repeated import retires the orphan if the row has the line's version and value. A commit that creates a key between the scan and the write of its orphan counts as the later one.
+**Limits.** The write and the retirement were [two transactions](orphan-tombstone-import-race.md). A commit that creates a key between the scan and the write of its orphan counts as the later one.
 A partial export that lacks one of a key's two rows cannot merge them.
 
 **A later fix.** A `--since` export listed a live key as deleted if it selected the orphan and not the record. Reading had found only a race for that: a commit and an export

@@ -73,7 +73,7 @@ final class ImportCommand extends ClientCommand {
           if (Files.isRegularFile(file) && !isStandardInput()) {
             return importFile(client, file);
           }
-          // The input is read twice, which a pipe does not allow.
+          // The input is read several times, which a pipe does not allow.
           Path copy = Files.createTempFile("quorate-import", ".jsonl");
           copy.toFile().deleteOnExit();
           try (InputStream input = isStandardInput() ? System.in : ImportFile.openFile(file);
@@ -93,14 +93,13 @@ final class ImportCommand extends ClientCommand {
   private int importFile(QuorateClient client, Path path) throws IOException {
     checkArgument(
         Files.size(path) > 0, "the input is empty; even the export of an empty store has 2 lines");
-    ImportFile input;
-    try {
-      input = new ImportFile(path);
-      totalCount = input.getRecordCount();
-    } catch (IllegalArgumentException exception) {
-      throw new IllegalArgumentException(
-          "nothing was imported: " + exception.getMessage(), exception);
+    try (ImportFile input = new ImportFile(path)) {
+      return importRecords(client, input);
     }
+  }
+
+  private int importRecords(QuorateClient client, ImportFile input) throws IOException {
+    totalCount = input.getRecordCount();
     // The import uses sockets of its own, so this tells whether the invite reaches any node.
     client.createTransactionId();
     if (!keepsClosed) {
@@ -109,22 +108,22 @@ final class ImportCommand extends ClientCommand {
     input
         .getSummaries()
         .forEach(summary -> TextForms.describeMissingShards(summary).ifPresent(this::printError));
-    PrefixDeletionFilter deletionFilter = new PrefixDeletionFilter(client);
     try (ShutdownHook unused = new ShutdownHook(this::reportStop)) {
-      input.readRecords(
-          records ->
-              client.importRecords(
-                  records,
-                  input.getSummaries(),
-                  getMode(),
-                  this::reportProgress,
-                  this::reportSkippedKey),
-          this::reportRepeatedKey,
-          (prefix, hashedKey) -> {
-            boolean hasRecord = deletionFilter.hasRecord(prefix, hashedKey);
-            totalCount -= hasRecord ? 0 : 1;
-            return hasRecord;
-          });
+      client
+          .getOperatorCalls()
+          .importRecords(
+              input,
+              input.getSections(),
+              getMode(),
+              this::reportProgress,
+              this::reportSkippedKey,
+              (key, isRepeated) -> {
+                if (isRepeated) {
+                  reportRepeatedKey(key, input.getLineNumber());
+                } else {
+                  totalCount--;
+                }
+              });
     } catch (RuntimeException exception) {
       if (!(exception instanceof IllegalArgumentException
           || exception instanceof ForbiddenException)) {

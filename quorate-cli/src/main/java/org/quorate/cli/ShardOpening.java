@@ -29,18 +29,17 @@ final class ShardOpening {
 
   /**
    * Throws {@link IllegalArgumentException} if a shard awaits an import and one of {@code exports}
-   * names another network. The import of the right export would skip the keys that both have.
+   * does not name this network. The import of the right export would skip the keys that both have.
    */
   static void checkOrigin(QuorateClient client, List<ExportSummary> exports) {
     String networkId = client.getOperatorCalls().getInvite().getNetworkId();
     for (ExportSummary export : exports) {
       String exportedId = ExportOrigin.findNetworkId(export.network());
       checkArgument(
-          exportedId == null
-              || exportedId.equals(networkId)
+          networkId.equals(exportedId)
               || findAwaitingConfigurations(client.getNetworkStatus()).isEmpty(),
-          "nothing was imported: the export is of network %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
-          exportedId,
+          "nothing was imported: the export %s, but network %s has shards that await its own export; to load this one, pass --keep-closed, and then run 'quorate recover --invite FILE --open'",
+          exportedId == null ? "names no network" : "is of network " + exportedId,
           networkId);
     }
   }

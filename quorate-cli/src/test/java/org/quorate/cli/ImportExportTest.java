@@ -2,8 +2,11 @@ package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ObjectArrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -29,7 +34,10 @@ import org.quorate.api.ExportSummary;
 import org.quorate.api.HashedKeys;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionId;
+import org.quorate.api.VersionedValue;
+import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
+import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
 import org.quorate.protocol.TransactionIdTag;
@@ -244,6 +252,82 @@ class ImportExportTest {
     assertThat(runCommand("export", target, "--since", full).errors()).contains("is of network");
   }
 
+  /** Each increment lists the deletions of all three prefixes. */
+  @ParameterizedTest
+  @CsvSource({
+    "java, 0 1 2 3", "java, 01 23", "java, 0123", "java, 0132",
+    "command, 0 1 2 3", "command, 01 23", "command, 0123", "command, 0132"
+  })
+  void appliesEachDeletionOnlyUnderPrefixOfItsExport(String importer, String groups)
+      throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    List<String> keys = List.of("hold/ada", "item/drill", "item/saw", "deposit/ada");
+    keys.forEach(key -> runCommand("put", source, key, "old"));
+    runCommand("put", target, "deposit/ada", "own");
+    exportFile(source, 0, "--prefix=hold/");
+    exportFile(source, 1, "--prefix=item/");
+    List.of("hold/ada", "item/saw", "deposit/ada")
+        .forEach(key -> runCommand("delete", source, key));
+    runCommand("put", source, "item/drill", "new");
+    exportFile(source, 2, "--since=" + directory.resolve("0"));
+    exportFile(source, 3, "--since=" + directory.resolve("1"));
+
+    for (String group : Splitter.on(' ').split(groups)) {
+      importConcatenation(importer, target, group, ImportMode.OVERWRITE_OLDER);
+    }
+
+    assertThat(runCommand("get", target, keys.toArray(String[]::new)).output())
+        .isEqualToNormalizingWhitespace(
+            "hold/ada 2 (absent) item/drill 2 new item/saw 2 (absent) deposit/ada 1 own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "command"})
+  void incrementOfPrefixReplacesOnlyItsLinesOfFullExport(String importer) throws IOException {
+    String source = startNetwork();
+    String target = startNetwork();
+    List<String> keys = List.of("item/drill", "item/saw", "deposit/ada");
+    keys.forEach(key -> runCommand("put", source, key, "old"));
+    exportFile(source, 0);
+    List.of("item/saw", "deposit/ada").forEach(key -> runCommand("delete", source, key));
+    runCommand("put", source, "item/drill", "new");
+    exportFile(source, 1, "--since=" + directory.resolve("0"), "--prefix=item/");
+
+    importConcatenation(importer, target, "01", ImportMode.CREATE);
+
+    assertThat(runCommand("get", target, keys.toArray(String[]::new)).output())
+        .isEqualToNormalizingWhitespace("item/drill 2 new item/saw 2 (absent) deposit/ada 1 old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "deposit/ada, 1, outside the prefix \"item/\"",
+    "item/saw,    2, 'need all their 3 records in order, got 2'"
+  })
+  void writesNothingIfRecordsDoNotMatchTheirExports(
+      String key, int itemCount, String expectedMessage) throws IOException {
+    String invite = startNetwork();
+    List<ExportSummary> exports =
+        List.of(
+            new ExportSummary("", 0, "hold/", List.of(), 1),
+            new ExportSummary("", 0, "item/", List.of(), itemCount));
+    Iterator<Map.Entry<String, VersionedValue>> records =
+        Stream.of("hold/ada", key)
+            .map(text -> Map.entry(text, new VersionedValue(1, new byte[1])))
+            .iterator();
+
+    try (QuorateClient client = QuorateClient.connect(InviteOption.readInvite(Path.of(invite)))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () ->
+                  client.importRecords(
+                      records, exports, ImportMode.CREATE, counts -> {}, skippedKey -> {}))
+          .withMessageContaining(expectedMessage);
+      assertThat(client.exportRecords((storedKey, record) -> {})).isZero();
+    }
+  }
+
   @Test
   void keepsExportThatPartialOneReplaces() throws IOException {
     Path backup = directory.resolve("backup.jsonl");
@@ -400,6 +484,35 @@ class ImportExportTest {
 
     assertThat(restartCount).hasValue(1);
     assertThat(exportedKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  private void exportFile(String invite, int fileNumber, String... options) {
+    String path = directory.resolve(String.valueOf(fileNumber)).toString();
+    assertThat(runCommand("export", invite, ObjectArrays.concat(options, path)).exitCode())
+        .isZero();
+  }
+
+  /**
+   * Imports the files of {@link #exportFile} whose numbers are the digits of {@code fileNumbers}.
+   */
+  private void importConcatenation(
+      String importer, String invite, String fileNumbers, ImportMode mode) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String name : Splitter.fixedLength(1).split(fileNumbers)) {
+      lines.addAll(Files.readAllLines(directory.resolve(name)));
+    }
+    if (importer.equals("command")) {
+      String option = mode == ImportMode.CREATE ? "--json" : "--overwrite-older";
+      assertThat(importLines(invite, lines, option).exitCode()).isZero();
+      return;
+    }
+    RecordLineReader reader =
+        new RecordLineReader(new ByteArrayInputStream(String.join("\n", lines).getBytes(UTF_8)));
+    List<Map.Entry<String, VersionedValue>> records = ImmutableList.copyOf(reader);
+    try (QuorateClient client = QuorateClient.connect(InviteOption.readInvite(Path.of(invite)))) {
+      client.importRecords(
+          records.iterator(), reader.getSummaries(), mode, counts -> {}, key -> {});
+    }
   }
 
   /** Returns the path of the invite. */

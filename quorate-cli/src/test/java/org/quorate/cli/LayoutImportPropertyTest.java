@@ -29,6 +29,7 @@ import org.quorate.client.QuorateClient;
 import org.quorate.gateway.json.RecordLineReader;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
+import org.quorate.protocol.Keys;
 
 /**
  * Compares keys with and without {@code /~/} that have the same history of random commits, exports
@@ -119,7 +120,7 @@ class LayoutImportPropertyTest {
     try (InputStream input = Files.newInputStream(Path.of(export))) {
       assertThat(
               Streams.stream(new RecordLineReader(input))
-                  .map(record -> ImportFile.hashKey(record.getKey())))
+                  .map(record -> Keys.computeKeyHash(Keys.encodeKey(record.getKey()))))
           .doesNotHaveDuplicates();
     }
   }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +23,8 @@ import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.VersionedValue;
+import org.quorate.client.ImportCounts;
+import org.quorate.client.ImportMode;
 import org.quorate.client.QuorateClient;
 import org.quorate.node.NodeConfig;
 import org.quorate.node.QuorateNode;
@@ -83,6 +87,47 @@ class OrphanTombstoneExportTest {
     createKeys();
 
     assertThat(exportRecords(options)).isEmpty();
+  }
+
+  /** A snapshot with both the record and its orphan would export the sum of their versions. */
+  @Test
+  void noSnapshotHasImportedRecordBesideItsOrphan() {
+    importDeletions(() -> {});
+
+    for (String key : KEYS.subList(0, 32)) {
+      String orphanKey = KeyLayout.UNPARTITIONED.hashKey(key);
+      CompletableFuture<?> result =
+          CompletableFuture.runAsync(
+              () ->
+                  client.importRecords(
+                      List.of(Map.entry(key, new VersionedValue(3, new byte[1]))).iterator(),
+                      ImportMode.OVERWRITE_OLDER,
+                      counts -> {},
+                      skippedKey -> {}));
+      while (!result.isDone()) {
+        Map<String, VersionedValue> snapshot = client.getSnapshot(List.of(key, orphanKey));
+        assertThat(Lists.transform(List.copyOf(snapshot.values()), VersionedValue::getVersion))
+            .isIn(List.of(0L, 2L), List.of(3L, KeyLayout.RETIRED_ORPHAN_VERSION));
+      }
+      result.join();
+      assertThat(client.getRecord(key).getVersion()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void importReplacesOrphansOfFullBatches() {
+    importDeletions(() -> {});
+    VersionedValue record = new VersionedValue(3, new byte[1]);
+
+    ImportCounts counts =
+        client.importRecords(
+            KEYS.stream().map(key -> Map.entry(key, record)).iterator(),
+            ImportMode.OVERWRITE_OLDER,
+            progress -> {},
+            skippedKey -> {});
+
+    assertThat(counts).isEqualTo(new ImportCounts(KEYS.size(), 0, 0));
+    assertThat(exportRecords(ExportOptions.DEFAULT)).isEqualTo(Maps.toMap(KEYS, key -> record));
   }
 
   private void importDeletions(Runnable onBatch) {

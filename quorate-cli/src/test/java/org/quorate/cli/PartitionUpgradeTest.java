@@ -190,7 +190,7 @@ class PartitionUpgradeTest {
     createNetwork("--single-node");
     String key = "item/~/early";
     importExports(CHAIN);
-    // The first of the importer's two transactions.
+    // Release 0.3.0 wrote the record and retired its orphan in two transactions.
     TransactionRequest write =
         TransactionRequest.newBuilder()
             .expect(key, 0)
@@ -198,14 +198,13 @@ class PartitionUpgradeTest {
             .build();
     assertThat(client.commit(client.createTransactionId(), write).isCommitted()).isTrue();
 
-    client.importRecords(
+    for (Map.Entry<String, VersionedValue> record :
         List.of(
-                Map.entry(key, createRecord(3, "3")),
-                Map.entry(HashedKeys.hashKey(key), createRecord(4, null)))
-            .iterator(),
-        ImportMode.OVERWRITE_OLDER,
-        counts -> {},
-        skippedKey -> {});
+            Map.entry(key, createRecord(3, "3")),
+            Map.entry(HashedKeys.hashKey(key), createRecord(4, null)))) {
+      client.importRecords(
+          List.of(record).iterator(), ImportMode.OVERWRITE_OLDER, counts -> {}, skippedKey -> {});
+    }
 
     assertThat(client.getRecord(key)).isEqualTo(createRecord(4, null));
   }

@@ -320,6 +320,51 @@ class RestoreTest {
   }
 
   @Test
+  void exportThatNamesNoNetworkNeitherFillsNorOpensRestoredNetwork() throws IOException {
+    Invite invite = startRestoredNode("new", oldInvite);
+    String oldExport = "src/test/fixtures/0.1.0/export.jsonl";
+
+    assertBadInput(runCommand("import", writeInvite(invite), oldExport), "names no network");
+
+    QuorateClient client = connectClient(invite);
+    assertClosed(client);
+    importExport(invite);
+    assertThat(client.exportRecords((key, record) -> {})).isOne();
+  }
+
+  /** The second version is between the floor and the first one's raised version. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 10_000_000_000_000L, 1_800_000_000_000_000L})
+  void incrementAboveFloorReplacesRecordOfItsBase(long baseVersion) throws IOException {
+    writeUnpartitionedExport(baseVersion, "base");
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    QuorateClient client = connectClient(invite);
+    long floor = client.getRecord("absent").getVersion();
+    writeUnpartitionedExport(floor + 1, "increment");
+
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("increment");
+
+    client.runTransaction(transaction -> transaction.put(KEY, "later"));
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+    assertThat(client.getRecord(KEY).getString()).isEqualTo("later");
+  }
+
+  /** The versions are modification times in microseconds, a year apart. */
+  @Test
+  void laterLineOutsideExportReplacesRestoredRecord() throws IOException {
+    writeUnpartitionedExport(1_800_000_000_000_000L, "base");
+    Invite invite = startRestoredNode("new", oldInvite);
+    importExport(invite);
+    Files.writeString(exportFile, formatLine(1_831_536_000_000_000L, "later"));
+
+    runSuccessfully("import", writeInvite(invite), "--overwrite-older", exportFile.toString());
+
+    assertThat(connectClient(invite).getRecord(KEY).getString()).isEqualTo("later");
+  }
+
+  @Test
   void saysWhichRevocationsToRepeat() throws IOException {
     Instant start =
         Instant.ofEpochSecond(ExportFile.readSummary(exportFile).timestamp() / 1_000_000 - 60);
@@ -377,6 +422,24 @@ class RestoreTest {
       Files.writeString(exportFile, entry.getKey());
       assertBadInput(runRestore("bad", oldInvite), entry.getValue());
     }
+  }
+
+  private void writeUnpartitionedExport(long version, String value) throws IOException {
+    Files.writeString(
+        exportFile,
+        """
+        {"quorate_export":"start","format_version":2}
+        %s
+        {"quorate_export":"end","record_count":1,"network":"%s/0","timestamp":%s,"missing_shards":[]}
+        """
+            .formatted(
+                formatLine(version, value),
+                oldInvite.getNetworkId(),
+                System.currentTimeMillis() * 1_000));
+  }
+
+  private static String formatLine(long version, String value) {
+    return "{\"key\":\"%s\",\"version\":%s,\"value\":\"%s\"}".formatted(KEY, version, value);
   }
 
   private void assertBadInput(CommandResult result, String expectedError) {

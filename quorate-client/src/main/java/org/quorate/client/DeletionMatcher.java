@@ -1,10 +1,7 @@
 package org.quorate.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
-import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +12,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.api.ExportOptions;
 import org.quorate.api.HashedKeys;
-import org.quorate.api.Limits;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.Keys;
@@ -35,28 +31,18 @@ final class DeletionMatcher {
   private final Map<ByteString, Map.Entry<String, VersionedValue>> deletionsByHash =
       new LinkedHashMap<>();
 
-  /**
-   * Returns the next records of {@code input}, until a deletion repeats or too many are deferred.
-   */
+  /** Returns the next records of {@code input}, whose keys differ, until too many are deferred. */
   Iterator<Map.Entry<String, VersionedValue>> deferDeletions(
-      PeekingIterator<Map.Entry<String, VersionedValue>> input) {
+      Iterator<Map.Entry<String, VersionedValue>> input) {
     return new AbstractIterator<>() {
       @Override
       protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
         while (input.hasNext() && deletionsByHash.size() < MAX_DEFERRED_COUNT) {
-          Map.Entry<String, VersionedValue> record = requireNonNull(input.peek());
-          String key = record.getKey();
-          Limits.checkImportedRecord(key, record.getValue());
-          if (!HashedKeys.isHashedKey(key)) {
-            Map.Entry<String, VersionedValue> earlier =
-                deletionsByHash.isEmpty() ? null : deletionsByHash.remove(computeHash(key));
-            // The records of one key apply in input order.
-            return earlier == null ? input.next() : Maps.immutableEntry(key, earlier.getValue());
+          Map.Entry<String, VersionedValue> record = input.next();
+          if (!HashedKeys.isHashedKey(record.getKey())) {
+            return record;
           }
-          if (deletionsByHash.containsKey(computeHash(key))) {
-            break;
-          }
-          deletionsByHash.put(computeHash(key), requireNonNull(input.next()));
+          deletionsByHash.put(computeHash(record.getKey()), record);
         }
         return endOfData();
       }

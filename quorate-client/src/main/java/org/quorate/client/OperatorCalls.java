@@ -3,8 +3,12 @@ package org.quorate.client;
 import com.google.common.collect.ImmutableList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportSummary;
 import org.quorate.api.Invite;
+import org.quorate.api.VersionedValue;
 import org.quorate.client.revival.RevivalBatch;
 import org.quorate.client.revival.RevivalPlan;
 import org.quorate.client.revival.RevivalReport;
@@ -17,10 +21,16 @@ import org.quorate.protocol.wire.ReviveReply;
 import org.quorate.protocol.wire.StatusReply;
 
 /**
- * The calls behind {@code quorate leave} and {@code quorate recover}. They return wire messages,
- * which may change with any release; applications do not need them.
+ * The calls behind {@code quorate leave}, {@code recover} and {@code import}. They return wire
+ * messages, which may change with any release; applications do not need them.
  */
 public final class OperatorCalls {
+  /** Receives each record that an import ignores, before the import reads the next one. */
+  public interface IgnoredRecordListener {
+    /** {@code isRepeated} is false for a hashed deletion outside the prefix of its export. */
+    void handleIgnoredRecord(String key, boolean isRepeated);
+  }
+
   private final QuorateClient client;
   private final ClientConnection connection;
   private final long timeoutMillis;
@@ -59,9 +69,20 @@ public final class OperatorCalls {
     return reply == null ? null : reply.getStatusReply();
   }
 
-  /** Lets every later call of this client use the shards that await an import. */
-  public void startImport() {
-    connection.startImport();
+  /**
+   * Like {@link QuorateClient#importRecords(java.util.Iterator, List, ImportMode, Consumer,
+   * Consumer)}, but iterates {@code records} several times and needs no temporary file.
+   */
+  public ImportCounts importRecords(
+      Iterable<Map.Entry<String, VersionedValue>> records,
+      List<ExportSummary> exports,
+      ImportMode mode,
+      Consumer<ImportCounts> progressListener,
+      Consumer<String> skippedKeyListener,
+      IgnoredRecordListener ignoredRecordListener) {
+    return client
+        .createImporter(exports, mode, progressListener, skippedKeyListener)
+        .importRecords(records, ignoredRecordListener);
   }
 
   /** Returns the reply of {@code node}, or null if it does not answer within the timeout. */

@@ -47,8 +47,8 @@ final class OrphanTombstones {
     return Math.min(LongMath.saturatedAdd(version, offset), Limits.MAX_IMPORTED_VERSION);
   }
 
-  boolean isEmpty() {
-    return orphansByKey.isEmpty();
+  int getCount() {
+    return orphansByKey.size();
   }
 
   /** Returns the offset of the orphan of {@code key}, or 0 if it has none. */
@@ -57,17 +57,11 @@ final class OrphanTombstones {
     return orphan == null ? 0 : orphan.offset();
   }
 
-  /** Returns a request that retires the orphans of {@code keys}, whose rows include the offsets. */
-  TransactionRequest createRetirement(Iterable<String> keys) {
-    TransactionRequest.Builder builder = TransactionRequest.newBuilder();
-    for (String key : keys) {
-      Orphan orphan = orphansByKey.get(key);
-      if (orphan != null) {
-        builder
-            .expect(orphan.hashedKey(), orphan.version())
-            .write(orphan.hashedKey(), new Write.Delete(KeyLayout.RETIRED_ORPHAN_VERSION));
-      }
-    }
-    return builder.build();
+  /** Retires the orphan of {@code key} in the transaction that adds its offset to the key's row. */
+  void addRetirement(String key, TransactionRequest.Builder builder) {
+    Orphan orphan = requireNonNull(orphansByKey.get(key));
+    builder
+        .expect(orphan.hashedKey(), orphan.version())
+        .write(orphan.hashedKey(), new Write.Delete(KeyLayout.RETIRED_ORPHAN_VERSION));
   }
 }

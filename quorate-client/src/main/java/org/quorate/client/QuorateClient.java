@@ -161,15 +161,15 @@ public final class QuorateClient extends TransportClient {
   }
 
   /**
-   * Writes {@code records} in transactions of up to 64 records each, so not atomically. Records of
-   * one key apply in order. A written record gets its own version, or the next version of the key
-   * if that is higher. The timeout limits each transaction. The call opens up to 4 sockets of its
-   * own, and does not use the outbox.
+   * Writes {@code records} in transactions of up to 64 records each, so not atomically. Of the
+   * records of one key the last applies, unless its version is below an earlier one's; the others
+   * are in no count. A written record gets its own version, or the next version of the key if that
+   * is higher. The timeout limits each transaction. The call opens up to 4 sockets of its own, and
+   * does not use the outbox. It reads all {@code records} first, into a temporary file above 4 MiB.
    *
    * @param progressListener gets the counts so far on the calling thread, after a failure too
    * @param skippedKeyListener gets the key of each skipped record on the calling thread
-   * @throws IllegalArgumentException if a record breaks one of the {@link Limits}; earlier ones may
-   *     have been written
+   * @throws IllegalArgumentException if a record breaks one of the {@link Limits}; none is written
    * @throws UnavailableException if a transaction does not commit; others may have
    */
   public ImportCounts importRecords(
@@ -183,10 +183,31 @@ public final class QuorateClient extends TransportClient {
   /**
    * Like {@link #importRecords(Iterator, ImportMode, Consumer, Consumer)}, for the records of
    * {@code exports}. Use it to restore an export into its own network: the IDs of its transactions
-   * then expire even if the nodes' clocks have been set back since.
+   * then expire even if the nodes' clocks have been set back since. No key outside the prefix of a
+   * record's export changes.
+   *
+   * @throws IllegalArgumentException also if a key is outside that prefix, or if the prefixes
+   *     differ and {@code records} are not all records of {@code exports}, in the order of that
+   *     list
    */
   public ImportCounts importRecords(
       Iterator<Map.Entry<String, VersionedValue>> records,
+      List<ExportSummary> exports,
+      ImportMode mode,
+      Consumer<ImportCounts> progressListener,
+      Consumer<String> skippedKeyListener) {
+    RecordImporter importer = createImporter(exports, mode, progressListener, skippedKeyListener);
+    try (RecordSpool spool = new RecordSpool()) {
+      records.forEachRemaining(
+          record -> {
+            Limits.checkImportedRecord(record.getKey(), record.getValue());
+            spool.addRecord(record.getKey(), record.getValue());
+          });
+      return importer.importRecords(spool::iterateRecords, (key, isRepeated) -> {});
+    }
+  }
+
+  RecordImporter createImporter(
       List<ExportSummary> exports,
       ImportMode mode,
       Consumer<ImportCounts> progressListener,
@@ -198,8 +219,7 @@ public final class QuorateClient extends TransportClient {
             .withTimeout(getTimeout())
             .withLocalAddress(getOptions().localAddress());
     return new RecordImporter(
-            connection, workerOptions, mode, exports, progressListener, skippedKeyListener)
-        .importRecords(records);
+        connection, workerOptions, mode, exports, progressListener, skippedKeyListener);
   }
 
   /**

@@ -8,17 +8,13 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.PeekingIterator;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -29,13 +25,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.quorate.api.ExportOptions;
 import org.quorate.api.ExportSummary;
 import org.quorate.api.Limits;
 import org.quorate.api.TransactionRequest;
 import org.quorate.api.TransactionResult;
 import org.quorate.api.VersionedValue;
 import org.quorate.api.Write;
-import org.quorate.protocol.Keys;
+import org.quorate.protocol.KeyLayout;
 import org.quorate.protocol.VersionFloors;
 import org.quorate.protocol.bulk.Batches;
 import org.quorate.protocol.bulk.ExportOrigin;
@@ -58,17 +55,24 @@ final class RecordImporter {
 
   private static final VersionedValue ABSENT = new VersionedValue(0, null);
 
-  private record Item(String key, VersionedValue record) {
+  private record Item(String key, VersionedValue record, boolean precedesFloors) {
     long getVersion() {
       return record.getVersion();
     }
 
     /** Returns the version in a shard with {@code floor}, or 0 if the item has none. */
     long raiseVersion(Route route) {
-      return getVersion() == 0 ? 0 : VersionFloors.raiseVersion(getVersion(), route);
+      if (getVersion() == 0) {
+        return 0;
+      }
+      return precedesFloors
+          ? VersionFloors.addFloor(getVersion(), route)
+          : VersionFloors.raiseVersion(getVersion(), route);
     }
 
-    /** Returns whether an import wrote this as {@code row}, but did not retire its orphan. */
+    /**
+     * Returns whether release 0.3.0 imported this as {@code row}, but did not retire its orphan.
+     */
     boolean isMergedInto(VersionedValue row, Route route, long offset) {
       return hasValueOf(row)
           && raiseVersion(route) == row.getVersion()
@@ -84,7 +88,14 @@ final class RecordImporter {
     }
   }
 
-  private record BatchResult(int writtenCount, int unchangedCount, List<String> skippedKeys) {}
+  private record BatchResult(int writtenCount, int unchangedCount, List<String> skippedKeys) {
+    BatchResult addResult(BatchResult other) {
+      return new BatchResult(
+          writtenCount + other.writtenCount,
+          unchangedCount + other.unchangedCount,
+          ImmutableList.copyOf(Iterables.concat(skippedKeys, other.skippedKeys)));
+    }
+  }
 
   private record PendingBatch(CompletableFuture<BatchResult> result, int byteCount) {}
 
@@ -98,6 +109,9 @@ final class RecordImporter {
 
   /** False if all records are known to be from exports of this generation. */
   private final boolean mayBeForeign;
+
+  /** True if all records are from before the restore that gave this network its partitions. */
+  private final boolean precedesFloors;
 
   private final Consumer<ImportCounts> progressListener;
   private final Consumer<String> skippedKeyListener;
@@ -133,22 +147,35 @@ final class RecordImporter {
             Iterables.filter(
                 exports, export -> ExportOrigin.parseNetwork(export.network()).equals(network)));
     mayBeForeign = exports.isEmpty() || ownExports.size() < exports.size();
+    precedesFloors =
+        !exports.isEmpty()
+            && Iterables.all(exports, export -> precedesPartitions(export, connection));
     this.progressListener = progressListener;
     this.skippedKeyListener = skippedKeyListener;
   }
 
-  ImportCounts importRecords(Iterator<Map.Entry<String, VersionedValue>> input) {
-    RevocationImporter.importRevocations(connection, exports, timeoutMillis);
-    PeekingIterator<Map.Entry<String, VersionedValue>> records = Iterators.peekingIterator(input);
+  private static boolean precedesPartitions(ExportSummary export, ClientConnection connection) {
+    return connection
+            .getInvite()
+            .getNetworkId()
+            .equals(ExportOrigin.findNetworkId(export.network()))
+        && ExportOrigin.parseLayout(export.network()) == KeyLayout.UNPARTITIONED
+        && connection.getLayout() == KeyLayout.PARTITIONED;
+  }
+
+  ImportCounts importRecords(
+      Iterable<Map.Entry<String, VersionedValue>> input,
+      OperatorCalls.IgnoredRecordListener ignoredRecordListener) {
     ImportWindow limit = new ImportWindow(connection);
     try {
+      ImportSelection selection = new ImportSelection(input, exports, this::scanPrefix);
+      RevocationImporter.importRevocations(connection, exports, timeoutMillis);
+      Iterator<Map.Entry<String, VersionedValue>> records =
+          selection.iterateRecords(ignoredRecordListener);
       while (records.hasNext()) {
-        writeRecords(Iterators.peekingIterator(deletions.deferDeletions(records)), limit);
+        writeRecords(deletions.deferDeletions(records), limit);
         if (deletions.hasDeletions()) {
-          writeRecords(
-              Iterators.peekingIterator(
-                  deletions.matchDeletions(selectWorker(), timeoutMillis).iterator()),
-              limit);
+          writeRecords(deletions.matchDeletions(selectWorker(), timeoutMillis).iterator(), limit);
         }
       }
       return counts;
@@ -166,10 +193,18 @@ final class RecordImporter {
     }
   }
 
+  private void scanPrefix(String prefix, Consumer<String> keyConsumer) {
+    selectWorker()
+        .exportRecords(
+            ExportOptions.DEFAULT.withPrefix(prefix),
+            (key, record) -> keyConsumer.accept(key),
+            () -> {});
+  }
+
   private void writeRecords(
-      PeekingIterator<Map.Entry<String, VersionedValue>> records, ImportWindow limit) {
+      Iterator<Map.Entry<String, VersionedValue>> records, ImportWindow limit) {
     while (records.hasNext()) {
-      Collection<Item> window = readWindow(records);
+      List<Item> window = readWindow(records);
       List<List<Item>> batches =
           Batches.groupByPosition(
               connection.getLayout(),
@@ -177,8 +212,6 @@ final class RecordImporter {
               Item::key,
               Item::getSize,
               ThreadLocalRandom.current());
-      // Two windows may have a key in common, and its records apply in input order.
-      waitForBatches(0);
       for (List<Item> batch : batches) {
         waitForCapacity(limit.getBatchCount());
         int byteCount = batch.stream().mapToInt(Item::getSize).sum();
@@ -240,25 +273,18 @@ final class RecordImporter {
     }
   }
 
-  private Collection<Item> readWindow(PeekingIterator<Map.Entry<String, VersionedValue>> records) {
-    Map<ByteString, Item> window = new HashMap<>();
+  private List<Item> readWindow(Iterator<Map.Entry<String, VersionedValue>> records) {
+    List<Item> window = new ArrayList<>();
     long byteCount = 0;
     while (window.size() < MAX_WINDOW_RECORD_COUNT
         && byteCount < MAX_WINDOW_BYTES
         && records.hasNext()) {
-      // No transaction may have both a key and its hashed key of any layout.
-      ByteString hash =
-          Keys.computeKeyHash(Keys.encodeKey(requireNonNull(records.peek()).getKey()));
-      if (window.containsKey(hash)) {
-        break;
-      }
-      Map.Entry<String, VersionedValue> record = requireNonNull(records.next());
-      Limits.checkImportedRecord(record.getKey(), record.getValue());
-      Item item = new Item(record.getKey(), record.getValue());
+      Map.Entry<String, VersionedValue> record = records.next();
+      Item item = new Item(record.getKey(), record.getValue(), precedesFloors);
       byteCount += item.getSize();
-      window.put(hash, item);
+      window.add(item);
     }
-    return window.values();
+    return window;
   }
 
   private void waitForCapacity(double batchCount) {
@@ -301,18 +327,6 @@ final class RecordImporter {
       }
     }
     return new OrphanTombstones(client, orphanKeysByKey, timeoutMillis);
-  }
-
-  /**
-   * No transaction may name both a key and its orphan, so this follows the write of {@code keys}.
-   */
-  private void retireOrphans(QuorateClient client, List<String> keys) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    boolean isRetired = keys.isEmpty();
-    while (!isRetired) {
-      isRetired =
-          commitWrites(client, readOrphans(client, keys).createRetirement(keys), deadlineNanos);
-    }
   }
 
   /** Returns false if the caller must retry {@code request}, and throws after the deadline. */
@@ -358,11 +372,16 @@ final class RecordImporter {
         Iterables.all(batch, item -> item.getVersion() > 0 || item.record().isPresent());
     for (boolean skipsRead = expectsNewKeys && writesAll; ; skipsRead = false) {
       OrphanTombstones orphans = readOrphans(client, Lists.transform(batch, Item::key));
+      if (batch.size() + orphans.getCount() > Limits.MAX_RECORD_COUNT) {
+        int middle = batch.size() / 2;
+        return importBatch(client, batch.subList(0, middle))
+            .addResult(importBatch(client, batch.subList(middle, batch.size())));
+      }
       Map<String, VersionedValue> stored =
-          skipsRead && orphans.isEmpty() ? ImmutableMap.of() : readRecords(client, batch);
+          skipsRead && orphans.getCount() == 0 ? ImmutableMap.of() : readRecords(client, batch);
       TransactionRequest.Builder builder = TransactionRequest.newBuilder();
       List<String> skippedKeys = new ArrayList<>();
-      List<String> mergedKeys = new ArrayList<>();
+      int writtenCount = 0;
       ImportFloors floors =
           new ImportFloors(
               client.getConnection(), Lists.transform(batch, Item::key), timeoutMillis);
@@ -379,12 +398,13 @@ final class RecordImporter {
         if (offset > 0
             && item.record().isPresent()
             && (isWritten || item.isMergedInto(row, route, offset))) {
-          mergedKeys.add(item.key());
+          orphans.addRetirement(item.key(), builder);
         }
         if (isWritten) {
           if (item.getVersion() > 0) {
             checkReadiness(writeReadiness);
           }
+          writtenCount++;
           builder
               .expect(item.key(), row.getVersion())
               .write(item.key(), createWrite(item, current, route, offset));
@@ -396,10 +416,7 @@ final class RecordImporter {
           skippedKeys.add(item.key());
         }
       }
-      TransactionRequest request = builder.build();
-      int writtenCount = request.getWrites().size();
-      if (commitWrites(client, request, deadlineNanos)) {
-        retireOrphans(client, mergedKeys);
+      if (commitWrites(client, builder.buildForNetwork(connection.getInvite()), deadlineNanos)) {
         return new BatchResult(
             writtenCount, batch.size() - writtenCount - skippedKeys.size(), skippedKeys);
       }

@@ -1,5 +1,9 @@
 package org.quorate.client;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import com.google.common.io.Closer;
 import com.google.common.io.FileBackedOutputStream;
 import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
@@ -7,18 +11,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.api.VersionedValue;
 import org.quorate.protocol.Keys;
 import org.quorate.protocol.Records;
 import org.quorate.protocol.wire.Record;
 
-/** Holds the records of an export until it is complete: in memory, and then in a temporary file. */
+/** Holds the records of an export or an import: in memory, and then in a temporary file. */
 final class RecordSpool implements AutoCloseable {
   private static final int MAX_MEMORY_BYTES = 4 << 20;
 
   private final FileBackedOutputStream storage = new FileBackedOutputStream(MAX_MEMORY_BYTES);
+  private final Closer inputs = Closer.create();
   private OutputStream output = new BufferedOutputStream(storage);
 
   void addRecord(String key, VersionedValue value) {
@@ -40,27 +48,47 @@ final class RecordSpool implements AutoCloseable {
   }
 
   void replayRecords(BiConsumer<String, VersionedValue> consumer) {
-    replayRows(row -> consumer.accept(Keys.decodeKey(row.getKey()), Records.toVersionedValue(row)));
+    iterateRecords()
+        .forEachRemaining(record -> consumer.accept(record.getKey(), record.getValue()));
   }
 
   void replayRows(Consumer<Record> consumer) {
+    iterateRows().forEachRemaining(consumer);
+  }
+
+  Iterator<Map.Entry<String, VersionedValue>> iterateRecords() {
+    return Iterators.transform(
+        iterateRows(),
+        row -> Maps.immutableEntry(Keys.decodeKey(row.getKey()), Records.toVersionedValue(row)));
+  }
+
+  /** Invalidates the previous iterator. */
+  private Iterator<Record> iterateRows() {
+    InputStream input;
     try {
       output.flush();
-      try (InputStream input = storage.asByteSource().openBufferedStream()) {
-        for (Record record = Record.parseDelimitedFrom(input);
-            record != null;
-            record = Record.parseDelimitedFrom(input)) {
-          consumer.accept(record);
-        }
-      }
+      inputs.close();
+      input = inputs.register(storage.asByteSource().openBufferedStream());
     } catch (IOException exception) {
       throw wrapException(exception);
     }
+    return new AbstractIterator<>() {
+      @Override
+      protected @Nullable Record computeNext() {
+        try {
+          Record row = Record.parseDelimitedFrom(input);
+          return row == null ? endOfData() : row;
+        } catch (IOException exception) {
+          throw wrapException(exception);
+        }
+      }
+    };
   }
 
   void discardRecords() {
     output = new BufferedOutputStream(storage);
     try {
+      inputs.close();
       storage.reset();
     } catch (IOException exception) {
       throw wrapException(exception);
@@ -74,6 +102,6 @@ final class RecordSpool implements AutoCloseable {
 
   private static UncheckedIOException wrapException(IOException exception) {
     return new UncheckedIOException(
-        "cannot use the export's temporary file in java.io.tmpdir: " + exception, exception);
+        "cannot use a temporary file in java.io.tmpdir: " + exception, exception);
   }
 }

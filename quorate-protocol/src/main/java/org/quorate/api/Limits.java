@@ -74,12 +74,15 @@ public final class Limits {
    * @throws IllegalArgumentException if {@code keys} has both a key and its hashed key
    */
   public static void checkDistinctRecords(Set<String> keys) {
+    checkDistinctRecords(keys, KeyLayout.values());
+  }
+
+  static void checkDistinctRecords(Set<String> keys, KeyLayout... layouts) {
     if (Iterables.any(keys, HashedKeys::isHashedKey)) {
       for (String key : keys) {
         checkArgument(
             HashedKeys.isHashedKey(key)
-                || Arrays.stream(KeyLayout.values())
-                    .noneMatch(layout -> keys.contains(layout.hashKey(key))),
+                || Arrays.stream(layouts).noneMatch(layout -> keys.contains(layout.hashKey(key))),
             "the transaction names \"%s\" by both its key and its hashed key",
             key);
       }

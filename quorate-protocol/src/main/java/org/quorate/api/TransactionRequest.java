@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.quorate.protocol.KeyLayout;
 
 /** Expected versions and writes that commit together or not at all. Immutable. */
 public final class TransactionRequest {
@@ -107,7 +108,19 @@ public final class TransactionRequest {
      * @throws IllegalArgumentException if it is too large, or has both a key and its hashed key
      */
     public TransactionRequest build() {
-      Limits.checkDistinctRecords(keys);
+      return buildForLayouts(KeyLayout.values());
+    }
+
+    /**
+     * Like {@link #build}, but rejects a key beside its hashed key only if both name one record in
+     * the network of {@code invite}. An import needs that; applications do not.
+     */
+    public TransactionRequest buildForNetwork(Invite invite) {
+      return buildForLayouts(KeyLayout.fromGenesis(invite.getGenesis()));
+    }
+
+    private TransactionRequest buildForLayouts(KeyLayout... layouts) {
+      Limits.checkDistinctRecords(keys, layouts);
       checkArgument(
           byteCount <= Limits.MAX_TRANSACTION_BYTES,
           "transaction has %s bytes; the limit is %s",

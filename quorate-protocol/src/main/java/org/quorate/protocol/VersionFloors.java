@@ -1,6 +1,7 @@
 package org.quorate.protocol;
 
 import com.google.common.primitives.Longs;
+import org.quorate.api.Limits;
 import org.quorate.protocol.wire.Change;
 import org.quorate.protocol.wire.Route;
 
@@ -31,8 +32,20 @@ public final class VersionFloors {
    * timestamp}, because a restored backup holds no evidence of a later revival.
    */
   public static long computeFloor(long highestVersion, long timestamp) {
+    return computeGapFloor(/* highestKnownFloor= */ 0, highestVersion, timestamp);
+  }
+
+  /**
+   * A version that is ahead of the clock was imported, and its source may go on counting. An import
+   * keeps the order of those versions only below the floor, which therefore lets them double.
+   */
+  private static long computeGapFloor(long highestKnownFloor, long highestVersion, long timestamp) {
     long clockFloor = computeClockFloor(timestamp);
-    long minFloor = (highestVersion / MIN_GAP + 2) * MIN_GAP;
+    long reserve =
+        highestVersion > clockFloor ? Math.max(highestVersion - highestKnownFloor, 0) : 0;
+    long maxVersion =
+        Math.max(highestVersion, Math.min(highestVersion + reserve, MIN_IGNORED_VERSION / 2));
+    long minFloor = (maxVersion / MIN_GAP + 2) * MIN_GAP;
     return Math.max(clockFloor, minFloor + clockFloor % MIN_GAP);
   }
 
@@ -47,7 +60,9 @@ public final class VersionFloors {
     long clockFloor = computeClockFloor(timestamp);
     boolean reliesOnClock =
         highestKnownFloor > 0 && clockFloor > highestVersion && timestamp >= latestCommitTimestamp;
-    return reliesOnClock ? clockFloor : computeFloor(highestVersion, timestamp);
+    return reliesOnClock
+        ? clockFloor
+        : computeGapFloor(highestKnownFloor, highestVersion, timestamp);
   }
 
   private static long computeClockFloor(long timestamp) {
@@ -81,6 +96,11 @@ public final class VersionFloors {
       }
     }
     return route.getVersionFloor() + version;
+  }
+
+  /** Like {@link #raiseVersion}, for a {@code version} that is known to precede every floor. */
+  public static long addFloor(long version, Route route) {
+    return Math.min(route.getVersionFloor() + version, Limits.MAX_IMPORTED_VERSION);
   }
 
   /** Returns {@code change}, which is version-checked, with both of its versions raised. */

@@ -30,6 +30,18 @@ class VersionFloorsTest {
         .isGreaterThan(floor + VersionFloors.MIN_GAP);
   }
 
+  /** The versions are modification times in microseconds, a year apart. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 44})
+  void revivalKeepsOrderOfImportedVersionsAheadOfClock(long earlierFloor) {
+    Route.Builder route = Route.newBuilder().setVersionFloor(earlierFloor);
+    VersionFloors.replaceFloor(
+        route, VersionFloors.computeRevivalFloor(earlierFloor, TIMESTAMP, 0, TIMESTAMP));
+
+    assertThat(VersionFloors.raiseVersion(TIMESTAMP + 31_536_000_000_000L, route.build()))
+        .isGreaterThan(VersionFloors.raiseVersion(TIMESTAMP, route.build()));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, (1L << 40) + 1, 1_800_000_000_000L, 1L << 50})
   void everyExportedVersionRisesAsTheStoredOne(long firstVersion) {

@@ -75,8 +75,8 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   private boolean hasFullExport;
   private String prefix = "";
   private final List<ExportSummary> summaries = new ArrayList<>();
+  private final List<ExportSummary> sections = new ArrayList<>();
   private final List<String> exportedRevocations = new ArrayList<>();
-  private final List<String> otherRevocations = new ArrayList<>();
 
   /** The exports of a chain repeat their revocations. */
   private final Map<String, String> distinctRevocations = new HashMap<>();
@@ -91,19 +91,17 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
     return lineNumber;
   }
 
-  /** Returns the key prefix of the export that the latest record is in; empty if there is none. */
-  public String getPrefix() {
-    return prefix;
-  }
-
   /** Returns the exports that have ended so far. One of format version 1 has the timestamp 0. */
   public List<ExportSummary> getSummaries() {
     return summaries;
   }
 
-  /** Returns the revocations so far that were outside an export. */
-  public List<String> getOtherRevocations() {
-    return otherRevocations;
+  /**
+   * Returns the exports that have ended so far, and an export of no network for each sequence of
+   * records and revocations outside them, in input order.
+   */
+  public List<ExportSummary> getSections() {
+    return sections;
   }
 
   /** Returns whether no export so far had its whole store. Lines outside an export are no proof. */
@@ -122,7 +120,7 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
         }
       }
       lineNumber--;
-      checkExportEnded();
+      endOtherSection();
       return endOfData();
     } catch (CharacterCodingException exception) {
       throw createError("invalid UTF-8; convert the input to UTF-8", exception);
@@ -188,19 +186,17 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
   }
 
   private void addRevocation(String revocation) {
-    List<String> revocations = headerLineNumber == 0 ? otherRevocations : exportedRevocations;
-    revocations.add(distinctRevocations.computeIfAbsent(revocation, Function.identity()));
+    exportedRevocations.add(distinctRevocations.computeIfAbsent(revocation, Function.identity()));
     checkArgument(
-        Math.max(revocations.size(), distinctRevocations.size()) <= MAX_REVOCATION_COUNT,
+        Math.max(exportedRevocations.size(), distinctRevocations.size()) <= MAX_REVOCATION_COUNT,
         "more than %s revocations, which is the limit",
         MAX_REVOCATION_COUNT);
   }
 
   private void handleMarker(String marker, Fields fields) {
     if (marker.equals(HEADER_MARKER)) {
-      checkExportEnded();
+      endOtherSection();
       headerLineNumber = lineNumber;
-      exportedCount = 0;
       prefix = fields.prefix;
       isIncrement = fields.since != 0;
       return;
@@ -219,24 +215,29 @@ public final class RecordLineReader extends AbstractIterator<Map.Entry<String, V
         exportedRevocations.size(),
         fields.revocationCount);
     hasFullExport |= prefix.isEmpty() && !isIncrement && fields.missingShards.isEmpty();
-    summaries.add(
-        new ExportSummary(
-            fields.network,
-            fields.timestamp,
-            prefix,
-            fields.missingShards,
-            exportedCount,
-            exportedRevocations));
-    exportedRevocations.clear();
+    summaries.add(endSection(fields.network, fields.timestamp, fields.missingShards));
     headerLineNumber = 0;
     prefix = "";
   }
 
-  private void checkExportEnded() {
+  private ExportSummary endSection(String network, long timestamp, List<String> missingShards) {
+    ExportSummary section =
+        new ExportSummary(
+            network, timestamp, prefix, missingShards, exportedCount, exportedRevocations);
+    sections.add(section);
+    exportedCount = 0;
+    exportedRevocations.clear();
+    return section;
+  }
+
+  private void endOtherSection() {
     checkArgument(
         headerLineNumber == 0,
         "the export is incomplete: its last line is missing; to import it anyway, remove line %s",
         headerLineNumber);
+    if (exportedCount > 0 || !exportedRevocations.isEmpty()) {
+      endSection(/* network= */ "", /* timestamp= */ 0, List.of());
+    }
   }
 
   private IllegalArgumentException createError(String description, Exception cause) {

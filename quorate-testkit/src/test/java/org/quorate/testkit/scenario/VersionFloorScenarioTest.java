@@ -176,7 +176,7 @@ class VersionFloorScenarioTest extends MemberScenario {
 
     reviveOnNodeA();
 
-    assertThat(getFloor() - HIGH_VERSION)
+    assertThat(getFloor() - 2 * HIGH_VERSION)
         .isBetween(VersionFloors.MIN_GAP, 3 * VersionFloors.MIN_GAP);
     assertThat(
             Maps.transformValues(

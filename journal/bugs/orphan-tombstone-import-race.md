@@ -1,0 +1,15 @@
+# An import counted an orphan tombstone twice
+
+Found by reading; [orphan tombstones](orphan-tombstones.md) listed it as a limit. Reproduced with a snapshot during an import.
+
+**Symptom.** A snapshot had an imported record at version 3 beside its orphan at version 2. An export then has version 5, and after an interruption the key's next line, with version 4, is skipped.
+
+**Cause.** The write and the orphan's retirement were two transactions, because a request may not name a key and its hashed key of any layout.
+
+**Fix.** They are one transaction. The importer checks a request against its network's layout only, in which the two keys are different rows.
+
+**Cost.** A batch with orphans is halved if it exceeds 64 records. It saves one read and one commit. Not measured.
+
+**Left.** A read still shows a key as never written if only its orphan exists. The hash does not reveal the key's position, so only a second read of every absent key with `/~/` could find it.
+
+**Tests.** `OrphanTombstoneExportTest#noSnapshotHasImportedRecordBesideItsOrphan` and `importReplacesOrphansOfFullBatches`.

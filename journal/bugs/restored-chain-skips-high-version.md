@@ -1,0 +1,24 @@
+# A restored chain kept the value of its base
+
+Found by an independent, model-run test of backups and imports.
+
+**Symptom.** Versions were modification times in microseconds. After `init --restore` of an upgraded network, an increment's line that was 30 days later than the base's was skipped as older.
+
+**Cause.** An import added the floor to a version below it, and took any other for one that already includes it. The floor was only 6 to 19 days of microseconds above the base.
+
+**Fix.** An export of this network without partitions precedes the restore that added them, so all its versions get the floor.
+Other lines do not tell which side of a floor they are from. A floor therefore leaves room for an imported version that is ahead of the clock to double.
+
+**Cost.** Such versions triple at a restore or a first revival, where they doubled. A line above the floor that 0.3.0 has imported into a restored network counts as newer once more.
+
+| Rejected on paper | Why |
+|---|---|
+| Add the floor to every line that is not from this network's later export | A selection from that export, or its copy through another network, would replace later commits. |
+| Take the reading that is nearer to the stored version | On a floor of one year, a line that is 6 to 12 months older than the record would replace it. |
+| Add the floor to all lines of an export from before a revival | A shard that was created empty has a floor below times in microseconds. The source's later lines would then be skipped, which now apply. |
+| Double every version's room | A floor ahead of the clock lets a second restore of one backup [lower versions](restore-lowers-versions.md). |
+
+**Left.** A source whose versions pass the floor F between two imports still has its later line skipped and named; one import of both lines applies it. For a line outside an export, two histories are equal.
+In both, a key was imported with version 1 and then with F − 1, so it is stored at 2F − 1. The line F + 1 is the source's next one and must apply, or it is from an export between the two imports and must not.
+
+**Tests.** `RestoreTest#incrementAboveFloorReplacesRecordOfItsBase` and `laterLineOutsideExportReplacesRestoredRecord`, and `VersionFloorsTest#revivalKeepsOrderOfImportedVersionsAheadOfClock`.

@@ -1,0 +1,212 @@
+package org.quorate.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.api.ExportSummary;
+import org.quorate.api.HashedKeys;
+import org.quorate.api.Limits;
+import org.quorate.api.VersionedValue;
+import org.quorate.protocol.Keys;
+
+/**
+ * Validates the input of an import, and selects one record for each key. It holds 8 bytes for each
+ * record, so that millions fit in a small heap.
+ *
+ * <p>The changes under a prefix include the hashed deletions of all keys. Such a deletion counts
+ * only if the input or the store has its key's text, and that is under the prefix of its export.
+ */
+final class ImportSelection {
+  /**
+   * {@code maxVersion} is the highest version of the record at {@code index} and the earlier ones
+   * of its key. {@code key} is a text if one of those records has it.
+   */
+  private record Candidate(long index, long maxVersion, String key) {
+    /** The later record wins, unless it has a version and an earlier record has a higher one. */
+    Candidate selectCandidate(Candidate later) {
+      String text = HashedKeys.isHashedKey(key) ? later.key : key;
+      return later.maxVersion != 0 && later.maxVersion < maxVersion
+          ? new Candidate(index, maxVersion, text)
+          : new Candidate(later.index, Math.max(maxVersion, later.maxVersion), text);
+    }
+  }
+
+  private final Iterable<Map.Entry<String, VersionedValue>> records;
+  private final List<ExportSummary> exports;
+  private final Set<String> prefixes;
+  private final Map<String, long[]> sortedHashesByPrefix = new HashMap<>();
+
+  /** The record that applies, for each key that may be repeated. */
+  private final Map<ByteString, Candidate> candidatesByHash = new HashMap<>();
+
+  /**
+   * Reads all {@code records}, which must be the same in each iteration.
+   *
+   * @param prefixScanner passes the keys of the stored records under a prefix to a consumer
+   * @throws IllegalArgumentException if a record is invalid, or does not match {@code exports}
+   */
+  ImportSelection(
+      Iterable<Map.Entry<String, VersionedValue>> records,
+      List<ExportSummary> exports,
+      BiConsumer<String, Consumer<String>> prefixScanner) {
+    this.records = records;
+    this.exports = exports;
+    prefixes = ImmutableSet.copyOf(Lists.transform(exports, ExportSummary::prefix));
+    Map<String, LongStream.Builder> textHashesByPrefix = new HashMap<>();
+    for (String prefix : prefixes) {
+      if (!prefix.isEmpty()) {
+        textHashesByPrefix.put(prefix, LongStream.builder());
+      }
+    }
+    Set<String> deletionPrefixes = new HashSet<>();
+    long[] hashes = validateRecords(textHashesByPrefix, deletionPrefixes);
+    for (Map.Entry<String, LongStream.Builder> entry : textHashesByPrefix.entrySet()) {
+      if (deletionPrefixes.contains(entry.getKey())) {
+        prefixScanner.accept(entry.getKey(), key -> entry.getValue().add(computeShortHash(key)));
+        sortedHashesByPrefix.put(entry.getKey(), entry.getValue().build().sorted().toArray());
+      }
+    }
+    long[] repeatedHashes =
+        IntStream.range(1, hashes.length)
+            .filter(index -> hashes[index] == hashes[index - 1])
+            .mapToLong(index -> hashes[index])
+            .toArray();
+    if (repeatedHashes.length > 0) {
+      selectCandidates(repeatedHashes);
+    }
+  }
+
+  /** Returns the records that apply, and passes each other one to {@code listener}. */
+  Iterator<Map.Entry<String, VersionedValue>> iterateRecords(
+      OperatorCalls.IgnoredRecordListener listener) {
+    Cursor cursor = new Cursor();
+    return new AbstractIterator<>() {
+      @Override
+      protected Map.@Nullable Entry<String, VersionedValue> computeNext() {
+        while (cursor.hasNext()) {
+          Map.Entry<String, VersionedValue> record = cursor.readRecord();
+          String key = record.getKey();
+          Candidate selected =
+              candidatesByHash.isEmpty() ? null : candidatesByHash.get(computeHash(key));
+          if (!isUnderPrefix(key, cursor.prefix)) {
+            listener.handleIgnoredRecord(key, /* isRepeated= */ false);
+          } else if (selected == null) {
+            return record;
+          } else if (selected.index() == cursor.recordCount) {
+            // A network of another layout needs the text of a deleted key for its position.
+            return Maps.immutableEntry(selected.key(), record.getValue());
+          } else {
+            listener.handleIgnoredRecord(key, /* isRepeated= */ true);
+          }
+        }
+        return endOfData();
+      }
+    };
+  }
+
+  /** Fills both collections, and returns the sorted hashes of all keys. */
+  private long[] validateRecords(
+      Map<String, LongStream.Builder> textHashesByPrefix, Set<String> deletionPrefixes) {
+    LongStream.Builder hashes = LongStream.builder();
+    Cursor cursor = new Cursor();
+    while (cursor.hasNext()) {
+      Map.Entry<String, VersionedValue> record = cursor.readRecord();
+      String key = record.getKey();
+      Limits.checkImportedRecord(key, record.getValue());
+      long hash = computeShortHash(key);
+      hashes.add(hash);
+      if (HashedKeys.isHashedKey(key)) {
+        deletionPrefixes.add(cursor.prefix);
+        continue;
+      }
+      checkArgument(
+          key.startsWith(cursor.prefix),
+          "nothing was imported: key \"%s\" is outside the prefix \"%s\" of its export",
+          key,
+          cursor.prefix);
+      textHashesByPrefix.forEach(
+          (prefix, textHashes) -> {
+            if (key.startsWith(prefix)) {
+              textHashes.add(hash);
+            }
+          });
+    }
+    long expectedCount = exports.stream().mapToLong(ExportSummary::recordCount).sum();
+    checkArgument(
+        prefixes.size() <= 1 || cursor.recordCount == expectedCount,
+        "nothing was imported: exports with different prefixes need all their %s records in order, got %s",
+        expectedCount,
+        cursor.recordCount);
+    return hashes.build().sorted().toArray();
+  }
+
+  private void selectCandidates(long[] repeatedHashes) {
+    Cursor cursor = new Cursor();
+    while (cursor.hasNext()) {
+      Map.Entry<String, VersionedValue> record = cursor.readRecord();
+      String key = record.getKey();
+      if (Arrays.binarySearch(repeatedHashes, computeShortHash(key)) >= 0
+          && isUnderPrefix(key, cursor.prefix)) {
+        candidatesByHash.merge(
+            computeHash(key),
+            new Candidate(cursor.recordCount, record.getValue().getVersion(), key),
+            Candidate::selectCandidate);
+      }
+    }
+  }
+
+  private boolean isUnderPrefix(String key, String prefix) {
+    long[] hashes = sortedHashesByPrefix.get(prefix);
+    return hashes == null
+        || !HashedKeys.isHashedKey(key)
+        || Arrays.binarySearch(hashes, computeShortHash(key)) >= 0;
+  }
+
+  /** Returns the same hash for a key and for its hashed key in any layout. */
+  private static ByteString computeHash(String key) {
+    return Keys.computeKeyHash(Keys.encodeKey(key));
+  }
+
+  private static long computeShortHash(String key) {
+    return computeHash(key).asReadOnlyByteBuffer().getLong();
+  }
+
+  /** One iteration of the records, which tracks the export that the latest one belongs to. */
+  private final class Cursor {
+    private final Iterator<Map.Entry<String, VersionedValue>> input = records.iterator();
+    private final Iterator<ExportSummary> laterExports = exports.iterator();
+    private long recordCount;
+    private long exportEndCount;
+    private String prefix = "";
+
+    boolean hasNext() {
+      return input.hasNext();
+    }
+
+    Map.Entry<String, VersionedValue> readRecord() {
+      while (recordCount >= exportEndCount && laterExports.hasNext()) {
+        ExportSummary export = laterExports.next();
+        exportEndCount += export.recordCount();
+        prefix = export.prefix();
+      }
+      recordCount++;
+      return input.next();
+    }
+  }
+}
