@@ -3,6 +3,7 @@ package org.quorate.example.lisbet;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +17,11 @@ import org.quorate.client.CredentialIssuer;
 import org.quorate.client.RecordClient;
 import org.quorate.client.Transaction;
 
-/** Members, their balances and their ledgers. */
+/**
+ * Members, their balances and their ledgers. The steward's transactions have the full invite, so
+ * they neither read nor append to a member's index or spending, which a modified app can fill with
+ * anything.
+ */
 final class Accounts {
   static final int LEDGER_PAGE_SIZE = 100;
 
@@ -42,7 +47,7 @@ final class Accounts {
     } else if (transaction.get(emailKey).isPresent()) {
       transaction.decline(email + " has already signed up");
     } else {
-      transaction.put(getMemberKey(name), new Member(name, email, 0, List.of()), Member.CODEC);
+      transaction.put(getMemberKey(name), new Member(email, 0), Member.CODEC);
       transaction.put(emailKey, name);
     }
   }
@@ -59,10 +64,12 @@ final class Accounts {
                 "read:item/*",
                 "read,own:slot/*",
                 "read:" + Notifications.getInboxPartition(name) + "*",
-                "read,write:" + getMemberKey(name),
+                "read:" + getMemberKey(name),
+                "read:ledger/" + name + "/*",
+                "read,write:" + getIndexPartition(name) + "*",
                 "read,debit:" + getDepositKey(name),
                 "credit:deposit/*",
-                "read,append:ledger/" + name + "/*")
+                "read,append:spending/" + name + "/*")
             .map(Permission::parse)
             .toList();
     return issuer.createMemberInvite(name, permissions, Duration.ofDays(30));
@@ -71,8 +78,7 @@ final class Accounts {
   static void payDeposit(Transaction transaction, String name, long amount) {
     declineIfNegative(transaction, "amount", amount);
     declareBalanceChange(transaction, name);
-    readMember(transaction, name)
-        .ifPresent(member -> changeBalance(transaction, member, amount, "paid in"));
+    creditBalance(transaction, name, amount, "paid in");
   }
 
   /** Declining also discards the caller's later writes. */
@@ -87,27 +93,27 @@ final class Accounts {
     transaction.declareWrites(getDepositKey(name));
   }
 
-  /** Returns the member, or declines the transaction. */
-  static Optional<Member> readMember(Transaction transaction, String name) {
+  /** Runs on a phone. The store refuses a balance below 0. */
+  static void debitBalance(Transaction transaction, Booking booking, long amount) {
+    String name = booking.member();
+    transaction.add(getDepositKey(name), -amount, /* min= */ 0, /* max= */ Long.MAX_VALUE);
+    transaction.append(
+        getSpendingKey(name, YearMonth.from(booking.day())),
+        "-" + amount + " booked " + booking + "\n");
+  }
+
+  /** Runs on the steward's service, and adds a ledger entry. */
+  static void creditBalance(Transaction transaction, String name, long amount, String reason) {
     Member member = transaction.get(getMemberKey(name), Member.CODEC);
     if (member == null) {
       transaction.decline(name + " has not signed up");
+      return;
     }
-    return Optional.ofNullable(member);
-  }
-
-  /** Stores {@code member} with one more ledger entry. The store refuses a balance below 0. */
-  static void changeBalance(Transaction transaction, Member member, long delta, String reason) {
-    String name = member.name();
     int entryIndex = member.ledgerEntryCount();
-    transaction.add(getDepositKey(name), delta, /* min= */ 0, /* max= */ Long.MAX_VALUE);
+    transaction.add(getDepositKey(name), amount, /* min= */ 0, /* max= */ Long.MAX_VALUE);
     transaction.append(
-        getLedgerKey(name, entryIndex / LEDGER_PAGE_SIZE),
-        (delta < 0 ? "" : "+") + delta + " " + reason + "\n");
-    transaction.put(
-        getMemberKey(name),
-        new Member(name, member.email(), entryIndex + 1, member.bookings()),
-        Member.CODEC);
+        getLedgerKey(name, entryIndex / LEDGER_PAGE_SIZE), "+" + amount + " " + reason + "\n");
+    transaction.put(getMemberKey(name), new Member(member.email(), entryIndex + 1), Member.CODEC);
   }
 
   static Optional<Account> readAccount(RecordClient client, String name) {
@@ -121,8 +127,27 @@ final class Accounts {
 
   /** Returns up to 100 entries, oldest first. */
   static List<String> readLedgerPage(RecordClient client, String name, int pageIndex) {
-    String page = client.getRecord(getLedgerKey(name, pageIndex)).getString();
-    return page == null ? List.of() : page.lines().toList();
+    return readLines(client, getLedgerKey(name, pageIndex));
+  }
+
+  /** Returns what the member's app has recorded for the days of {@code month}, oldest first. */
+  static List<String> readSpending(RecordClient client, String name, YearMonth month) {
+    return readLines(client, getSpendingKey(name, month));
+  }
+
+  /** Returns "my bookings". The store has no queries, so the member's app keeps this index. */
+  static List<String> listBookings(RecordClient client, String name) {
+    return List.copyOf(
+        Partitions.listValues(client, getIndexPartition(name), Codec.STRING).values());
+  }
+
+  private static List<String> readLines(RecordClient client, String key) {
+    String text = client.getRecord(key).getString();
+    return text == null ? List.of() : text.lines().toList();
+  }
+
+  static String getIndexKey(Booking booking) {
+    return getIndexPartition(booking.member()) + booking.item() + "/" + booking.day();
   }
 
   static String getMemberKey(String name) {
@@ -131,6 +156,14 @@ final class Accounts {
 
   static String getDepositKey(String name) {
     return "deposit/" + name;
+  }
+
+  private static String getIndexPartition(String name) {
+    return "booking/" + name + "/~/";
+  }
+
+  private static String getSpendingKey(String name, YearMonth month) {
+    return "spending/" + name + "/" + month;
   }
 
   private static String getLedgerKey(String name, int pageIndex) {

@@ -37,15 +37,9 @@ final class Commons {
     Accounts.declineIfNegative(transaction, "fee", price.fee());
     Accounts.declineIfNegative(transaction, "deposit", price.deposit());
     Accounts.declareBalanceChange(transaction, booking.member());
-    transaction.getAll(getSlotKey(booking), Accounts.getMemberKey(booking.member()));
-    Member member = Accounts.readMember(transaction, booking.member()).orElse(null);
-    if (member == null) {
-      return;
-    }
     reserveSlot(transaction, booking, /* expiry= */ null);
-    member.bookings().add(booking);
-    Accounts.changeBalance(
-        transaction, member, -Math.addExact(price.deposit(), price.fee()), "booked " + booking);
+    transaction.put(Accounts.getIndexKey(booking), booking.toString());
+    Accounts.debitBalance(transaction, booking, Math.addExact(price.deposit(), price.fee()));
     transaction.add(getHeldDepositKey(booking), price.deposit(), 0, Long.MAX_VALUE);
   }
 
@@ -96,21 +90,22 @@ final class Commons {
     String slotKey = getSlotKey(booking);
     String heldKey = getHeldDepositKey(booking);
     transaction.getAll(slotKey, heldKey, Accounts.getMemberKey(booking.member()));
-    Member member = Accounts.readMember(transaction, booking.member()).orElse(null);
-    if (member == null) {
-      return;
-    }
-    // A modified app can book at any price, so the refund depends only on what it has paid.
-    long heldAmount = requireNonNullElse(transaction.get(heldKey, Codec.LONG), 0L);
-    if (!hasBooking(transaction.get(slotKey), booking)) {
+    // A modified app can book at any price, and can delete or rewrite its slot. It cannot lower the
+    // held deposit, so the refund and the fee depend only on that.
+    Long heldDeposit = transaction.get(heldKey, Codec.LONG);
+    long heldAmount = requireNonNullElse(heldDeposit, 0L);
+    boolean hasSlot = hasBooking(transaction.get(slotKey), booking);
+    if (heldDeposit == null && !hasSlot) {
       transaction.decline("there is no booking of " + booking);
     } else if (damageFee < 0 || damageFee > heldAmount) {
       transaction.decline("damageFee must be between 0 and " + heldAmount + ", got " + damageFee);
     } else {
-      transaction.delete(slotKey);
-      member.bookings().remove(booking);
+      if (hasSlot) {
+        transaction.delete(slotKey);
+      }
+      transaction.delete(Accounts.getIndexKey(booking));
       transaction.delete(heldKey);
-      Accounts.changeBalance(transaction, member, heldAmount - damageFee, verb + booking);
+      Accounts.creditBalance(transaction, booking.member(), heldAmount - damageFee, verb + booking);
     }
   }
 

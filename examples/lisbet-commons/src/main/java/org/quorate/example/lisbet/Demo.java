@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -162,14 +163,17 @@ public final class Demo {
             + " has a balance of "
             + account.balance()
             + " and the bookings "
-            + account.member().bookings()
+            + Accounts.listBookings(client, name)
             + ":");
-    long ledgerSum = 0;
+    List<String> entries = new ArrayList<>();
     for (int pageIndex = 0; pageIndex < account.getLedgerPageCount(); pageIndex++) {
-      for (String line : Accounts.readLedgerPage(client, name, pageIndex)) {
-        System.out.println("  " + line);
-        ledgerSum += Long.parseLong(line.split(" ", 2)[0]);
-      }
+      entries.addAll(Accounts.readLedgerPage(client, name, pageIndex));
+    }
+    entries.addAll(Accounts.readSpending(client, name, YearMonth.from(DAY)));
+    long ledgerSum = 0;
+    for (String entry : entries) {
+      System.out.println("  " + entry);
+      ledgerSum += Long.parseLong(entry.split(" ", 2)[0]);
     }
     checkState(ledgerSum == account.balance(), "the ledger adds up to " + ledgerSum);
   }

@@ -1,6 +1,7 @@
 package org.quorate.example.lisbet;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -12,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.api.Invite;
 import org.quorate.api.Limits;
 import org.quorate.api.OwnedValue;
@@ -75,8 +79,9 @@ class CommonsTest {
             expectRefusal(ada, transaction -> Commons.bookItem(transaction, nextDay, PRICE)).kind())
         .isEqualTo(RefusalKind.BELOW_MINIMUM);
     assertThat(Commons.isBooked(client, nextDay)).isFalse();
-    assertThat(readAccount("ada").member().bookings()).containsExactly(BOOKING);
-    assertThat(Accounts.readLedgerPage(client, "ada", 0)).hasSize(2);
+    assertThat(Accounts.listBookings(ada, "ada")).containsExactly(BOOKING.toString());
+    assertThat(Accounts.readSpending(ada, "ada", YearMonth.from(BOOKING.day())))
+        .containsExactly("-20 booked " + BOOKING);
   }
 
   @Test
@@ -174,7 +179,7 @@ class CommonsTest {
         .isEqualTo(RefusalReason.DECLINED);
     assertThat(Commons.isBooked(client, BOOKING)).isFalse();
     assertThat(readAccount("ada").balance()).isEqualTo(30);
-    assertThat(readAccount("ada").member().bookings()).isEmpty();
+    assertThat(Accounts.listBookings(ada, "ada")).isEmpty();
   }
 
   @Test
@@ -182,8 +187,43 @@ class CommonsTest {
     commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
 
     assertThat(readAccount("ada").balance()).isEqualTo(25);
-    assertThat(Accounts.readLedgerPage(client, "ada", 0))
-        .containsExactly("+30 paid in", "-20 booked " + BOOKING, "+15 returned " + BOOKING);
+    assertThat(Accounts.readLedgerPage(ada, "ada", 0))
+        .containsExactly("+30 paid in", "+15 returned " + BOOKING);
+  }
+
+  /** Each write may be refused. None that commits may redirect or block the steward's refund. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ben ada@example.org 0\n", "unparsable"})
+  void returnIgnoresRecordsOfModifiedApp(String forgedValue) throws IOException {
+    addMember("ben");
+    Accounts.Account expectedAccount = readAccount("ben");
+    for (String key : List.of("member/ada", "booking/ada/~/elm/drill/2030-06-01")) {
+      ada.runTransaction(transaction -> transaction.put(key, forgedValue));
+    }
+    for (String key : List.of("ledger/ada/0", "spending/ada/2030-06")) {
+      String value = requireNonNullElse(client.getRecord(key).getString(), "");
+      String padding = "x".repeat(Limits.MAX_VALUE_BYTES - value.length());
+      ada.runTransaction(transaction -> transaction.append(key, padding));
+    }
+
+    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 5));
+
+    assertThat(readAccount("ben")).isEqualTo(expectedAccount);
+    assertThat(readAccount("ada").balance()).isEqualTo(25);
+  }
+
+  @Test
+  void chargesDamageFeeAfterMemberHasDeletedSlot() throws IOException {
+    Booking rival = new Booking("ben", DRILL, BOOKING.day());
+    commitTransaction(ada, transaction -> transaction.delete(Commons.getSlotKey(BOOKING)));
+    commitTransaction(addMember("ben"), transaction -> Commons.bookItem(transaction, rival, PRICE));
+
+    commitTransaction(transaction -> Commons.returnItem(transaction, BOOKING, 20));
+
+    assertThat(expectRefusal(transaction -> Commons.cancelBooking(transaction, BOOKING)).reason())
+        .isEqualTo(RefusalReason.DECLINED);
+    assertThat(readAccount("ada").balance()).isEqualTo(10);
+    assertThat(Commons.isBooked(client, rival)).isTrue();
   }
 
   @Test
@@ -203,7 +243,7 @@ class CommonsTest {
 
   @Test
   void cancelsBookingWhenLedgerPageIsFull() {
-    for (int index = 2; index < Accounts.LEDGER_PAGE_SIZE; index++) {
+    for (int index = 1; index < Accounts.LEDGER_PAGE_SIZE; index++) {
       commitTransaction(transaction -> Accounts.payDeposit(transaction, "ada", 1));
     }
 
