@@ -21,6 +21,10 @@ from incremental_build import BuildError, IncrementalBuild, run_command
 
 TEST_TIMEOUT_SECONDS = 900
 MAX_FAILURE_LENGTH = 240
+# These tests run in simulated time and fill their cores. The others may have timeouts in real time.
+SIMULATED_CLASS_PATTERN = r".*ScenarioTest|Random.*Test"
+# JUnit's @Timeout and Future.get throw this, which a starved processor can cause too.
+TIMEOUT_TYPE = "java.util.concurrent.TimeoutException"
 
 
 class CheckError(Exception):
@@ -39,22 +43,42 @@ class Mutation:
     edits: list[list[str]]
 
 
-def build_copy(directory: Path) -> IncrementalBuild:
-    """Copies the tree to directory, and compiles it."""
-    shutil.copytree(
+def copy_tree(directory: Path) -> Path:
+    """Copies the sources to directory, where no concurrent build or edit changes them."""
+    return shutil.copytree(
         ROOT, directory, ignore=shutil.ignore_patterns(".git", "target", "build", "node_modules")
     )
-    build = IncrementalBuild(directory)
-    build.compile_changes()
-    return build
+
+
+def select_changed(mutations: list[Mutation], revision: str) -> list[Mutation]:
+    """Returns the mutations whose source, test class or TOML file differs from revision.
+
+    A change of timing anywhere can alter a random history, so those tests are always selected.
+    """
+    process = subprocess.run(
+        ["git", "diff", "--name-only", revision, "--"], cwd=ROOT, capture_output=True, text=True
+    )
+    if process.returncode != 0:
+        raise CheckError(f"--changed needs a revision, got {revision!r}: {process.stderr}")
+    names = {Path(path).stem for path in process.stdout.splitlines()}
+    return [
+        mutation
+        for mutation in mutations
+        if mutation.test.startswith("Random")
+        or names & {Path(mutation.source).stem, mutation.test.partition("#")[0], mutation.area}
+    ]
 
 
 def run_tests(build: IncrementalBuild, tests: list[str], output_directory: Path) -> list[str]:
-    """Runs tests of one class with the classes in output_directory first, and returns the failures."""
+    """Runs tests of one class with the classes in output_directory first, and returns the failures.
+
+    Raises CheckError if the tests do not run, or if every failure is a timeout in real time.
+    """
     source, class_name = build.find_test_class(tests[0].partition("#")[0])
     module = build.find_module(source)
-    subprocess.run(
+    process = subprocess.run(
         [
+            *(["nice"] if re.fullmatch(SIMULATED_CLASS_PATTERN, source.stem) else []),
             "java",
             *JVM_OPTIONS,
             "-cp",
@@ -64,18 +88,32 @@ def run_tests(build: IncrementalBuild, tests: list[str], output_directory: Path)
         + [f"--select-class={class_name}", f"--reports-dir={output_directory}"]
         + [f"--include-methodname=.*[.]{test}" for test in tests],
         cwd=module,
-        capture_output=True,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
         timeout=TEST_TIMEOUT_SECONDS,
     )
-    report = ElementTree.parse(output_directory / "TEST-junit-jupiter.xml")
+    report_path = output_directory / "TEST-junit-jupiter.xml"
+    if not report_path.exists():
+        raise CheckError(
+            f"{source.stem} exited with {process.returncode} and no report:\n{process.stdout[-2000:]}"
+        )
+    report = ElementTree.parse(report_path)
     executed = {re.sub(r"\(.*", "", case.attrib["name"]) for case in report.iter("testcase")}
     missing = [test for test in tests if test.partition("#")[2] not in executed]
     if missing:
         raise CheckError(f"no such test: {', '.join(missing)}")
-    return [
-        " ".join(f"{case.attrib['name']}: {failure.get('message', failure.attrib['type'])}".split())
+    failures = [
+        (case.attrib["name"], failure)
         for case in report.iter("testcase")
         for failure in (*case.iter("failure"), *case.iter("error"))
+    ]
+    if failures and all(failure.attrib["type"] == TIMEOUT_TYPE for _, failure in failures):
+        raise CheckError(f"{source.stem}#{failures[0][0]} timed out, which shows nothing")
+    return [
+        " ".join(f"{name}: {failure.get('message', failure.attrib['type'])}".split())
+        for name, failure in failures
     ]
 
 
@@ -118,33 +156,36 @@ def check_applicability(mutations: list[Mutation]) -> None:
 def kill_mutation(build: IncrementalBuild, mutation: Mutation) -> str:
     """Compiles the mutated file, and returns the first failure of its test."""
     source = find_source(build.root, mutation)
-    output_directory = Path(tempfile.mkdtemp(dir=build.root))
-    mutated = output_directory / source.name
-    mutated.write_text(apply_edits(source.read_text(), mutation.edits))
     class_path = build.get_class_path(build.find_module(source))
-    run_command([*JAVAC, "-cp", class_path, "-d", ".", mutated.name], output_directory)
-    failures = run_tests(build, [mutation.test], output_directory)
+    with tempfile.TemporaryDirectory(prefix="quorate-mutant-") as directory:
+        mutated = Path(directory) / source.name
+        mutated.write_text(apply_edits(source.read_text(), mutation.edits))
+        run_command([*JAVAC, "-cp", class_path, "-d", ".", mutated.name], mutated.parent)
+        failures = run_tests(build, [mutation.test], mutated.parent)
     if not failures:
         raise CheckError(f"survived {mutation.test}")
     return failures[0]
 
 
-def check_mutation(build: IncrementalBuild, mutation: Mutation) -> bool:
-    """Prints the result of one mutation, and returns whether its test failed."""
+def check_mutation(build: IncrementalBuild, mutation: Mutation) -> str | None:
+    """Prints the result of one mutation, and returns that text unless its test failed."""
     label = f"{mutation.rule}: {mutation.description}"
     try:
         failure = kill_mutation(build, mutation)
         print(f"killed  {label}\n        {failure[:MAX_FAILURE_LENGTH]}", flush=True)
-        return True
+        return None
     except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
-        print(f"FAILED  {label}\n        {error}", flush=True)
-        return False
+        reason = "the test hangs" if isinstance(error, subprocess.TimeoutExpired) else error
+        text = f"FAILED  {label} ({mutation.area}.toml)\n        {reason}"
+        print(text, flush=True)
+        return text
 
 
-def check_mutations(mutations: list[Mutation], job_count: int) -> None:
+def check_mutations(mutations: list[Mutation], job_count: int, uses_copy: bool) -> None:
     """Raises CheckError unless every test passes on the tree and fails on its mutation."""
     with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
-        build = build_copy(Path(directory) / "tree")
+        build = IncrementalBuild(copy_tree(Path(directory) / "tree") if uses_copy else ROOT)
+        build.compile_changes()
         tests = sorted({mutation.test for mutation in mutations})
         with ThreadPoolExecutor(job_count) as executor:
             results = executor.map(
@@ -155,10 +196,12 @@ def check_mutations(mutations: list[Mutation], job_count: int) -> None:
             if failures:
                 lines = "\n".join(failure[:MAX_FAILURE_LENGTH] for failure in failures)
                 raise CheckError(f"{len(failures)} tests fail with no mutation:\n{lines}")
-            killed_count = sum(executor.map(lambda entry: check_mutation(build, entry), mutations))
-    summary = f"{killed_count} of {len(mutations)} mutations killed"
-    if killed_count < len(mutations):
-        raise CheckError(summary)
+            errors = list(
+                filter(None, executor.map(lambda entry: check_mutation(build, entry), mutations))
+            )
+    summary = f"{len(mutations) - len(errors)} of {len(mutations)} mutations killed"
+    if errors:
+        raise CheckError("\n".join([*errors, summary]))
     print(summary)
 
 
@@ -168,6 +211,11 @@ def main() -> None:
         "names", nargs="*", help="areas or rules, such as restart or R7 (default: all)"
     )
     parser.add_argument("--jobs", type=int, default=2, help="parallel mutations (default: 2)")
+    parser.add_argument(
+        "--changed",
+        metavar="REVISION",
+        help="only the mutations that the changes since REVISION touch, on the incremental build",
+    )
     parser.add_argument("--apply-only", action="store_true", help="match the edits; do not compile")
     parser.add_argument("--list", action="store_true", help="print each mutation and its test")
     arguments = parser.parse_args()
@@ -181,15 +229,17 @@ def main() -> None:
     if not names <= known_names:
         parser.error(f"names must be among {sorted(known_names)}, got {arguments.names}")
     mutations = [mutation for mutation in mutations if names & {mutation.area, mutation.rule}]
-    if arguments.list:
-        for mutation in mutations:
-            print(f"{mutation.area}\t{mutation.rule}\t{mutation.description}\t{mutation.test}")
-        return
     try:
+        if arguments.changed:
+            mutations = select_changed(mutations, arguments.changed)
+        if arguments.list:
+            for mutation in mutations:
+                print(f"{mutation.area}\t{mutation.rule}\t{mutation.description}\t{mutation.test}")
+            return
         check_applicability(mutations)
         if not arguments.apply_only:
-            check_mutations(mutations, arguments.jobs)
-    except (BuildError, CheckError) as error:
+            check_mutations(mutations, arguments.jobs, uses_copy=not arguments.changed)
+    except (BuildError, CheckError, subprocess.TimeoutExpired) as error:
         sys.exit(str(error))
 
 

@@ -111,6 +111,22 @@ class UdpEndpointTest {
     assertThat(sender.getCount(TransportCounters.DATAGRAMS_SENT)).isEqualTo(1);
   }
 
+  /** A node verifies its directory lock only when this count has changed. */
+  @Test
+  void raisesArrivalCountForEachDatagram() throws Exception {
+    Member sender = new Member(LOOPBACK, 0);
+    Member receiver = new Member(LOOPBACK, 0);
+
+    for (int id = 1; id <= 3; id++) {
+      long previousCount = loop.submit(receiver.endpoint::getArrivalCount).join();
+      sender.sendMessage(receiver.getPeer(), createMessage(id, 100));
+      assertThat(receiver.deliveries.take().message().getRequestId()).isEqualTo(id);
+
+      assertThat(loop.submit(receiver.endpoint::getArrivalCount).join())
+          .isGreaterThan(previousCount);
+    }
+  }
+
   @Test
   void reportsPortInUseAndReleasesPortOnClose() throws Exception {
     Member first = new Member(LOOPBACK, 0);
