@@ -1,6 +1,6 @@
 # One slow owner delays the resumption of a healthy majority
 
-**Found by** an independent, model-run test of restarts. **Fixed.**
+**Found by** an independent, model-run test of restarts. **Open** for a stale owner on a lossy link.
 
 **How it showed.** All nodes were killed and restarted. One had `--bandwidth-limit 128K` and writes of 250 KB in flight: nothing
 committed for 122 s with 3 owners, and for 77 s with 7. Or one had a link with 40% loss and lacked 2,000 updates of 20,000 records: 145
@@ -19,8 +19,7 @@ requester asks for the full page only if it lacks one of them. The first commit 
 it, beside its own download. In the simulator that takes 94 to 151 s at 20 to 30% loss, and 9 s without loss. A smaller comparison would
 need a durable log of each owner's changes, which was not attempted.
 
-**Fix.** The slow owner counts as silent 10.5 s after a majority is merged whose stores are neither suspect nor damaged. A timeout had been rejected,
-because that owner may have the only copy of a commit whose other voter was rolled back. [Restored files](unwitnessed-rollback.md#a-restore-in-place) are now
-excluded, and the slow owner still reports the marks that it has witnessed. What the timeout gives up is a volume snapshot after which it has witnessed no write.
+**A timeout, built and removed.** The slow owner counted as silent 10.5 s after a majority with no sign of loss was merged. That
+[lost a commit](resumption-skips-slow-owner.md) of which it had the only copy. The shard now waits again, until the merge ends or an operator stops that node.
 
-**Tests.** `SlowOwnerResumptionScenarioTest`.
+**Tests.** `SlowOwnerResumptionScenarioTest`, of which `resumesWithinBoundBesideStaleOwnerWithLossyLink` is expected to fail.

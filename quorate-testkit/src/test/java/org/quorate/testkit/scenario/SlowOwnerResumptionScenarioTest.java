@@ -153,6 +153,49 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
     verifyRecord(2, LARGE_VALUE);
   }
 
+  /** Only C has the commit. It answers heartbeats, or only the requests of the merge. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumptionWaitsForSlowOwnerWithOnlyCopy(boolean losesHeartbeats) {
+    startCluster(3, createSettings().withoutInvariantChecks());
+    long epoch = getRoute().getEpoch();
+    runSeconds(30);
+    nodeB.crash();
+    DiskImage image = nodeA.captureDisk();
+    dropMessages(Messages.HEARTBEAT);
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    nodeA.rollBackDisk(image);
+    removeNetworkFaults();
+    MessageRule pages = holdMessages(DELTA_REPLY.and(matchSenders(nodeC)));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runSeconds(3);
+    if (losesHeartbeats) {
+      dropMessages(Messages.HEARTBEAT.and(matchSenders(nodeC)));
+    }
+    runSeconds(60);
+
+    assertThat(List.of(nodeA, nodeB))
+        .extracting(node -> getPhase(node, epoch))
+        .containsOnly(RolePhase.ROLE_SUSPENDED);
+    pages.release();
+    verifyRecord(2, "ada");
+  }
+
+  @Test
+  void resumesWithoutOwnerThatFailsDuringMerge() {
+    startCluster(3);
+    MessageRule pages = dropMessages(DELTA_REPLY.and(matchSenders(nodeC)));
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitMatches(pages, 2);
+
+    nodeC.crash();
+
+    waitUntil(() -> cluster.getOwners(KEY).containsAll(List.of(nodeA, nodeB)));
+    verifyRecord(1, "10");
+  }
+
   @Test
   void resumesOnlyWithLocksOfEveryPage() {
     startCluster(3);

@@ -204,19 +204,14 @@ public final class ReplicaResumer {
     }
     Attempt attempt = attempts.computeIfAbsent(replica.getId(), id -> startAttempt(replica));
     lookUpLaterRoute(replica);
-    boolean isMerged = true;
     for (int index = 0; index < replica.getViews().size(); index++) {
       Replica.OwnerView view = replica.getViews().get(index);
       if (hasReplied(view) && view.phase != RolePhase.ROLE_ABSENT) {
-        isMerged &= attempt.merge().pollOwner(index);
+        attempt.merge().startPull(index);
       }
     }
     long waitStartMillis = Math.min(attempt.startMillis(), findInheritedWaitStart(replica));
-    // A slow owner has already sent its witnessed mark, and then counts as silent.
-    isMerged |=
-        context.getMonotonicMillis() - SILENT_OWNER_WAIT_MILLIS
-            >= attempt.merge().getIntactMajorityMillis();
-    if (!isMerged
+    if (attempt.merge().isPulling()
         || !attempt.merge().hasRepairedLostRegions()
         || context.getMonotonicMillis() - waitStartMillis
             < computeWaitMillis(replica) + (mayBeClone(replica) ? GRACE_MILLIS : 0)

@@ -27,7 +27,6 @@ final class ResumptionMerge {
   private final BitSet mergedOwners = new BitSet();
   private final Map<Integer, RecoveryPull> pullsByOwnerIndex = new TreeMap<>();
   private final List<RoleState> mergedStates = new ArrayList<>();
-  private long intactMajorityMillis = Long.MAX_VALUE;
 
   ResumptionMerge(ShardContext context, Replica replica, Runnable onMerged) {
     this.context = context;
@@ -35,8 +34,8 @@ final class ResumptionMerge {
     this.onMerged = onMerged;
   }
 
-  /** Returns whether the owner at {@code ownerIndex} is merged, and otherwise pulls from it. */
-  boolean pollOwner(int ownerIndex) {
+  /** Pulls from the owner at {@code ownerIndex}, unless it is merged or a pull is running. */
+  void startPull(int ownerIndex) {
     if (!mergedOwners.get(ownerIndex) && !pullsByOwnerIndex.containsKey(ownerIndex)) {
       RecoveryPull pull =
           new RecoveryPull(
@@ -47,7 +46,14 @@ final class ResumptionMerge {
       pullsByOwnerIndex.put(ownerIndex, pull);
       pull.start();
     }
-    return mergedOwners.get(ownerIndex);
+  }
+
+  /**
+   * Returns whether a pull is running. Its source answers, however slowly and even if its
+   * heartbeats are lost, and may have the only copy of a commit.
+   */
+  boolean isPulling() {
+    return !pullsByOwnerIndex.isEmpty();
   }
 
   /**
@@ -77,14 +83,6 @@ final class ResumptionMerge {
       }
     }
     return true;
-  }
-
-  /**
-   * Returns since when this owner and the merged ones with no sign of loss are a majority, or
-   * infinity.
-   */
-  long getIntactMajorityMillis() {
-    return intactMajorityMillis;
   }
 
   private boolean hasMergedAllOwners() {
@@ -133,10 +131,6 @@ final class ResumptionMerge {
     }
     mergedOwners.set(ownerIndex);
     mergedStates.add(source);
-    if (1 + mergedStates.stream().filter(state -> state.getLostRegionsCount() == 0).count()
-        >= replica.getQuorumSize()) {
-      intactMajorityMillis = Math.min(intactMajorityMillis, context.getMonotonicMillis());
-    }
     onMerged.run();
   }
 }
