@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +50,7 @@ import org.quorate.testkit.cluster.ClusterLayout;
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "da1d1ec", "a37714e0"})
+@ValueSource(strings = {"0.1.0", "da1d1ec", "a37714e0", "e081b48a"})
 class StoreFixtureTest {
   private static final String LARGE_VALUE =
       IntStream.rangeClosed(1, 15_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
@@ -210,12 +209,7 @@ class StoreFixtureTest {
   }
 
   private Path copyFixture(String name) throws IOException {
-    try (Stream<Path> paths = Files.walk(fixture.resolve(name))) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, directory.resolve(fixture.relativize(path)));
-      }
-    }
-    return directory.resolve(name);
+    return Fixtures.copyDirectory(fixture.resolve(name), directory.resolve(name));
   }
 
   private TransactionId readId(String name) throws IOException {

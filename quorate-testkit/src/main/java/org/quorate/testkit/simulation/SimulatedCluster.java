@@ -464,7 +464,8 @@ public final class SimulatedCluster {
     isExempt = isExempt.or(isHarmed);
   }
 
-  private SimulatedNode addStoppedNode(Identity identity) {
+  /** Adds a node with an empty disk, and does not start it. */
+  public SimulatedNode addStoppedNode(Identity identity) {
     SimulatedNode node = new SimulatedNode(this, network.addHost("node-" + nodes.size(), identity));
     node.getHost().setCpuSlowdown(cpuSlowdowns.get(nodes.size() % cpuSlowdowns.size()));
     node.getHost().markAsNode();

@@ -3,6 +3,7 @@ package org.quorate.testkit.simulation.disk;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -15,6 +16,13 @@ public final class DiskImage {
 
   DiskImage(NavigableMap<ByteString, ByteString> entries) {
     this.entries = entries;
+  }
+
+  /** Returns an image that holds {@code entries}. */
+  public static DiskImage fromEntries(Map<ByteString, ByteString> entries) {
+    NavigableMap<ByteString, ByteString> copy = createEntryMap();
+    copy.putAll(entries);
+    return new DiskImage(copy);
   }
 
   /** Returns the value of {@code key}; empty if there is none. */
