@@ -68,7 +68,7 @@ class SiblingFixtureTest {
             .redirectOutput(directory.resolve("node.log").toFile())
             .start();
     client = QuorateClient.connect(invite);
-    while (client.getNetworkStatus().nodes().size() < 2) {
+    while (client.getNetworkStatus().countReachableNodes() < 2) {
       Thread.sleep(100);
     }
     runRecover("--invite=" + inviteFile, "--wait=8s");

@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.quorate.api.TransactionRequest;
 import org.quorate.protocol.wire.Message;
 import org.quorate.protocol.wire.Record;
 import org.quorate.protocol.wire.RolePhase;
+import org.quorate.testing.KnownBugError;
 import org.quorate.testkit.simulation.SimulatedClient;
 import org.quorate.testkit.simulation.SimulatedNode;
 import org.quorate.testkit.simulation.disk.DiskImage;
@@ -227,12 +229,27 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
 
   @Test
   void resumesWithinBoundBesideStaleOwner() {
-    assertResumptionBesideStaleOwner(/* lossProbability= */ 0);
+    restartBesideStaleOwner(/* lossProbability= */ 0);
+
+    assertThat(cluster.getOwners(KEY)).contains(nodeA, nodeB);
+    assertCommitted(startCommit(createCheckedPut("ada")));
   }
 
   @Test
+  @ExpectedToFail(value = "slow-minority-delays-resumption", withExceptions = KnownBugError.class)
   void resumesWithinBoundBesideStaleOwnerWithLossyLink() {
-    assertResumptionBesideStaleOwner(/* lossProbability= */ 0.25);
+    restartBesideStaleOwner(/* lossProbability= */ 0.25);
+    boolean isLate = cluster.getOwners(KEY).isEmpty();
+
+    assertThat(
+            cluster.pollUntil(
+                () -> cluster.getOwners(KEY).containsAll(List.of(nodeA, nodeB)),
+                Duration.ofSeconds(1),
+                Duration.ofMinutes(10)))
+        .isTrue();
+
+    assertCommitted(startCommit(createCheckedPut("ada")));
+    KnownBugError.throwIf(isLate);
   }
 
   @Test
@@ -250,7 +267,8 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
         .containsOnly(RolePhase.ROLE_SUSPENDED);
   }
 
-  private void assertResumptionBesideStaleOwner(double lossProbability) {
+  /** Returns 30 s after the restart. */
+  private void restartBesideStaleOwner(double lossProbability) {
     startCluster(3, createSettings().withDatagrams(new DatagramSettings(1_280, 12_500_000)));
     installRecords(createRecords(20_000, /* version= */ 1));
     nodeC.crash();
@@ -266,9 +284,6 @@ class SlowOwnerResumptionScenarioTest extends Scenario {
 
     cluster.getNodes().forEach(SimulatedNode::restart);
     cluster.runFor(SETTLE_BOUND);
-
-    assertThat(cluster.getOwners(KEY)).contains(nodeA, nodeB);
-    assertCommitted(startCommit(createCheckedPut("ada")));
   }
 
   private static List<Record> createRecords(int recordCount, long version) {

@@ -62,8 +62,9 @@ class StoreImageScenarioTest extends Scenario {
   }
 
   /**
-   * Returns the transaction's ID once the shard serves and no lock is left. A file has the line "MILLIS ID", and for
-   * each node a line of its private key and its KEY=VALUE rows, in hexadecimal.
+   * Returns the transaction's ID once the shard serves and no lock is left. A file has the line
+   * "MILLIS ID", and for each node a line of its private key and its KEY=VALUE rows, in
+   * hexadecimal.
    */
   private TransactionId restartOnImages(String name) throws IOException {
     List<String> lines = Files.readAllLines(Path.of("src/test/fixtures/e081b48a", name + ".txt"));
