@@ -50,30 +50,41 @@ final class LeaveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    new NodeRetirement(directory, listenAddress, timeout, spec.commandLine().getErr())
-        .waitForFirstNode();
+    boolean machineStays = createRetirement(directory).waitForFirstNode();
+    // The first node is last, because the process that runs its siblings cannot restart without it.
+    retireSiblings();
+    createRetirement(directory).retireNode(machineStays);
+    retireSiblings();
     List<Path> directories = new ArrayList<>(List.of(directory));
     directories.addAll(SiblingDirectories.listDirectories(directory, /* firstIndex= */ 1));
-    // The first node is last, because its retirement ends the process that runs its siblings.
-    for (Path nodeDirectory : Lists.reverse(directories)) {
-      new NodeRetirement(nodeDirectory, listenAddress, timeout, spec.commandLine().getErr())
-          .retireNode();
-      if (!nodeDirectory.equals(directory)) {
-        spec.commandLine().getErr().println("Retired " + nodeDirectory);
-      }
-    }
     String archives =
         directories.stream()
             .map(DataDirectory::getArchivePath)
             .filter(Files::exists)
             .map(Path::toString)
             .collect(Collectors.joining(" and "));
-    spec.commandLine()
-        .getOut()
-        .println(
-            archives.isEmpty()
-                ? "retired; " + directory + " may be deleted"
-                : "retired; keep " + archives + ", which has records that the network may lack");
+    String advice;
+    if (!archives.isEmpty()) {
+      advice = "keep " + archives + ", which has records that the network may lack";
+    } else if (machineStays) {
+      advice = "lower --nodes, or the next start creates a new node in " + directory;
+    } else {
+      advice = directory + " may be deleted";
+    }
+    spec.commandLine().getOut().println("retired; " + advice);
     return ExitCodes.SUCCESS;
+  }
+
+  /** Until the first node is retired, each restart of its process replaces the retired siblings. */
+  private void retireSiblings() throws IOException {
+    Path sibling;
+    while ((sibling = SiblingDirectories.findLastUnretired(directory)) != null) {
+      createRetirement(sibling).retireNode(/* machineStays= */ false);
+      spec.commandLine().getErr().println("Retired " + sibling);
+    }
+  }
+
+  private NodeRetirement createRetirement(Path nodeDirectory) {
+    return new NodeRetirement(nodeDirectory, listenAddress, timeout, spec.commandLine().getErr());
   }
 }

@@ -87,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
   private int nodeCount = 1;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     logOption.applyFormat();
     checkNodeCount();
     testOptions.watchInput();
@@ -121,6 +121,9 @@ final class NodeCommand implements Callable<Integer> {
       }
       metricsUris.forEach(uri -> LOGGER.info("Serving metrics and health checks at {}", uri));
       CompletableFuture.anyOf(stopSignal, nodes.get(0).getRetirement()).join();
+      if (!stopSignal.isDone()) {
+        CompletableFuture.anyOf(stopSignal, retireNodes(nodes)).join();
+      }
       if (stopSignal.isDone()) {
         ExitMessage.printMessage(() -> LOGGER.info("Stopping on {}", stopSignal.join()));
         shutDownNodes(nodes);
@@ -136,10 +139,15 @@ final class NodeCommand implements Callable<Integer> {
     checkArgument(
         nodeCount >= 1 && nodeCount <= SiblingSlot.MAX_NODE_COUNT,
         "--nodes must be from 1 to %s, got %s",
-        SiblingSlot.MAX_NODE_COUNT,
-        nodeCount);
+        SiblingSlot.MAX_NODE_COUNT, nodeCount);
+    Path directory = nodeOptions.getDataDirectory();
+    checkArgument(
+        !DataDirectory.isRetired(directory) || SiblingDirectories.findLastUnretired(directory) == null,
+        "the node in %s is retired, but a sibling may still own shards; keep the directory, and run: quorate leave --data-directory %s",
+        directory,
+        directory);
     for (Path surplus :
-        SiblingDirectories.listDirectories(nodeOptions.getDataDirectory(), nodeCount)) {
+        SiblingDirectories.listDirectories(directory, nodeCount)) {
       checkArgument(
           DataDirectory.isRetired(surplus),
           "--nodes %s leaves out a node that may own shards; start with the previous --nodes and, while that process runs, run: quorate leave --data-directory %s",
@@ -190,6 +198,16 @@ final class NodeCommand implements Callable<Integer> {
       DataDirectory.clearRetiredDirectory(directory);
     }
     return firstNode.startSibling(index, config.setInvite(firstNode.getInvite()).build());
+  }
+
+  /** The process cannot restart once its first node is retired, so the siblings leave too. */
+  private static CompletableFuture<Void> retireNodes(List<QuorateNode> nodes)
+      throws InterruptedException {
+    for (QuorateNode node : nodes) {
+      node.leave(Duration.ZERO);
+    }
+    return CompletableFuture.allOf(
+        nodes.stream().map(QuorateNode::getRetirement).toArray(CompletableFuture[]::new));
   }
 
   /** Stops all nodes at once, so that none hands its shards to a sibling. */

@@ -45,35 +45,36 @@ final class NodeRetirement {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
-  /** Returns once the node is retired. */
-  void retireNode() throws IOException {
+  /**
+   * Returns once the node is retired.
+   *
+   * @param machineStays whether the node is a sibling that leaves alone, and so shrinks no shard
+   */
+  void retireNode(boolean machineStays) throws IOException {
     if (!isRetired()) {
       String inviteText = DataDirectory.readText(directory, TextFile.INVITE);
       if (inviteText == null || DataDirectory.readText(directory, TextFile.IDENTITY) == null) {
         throw new IllegalArgumentException(directory + " is not the data directory of a node");
       }
-      try (QuorateNode startedNode = startIfStopped()) {
-        requestLeave(Invite.parse(inviteText), /* keepsRunning= */ startedNode == null);
+      try (QuorateNode startedNode = machineStays ? null : startIfStopped()) {
+        requestLeave(Invite.parse(inviteText), /* keepsRunning= */ startedNode == null, machineStays);
       }
     }
   }
 
   /**
    * For a sibling that leaves alone, waits until the first node of its machine can take its shards.
-   * Otherwise the machine would count as departed, and each of those shards could lose two owners.
+   *
+   * @return whether the node is a sibling, and the first node of its machine stays
    */
-  void waitForFirstNode() throws IOException {
+  boolean waitForFirstNode() throws IOException {
     String machineId = isRetired() ? null : DataDirectory.readText(directory, TextFile.MACHINE);
-    if (machineId == null) {
-      return;
-    }
+    if (machineId == null) { return false; }
     Path firstDirectory = directory.toAbsolutePath().resolve("..").normalize();
     ControlFile control = ControlFile.readFile(firstDirectory);
     if (control == null
         || DataDirectory.isRetired(firstDirectory)
-        || !machineId.equals(Long.toString(control.getLocalPeer().computePosition()))) {
-      return;
-    }
+        || !machineId.equals(Long.toString(control.getLocalPeer().computePosition()))) { return false; }
     Peer firstNode = control.getLocalPeer();
     String advice =
         "a sibling leaves alone only while the node of %s runs and is eligible; nothing was changed. Run that node with its previous --nodes, and repeat this command"
@@ -93,9 +94,7 @@ final class NodeRetirement {
         if (isRetired()
             || (first.getNode().getEligible()
                 && sibling != null
-                && hasSuccessor(sibling, firstNode))) {
-          return;
-        }
+                && hasSuccessor(sibling, firstNode))) { return true; }
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
     }
@@ -129,7 +128,7 @@ final class NodeRetirement {
     }
   }
 
-  private void requestLeave(Invite invite, boolean keepsRunning) throws IOException {
+  private void requestLeave(Invite invite, boolean keepsRunning, boolean machineStays) throws IOException {
     List<String> addresses = List.of(readControlFile().getLocalPeer().formatAddress());
     try (QuorateClient connected =
         QuorateClient.connect(invite.withBootstrapAddresses(addresses))) {
@@ -139,7 +138,7 @@ final class NodeRetirement {
       while (!isRetired()) {
         ControlFile control = readControlFile();
         StatusReply status =
-            client.getOperatorCalls().requestLeave(control.getLocalPeer(), control.leaveSecret());
+            client.getOperatorCalls().requestLeave(control.getLocalPeer(), control.leaveSecret(), machineStays);
         if (status != null && status.getRolesCount() > 0 && !remaining.equals(listShards(status))) {
           remaining = listShards(status);
           errors.println("Shards to hand off: " + remaining);

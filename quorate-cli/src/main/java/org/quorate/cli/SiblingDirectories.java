@@ -1,4 +1,6 @@
 package org.quorate.cli;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Lists;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -21,5 +23,13 @@ final class SiblingDirectories {
         .mapToObj(index -> getDirectory(directory, index))
         .filter(path -> DataDirectory.hasStore(path) || DataDirectory.isRetired(path))
         .toList();
+  }
+
+  /** Returns the directory of the sibling with the highest index that is not retired, or null. */
+  static @Nullable Path findLastUnretired(Path directory) {
+    return Lists.reverse(listDirectories(directory, /* firstIndex= */ 1)).stream()
+        .filter(path -> !DataDirectory.isRetired(path))
+        .findFirst()
+        .orElse(null);
   }
 }

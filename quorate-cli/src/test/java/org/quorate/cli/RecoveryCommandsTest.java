@@ -136,7 +136,7 @@ class RecoveryCommandsTest {
               shortTimeoutClient
                   .getOperatorCalls()
                   .requestLeave(
-                      Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret))
+                      Peer.decode(nodes.get(0).getStatus().getNode().getPeer()), otherSecret, /* machineStays= */ false))
           .isNull();
     }
 

@@ -1,4 +1,8 @@
 package org.quorate.cli;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quorate.cli.CommandResult.runCommand;
@@ -58,13 +62,7 @@ class SiblingProcessTest {
   @Test
   void keepsRecordsThroughGrowthCrashAdoptionAndLeave() throws Exception {
     Process single = startNodes(1);
-    try (QuorateClient client = connectClient()) {
-      assertThat(
-              client
-                  .runTransaction(transaction -> KEYS.forEach(key -> transaction.put(key, key)))
-                  .isCommitted())
-          .isTrue();
-    }
+    writeValues();
     stopProcess(single);
 
     Process grown = startNodes(2);
@@ -80,21 +78,11 @@ class SiblingProcessTest {
     Process adopted = startNodes(2);
     verifyRecords(/* ownerCount= */ 2);
 
-    Path otherMachine = root.resolve("other");
-    startProcess(
-        "node",
-        "--data-directory=" + otherMachine,
-        "--listen=127.0.0.1:" + (basePort + 2),
-        "--invite=" + directory.resolve("invite"));
+    startOtherMachine();
     verifySuccess("leave", "--data-directory=" + directory);
     assertThat(adopted.waitFor()).isZero();
     assertThat(directory.resolve("sibling-1/retired")).exists();
-    try (QuorateClient client =
-        QuorateClient.connect(
-            InviteOption.readInvite(otherMachine.resolve("invite"))
-                .withBootstrapAddresses(List.of("127.0.0.1:" + (basePort + 2))))) {
-      verifyValues(client);
-    }
+    verifyValuesAtOtherMachine();
   }
 
   @Test
@@ -115,6 +103,56 @@ class SiblingProcessTest {
     stopProcess(second);
     startNodes(2);
     waitForOwners(2);
+  }
+
+  @Test
+  void leaveRetiresSiblingThatRestartHasReplaced() throws Exception {
+    Process first = startNodes(2);
+    waitForOwners(2);
+    writeValues();
+    startOtherMachine();
+    Writer errors =
+        new StringWriter() {
+          private boolean hasRestarted;
+
+          @Override
+          public void write(String text, int offset, int length) {
+            super.write(text, offset, length);
+            if (!hasRestarted && text.startsWith("Retired")) {
+              hasRestarted = true;
+              first.destroyForcibly().onExit().join();
+              assertDoesNotThrow(() -> startNodes(2));
+              assertThat(directory.resolve("sibling-1/store")).exists();
+            }
+          }
+        };
+
+    int exitCode =
+        QuorateCommand.executeCommand(
+            new PrintWriter(Writer.nullWriter()),
+            new PrintWriter(errors),
+            "leave",
+            "--data-directory=" + directory);
+
+    assertThat(exitCode).as("%s", errors).isZero();
+    assertThat(errors.toString().lines()).filteredOn(line -> line.startsWith("Retired")).hasSize(2);
+    assertThat(directory.resolve("sibling-1/store")).doesNotExist();
+    verifyValuesAtOtherMachine();
+  }
+
+  @Test
+  void siblingsLeaveAfterFirstNodeHasRetired() throws Exception {
+    Process process = startNodes(2);
+    waitForOwners(2);
+    writeValues();
+    startOtherMachine();
+
+    new NodeRetirement(directory, null, Duration.ofMinutes(4), new PrintWriter(Writer.nullWriter()))
+        .retireNode(/* machineStays= */ false);
+
+    assertThat(process.waitFor()).isZero();
+    assertThat(directory.resolve("sibling-1/retired")).exists();
+    verifyValuesAtOtherMachine();
   }
 
   @Test
@@ -176,6 +214,33 @@ class SiblingProcessTest {
   private static void verifySuccess(String... arguments) {
     CommandResult result = runCommand(arguments);
     assertThat(result.exitCode()).as(result.errors()).isZero();
+  }
+
+  private void startOtherMachine() throws IOException {
+    startProcess(
+        "node",
+        "--data-directory=" + root.resolve("other"),
+        "--listen=127.0.0.1:" + (basePort + 2),
+        "--invite=" + directory.resolve("invite"));
+  }
+
+  private void verifyValuesAtOtherMachine() throws IOException {
+    try (QuorateClient client =
+        QuorateClient.connect(
+            InviteOption.readInvite(root.resolve("other/invite"))
+                .withBootstrapAddresses(List.of("127.0.0.1:" + (basePort + 2))))) {
+      verifyValues(client);
+    }
+  }
+
+  private void writeValues() throws IOException {
+    try (QuorateClient client = connectClient()) {
+      assertThat(
+              client
+                  .runTransaction(transaction -> KEYS.forEach(key -> transaction.put(key, key)))
+                  .isCommitted())
+          .isTrue();
+    }
   }
 
   private void verifyRecords(int ownerCount) throws IOException {

@@ -60,11 +60,12 @@ public final class OperatorCalls {
    * Asks {@code node} to retire for good. Idempotent.
    *
    * @param secret the secret in the node's data directory
+   * @param machineStays whether the node is a sibling that leaves alone, and so shrinks no shard
    * @return the node's status; null if it does not answer or {@code secret} is wrong
    */
-  public @Nullable StatusReply requestLeave(Peer node, String secret) {
+  public @Nullable StatusReply requestLeave(Peer node, String secret, boolean machineStays) {
     Message.Builder request =
-        Message.newBuilder().setLeaveRequest(LeaveRequest.newBuilder().setSecret(secret));
+        Message.newBuilder().setLeaveRequest(LeaveRequest.newBuilder().setSecret(secret).setMachineStays(machineStays));
     Message reply = callNode(node, request);
     return reply == null ? null : reply.getStatusReply();
   }

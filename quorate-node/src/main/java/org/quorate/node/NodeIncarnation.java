@@ -1,4 +1,5 @@
 package org.quorate.node;
+import org.quorate.protocol.wire.LeaveRequest;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
@@ -48,7 +49,7 @@ final class NodeIncarnation {
   private final HostAddresses hostAddresses;
   private final UdpEndpoint endpoint;
   private final Consumer<StatusReply.Builder> statusExtension;
-  private final Predicate<String> leaveHandler;
+  private final Predicate<LeaveRequest> leaveHandler;
   private final NodeStateMachine stateMachine;
   private final CloneGuard cloneGuard;
   private volatile Peer peer;
@@ -62,7 +63,7 @@ final class NodeIncarnation {
       NodeConfig config,
       Invite invite,
       Consumer<StatusReply.Builder> statusExtension,
-      Predicate<String> leaveHandler)
+      Predicate<LeaveRequest> leaveHandler)
       throws IOException {
     this.runtime = runtime;
     this.leaveHandler = leaveHandler;
@@ -132,7 +133,7 @@ final class NodeIncarnation {
       NodeConfig config,
       Invite invite,
       Consumer<StatusReply.Builder> statusExtension,
-      Predicate<String> leaveHandler)
+      Predicate<LeaveRequest> leaveHandler)
       throws IOException {
     NodeRuntime runtime = new NodeRuntime(directory);
     try {
@@ -264,7 +265,7 @@ final class NodeIncarnation {
         && message.getStatusRequest().getKnownRolesCount() == 0
         && (message.hasStatusRequest()
             || (message.hasLeaveRequest()
-                && leaveHandler.test(message.getLeaveRequest().getSecret())))) {
+                && leaveHandler.test(message.getLeaveRequest())))) {
       // The state machine's own answer would lack the warnings about the disk and about restarts.
       Message.Builder reply = Message.newBuilder().setRequestId(message.getRequestId());
       endpoint.send(sender, reply.setStatusReply(buildStatus()).build());

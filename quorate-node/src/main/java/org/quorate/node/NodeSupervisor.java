@@ -1,4 +1,5 @@
 package org.quorate.node;
+import org.quorate.protocol.wire.LeaveRequest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -65,7 +66,7 @@ final class NodeSupervisor {
   private volatile NodeIncarnation incarnation;
 
   private final String leaveSecret = UUID.randomUUID().toString();
-  private final CompletableFuture<Void> leaveRequested = new CompletableFuture<>();
+  
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private volatile boolean hasLeft;
 
@@ -137,10 +138,7 @@ final class NodeSupervisor {
         leaveSecret);
   }
 
-  /** Completes, on the event loop, when a request with the control file's secret arrives. */
-  CompletableFuture<Void> getLeaveRequest() {
-    return leaveRequested;
-  }
+  
 
   /** Drains the current incarnation, and each later one. Ignores a repeat with the same mode. */
   synchronized void startDrain(DrainMode mode, Runnable onDrained) {
@@ -152,13 +150,16 @@ final class NodeSupervisor {
   }
 
   /** Hands off every shard, and then stops the node, deletes its records and marks it retired. */
-  void startLeaving() {
-    startDrain(
-        DrainMode.LEAVE,
+  void startLeaving(boolean machineStays) { startDrain( machineStays ? DrainMode.LEAVE_AS_SIBLING : DrainMode.LEAVE,
         () -> {
           hasLeft = true;
           requestStop();
         });
+  }
+
+  /** Returns whether this node was asked to leave together with its machine. */
+  synchronized boolean isMachineLeaving() {
+    return drainModes.contains(DrainMode.LEAVE);
   }
 
   /** Completes once the node is retired, and is cancelled if it stops before. */
@@ -232,11 +233,11 @@ final class NodeSupervisor {
     }
   }
 
-  private boolean handleLeaveRequest(String secret) {
+  private boolean handleLeaveRequest(LeaveRequest request) {
     boolean isAuthorized =
-        MessageDigest.isEqual(secret.getBytes(UTF_8), leaveSecret.getBytes(UTF_8));
+        MessageDigest.isEqual(request.getSecret().getBytes(UTF_8), leaveSecret.getBytes(UTF_8));
     if (isAuthorized) {
-      leaveRequested.complete(null);
+      startLeaving(request.getMachineStays());
     }
     return isAuthorized;
   }

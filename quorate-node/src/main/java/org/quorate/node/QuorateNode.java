@@ -64,15 +64,18 @@ public final class QuorateNode implements AutoCloseable {
   private final NodeSupervisor supervisor;
   private final Invite invite;
 
+  /** The first node of this node's machine, or null unless {@link #startSibling} started it. */
+  private final @Nullable QuorateNode firstNode;
+
   /** Completes with true once the node holds no shard, or with false when it is closed. */
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
-  private QuorateNode(NodeSupervisor supervisor, Invite invite) {
+  private QuorateNode(NodeSupervisor supervisor, Invite invite, @Nullable QuorateNode firstNode) {
+this.firstNode = firstNode;
 
     this.supervisor = supervisor;
     this.invite = invite;
-    var unused = supervisor.getLeaveRequest().thenRun(supervisor::startLeaving);
-    unused = supervisor.getRetirement().thenRun(() -> drained.complete(true));
+    var unused = supervisor.getRetirement().thenRun(() -> drained.complete(true));
   }
 
   /** Like the other overload, with {@link Invite#DEFAULT_GENESIS}. */
@@ -191,6 +194,10 @@ public final class QuorateNode implements AutoCloseable {
    *     format, or the listen address is in use
    */
   public static QuorateNode start(NodeConfig config) throws IOException {
+    return startNode(config, /* firstNode= */ null);
+  }
+
+  private static QuorateNode startNode(NodeConfig config, @Nullable QuorateNode firstNode) throws IOException {
     DataDirectory directory =
         DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine());
     NodeSupervisor supervisor;
@@ -225,7 +232,7 @@ public final class QuorateNode implements AutoCloseable {
       supervisor.stop();
       throw exception;
     }
-    return new QuorateNode(supervisor, invite);
+    return new QuorateNode(supervisor, invite, firstNode);
   }
 
   /**
@@ -243,8 +250,7 @@ public final class QuorateNode implements AutoCloseable {
         DataDirectory.lockDirectory(config.dataDirectory, config.storeOptions.engine())) {
       slot.prepareDirectory(directory);
     }
-    return start(config);
-  }
+    return startNode(config, this); }
 
   /** Like {@link #adopt(Path, SqliteEngine)}, with the default storage engine. */
   public static void adopt(Path dataDirectory) throws IOException {
@@ -372,13 +378,13 @@ public final class QuorateNode implements AutoCloseable {
 
   /**
    * Retires this node for good. Like {@link #drain}, but a configuration in which no other node can
-   * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave.
+   * replace this one shrinks, from 7 owners to 5, 3 and 1. The last node of a network cannot leave. A sibling shrinks no configuration until the first node of its machine was asked to leave too.
    * After a result of true the node has stopped and its records are deleted; its data directory is
    * marked as retired and may be deleted too, unless it has a directory {@code set-aside}.
    */
   public boolean leave(Duration timeout) throws InterruptedException {
     checkTimeout(timeout);
-    supervisor.startLeaving();
+    supervisor.startLeaving(/* machineStays= */ firstNode != null && !firstNode.supervisor.isMachineLeaving());
     return awaitCompletion(supervisor.getRetirement(), timeout);
   }
 

@@ -115,7 +115,13 @@ public final class Availability {
     return nowMillis < cooldownEndMillis ? cooldownEndMillis - nowMillis : 0;
   }
 
+  /** Returns whether this node retires once it holds no shard. */
   public boolean isLeaving() {
+    return isMachineLeaving() || drainModes.contains(DrainMode.LEAVE_AS_SIBLING);
+  }
+
+  /** Returns whether a configuration shrinks if no peer can replace this node (R4). */
+  public boolean isMachineLeaving() {
     return drainModes.contains(DrainMode.LEAVE);
   }
 }

@@ -6,6 +6,8 @@ public enum DrainMode {
   QUIT,
   /** Every shard that another node can take is handed off. */
   DRAIN,
-  /** A configuration also shrinks if no peer can replace the node. */
+  /** A sibling retires while its machine stays, so it keeps a shard that no peer can take. */
+  LEAVE_AS_SIBLING,
+  /** The node retires. A configuration also shrinks if no peer can replace the node. */
   LEAVE
 }

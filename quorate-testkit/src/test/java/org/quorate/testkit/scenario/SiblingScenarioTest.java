@@ -1,4 +1,5 @@
 package org.quorate.testkit.scenario;
+import org.quorate.node.replica.DrainMode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,21 @@ class SiblingScenarioTest {
     runSeconds(30);
 
     assertThat(cluster.getShardMap().isFullyReplicated(3)).isTrue();
+    verifyAndRewriteRecords();
+  }
+
+  @Test
+  void siblingThatLeavesAloneKeepsShardUntilItsMachineCanTakeIt() {
+    startMachines(/* machineCount= */ 3, /* nodeCount= */ 2, /* seed= */ 6);
+    SimulatedNode firstNode = machines.get(0).get(0);
+    SimulatedNode sibling = machines.get(0).get(1);
+    firstNode.restart();
+
+    sibling.startDrain(DrainMode.LEAVE_AS_SIBLING);
+
+    cluster.waitUntil(() -> !sibling.isRunning(), Duration.ofMinutes(2));
+    assertThat(cluster.getShardMap().getEntries())
+        .allMatch(entry -> entry.getRoute().getOwnersCount() == 3);
     verifyAndRewriteRecords();
   }
 

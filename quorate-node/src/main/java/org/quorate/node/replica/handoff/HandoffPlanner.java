@@ -466,7 +466,7 @@ public final class HandoffPlanner {
   private Health classifyOwner(int index) {
     boolean isSelf = index == replica.getOwnerIndex();
     PeerHealth health = replica.getViews().get(index).health;
-    if (isSelf ? context.availability().isLeaving() : health.isLeaving()) {
+    if (isSelf ? context.availability().isMachineLeaving() : health.isLeaving()) {
       return Health.LEAVING;
     }
     if (detector.hasFailed(replica, index)) {

@@ -261,7 +261,7 @@ public final class HeartbeatService {
         .setMark(context.lineage().getCurrentMark())
         .setDraining(context.availability().isDraining())
         .setQuitting(context.availability().isQuitting())
-        .setLeaving(context.availability().isLeaving())
+        .setLeaving(context.availability().isMachineLeaving())
         .setDiskFailing(context.availability().isDiskFailing())
         .setOverloaded(detector.isSelfOverloaded())
         .setUptimeSeconds(context.directory().getSelf().getUptimeSeconds())
